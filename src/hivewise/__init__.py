@@ -1,0 +1,1 @@
+"""Hivewise: questions routed to the device that can answer them most confidently."""

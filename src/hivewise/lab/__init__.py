@@ -1,0 +1,1 @@
+"""Worlds, clusters, the simulator and the checker. Only the CLI imports this."""

@@ -1,0 +1,50 @@
+"""One node's time and timers. A driver, real or simulated, moves it; nothing else reads a clock."""
+
+from collections.abc import Callable
+from heapq import heappop, heappush
+from math import inf
+from typing import Any, TypeAlias
+
+Timer: TypeAlias = list[Any]
+"""[when, tie-break, action]: a list, since the heap compares those fastest."""
+
+
+def cancel(timer: Timer | None) -> None:
+    if timer is not None:
+        timer[2] = None
+
+
+class Agenda:
+    """The driver sets `now` before each input, and calls `run` once `due()` has come."""
+
+    __slots__ = ("_count", "_timers", "now")
+
+    def __init__(self, now: float) -> None:
+        self.now = now
+        """Seconds on a clock that never steps and keeps running through a pause."""
+        self._timers: list[Timer] = []
+        self._count = 0
+
+    def at(self, when: float, action: Callable[[], None]) -> Timer:
+        self._count += 1
+        timer = [when, self._count, action]
+        heappush(self._timers, timer)
+        return timer
+
+    def due(self) -> float:
+        """When the next timer falls due: infinity if there is none."""
+        timers = self._timers
+        while timers and timers[0][2] is None:
+            heappop(timers)
+        return timers[0][0] if timers else inf
+
+    def run(self, now: float) -> None:
+        self.now = now
+        timers = self._timers
+        while timers and timers[0][0] <= now:
+            action = heappop(timers)[2]
+            if action is not None:
+                action()
+
+    def __len__(self) -> int:
+        return len(self._timers)

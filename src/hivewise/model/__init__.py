@@ -1,0 +1,1 @@
+"""What one device knows: contexts, the posterior, confidence and publishing. No I/O."""

@@ -1,0 +1,32 @@
+"""What a device publishes about a context. It is all that other devices ever learn of it."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+import msgspec
+
+from hivewise.model.context import Context
+
+
+class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    seconds: float
+    """The typical travel time."""
+    low_s: float
+    high_s: float
+    """With `low_s`, the 80% interval for one trip."""
+    confidence: float
+    """In (0, 1], a whole number of thousandths."""
+    count: int
+    variance: float
+    entropy: float
+
+
+class Published(Protocol):
+    """A device's current model. Both fields change together, between two calls into routing."""
+
+    @property
+    def version(self) -> int:
+        """Below 2**53, so that JSON readers keep it exact."""
+
+    @property
+    def estimates(self) -> Mapping[Context, Estimate]: ...

@@ -1,0 +1,1 @@
+"""One real device: event loop, store, local API, config and metrics."""

@@ -1,0 +1,1 @@
+"""How a question finds its expert. No I/O: start reading at `peer.py`."""

@@ -1,0 +1,158 @@
+"""The boundary between routing and whatever drives it: the real node or the simulator."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from random import Random
+from typing import Final, Literal, Protocol, TypeAlias
+
+import msgspec
+
+from hivewise.links.agenda import Agenda
+from hivewise.links.wire import Address, Wire
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context
+from hivewise.model.estimate import Estimate, Published
+
+Kind: TypeAlias = Literal["phone", "fog"]
+DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 5000}
+MAX_DEADLINE_S: Final = 5.0
+MAX_HOP_LIMIT: Final = 12
+MAX_NAME_BYTES: Final = 64
+NEW_NETWORK_S: Final = 10.0
+"""For this long after its first node starts, a network has no past to catch up on."""
+
+Reason: TypeAlias = Literal[
+    "unknown",  # refusal: nobody offers this context. Not worth a retry.
+    "hop_limit",  # the hop limit ended the search. Not worth a retry with the same limit.
+    "busy",  # the nodes on the way are at capacity. Retry after a pause.
+    "timeout",  # the deadline came first. Worth a retry.
+    "no_route",  # no hub leads toward the zone. Worth a retry.
+    "expert_lost",  # a more confident device has gone silent. Retry later.
+    "catching_up",  # the keeper cannot yet tell what the best is. Retry later.
+    "unavailable",  # refusal: the app's own node is down, suspended or did not reply.
+]
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    name: str
+    kind: Kind
+    capacity: int
+    address: Address | None
+    """Where others can dial this node. None if it only dials out."""
+    seeds: Sequence[Address]
+    """Empty for the node that founds a network. It may include this node's own address."""
+    relay: bool = False
+    """Whether a phone may volunteer as a hub. A fog box is always one."""
+    lease_s: float = 1.0
+
+
+class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    node: str
+    version: int
+    estimate: Estimate
+
+
+class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One decision on an explained query's way."""
+
+    node: str
+    chose: str
+    """The next node, or empty where this one replied."""
+    expected: float
+    """An expert's offered confidence, or the share of the best expected by way of a hub."""
+    why: str
+
+
+class Outcome(msgspec.Struct, gc=False):
+    """How a query ended. With no answer it is a refusal; with an answer and a reason, degraded."""
+
+    path: list[str]
+    answer: Answer | None = None
+    reason: Reason | None = None
+    age_ms: int = 0
+    nearby: tuple[int, Answer] | None = None
+    """Beside a refusal: another slot of the same segment, and its answer."""
+    steps: list[Step] | None = None
+
+
+class Observer:
+    """Hooks for the lab's records."""
+
+    def visited(self, query_id: int, served: bool | None) -> None:
+        """A query arrived. `served` is None for our own, and false if it was refused as busy."""
+
+    def sent(self, to: str, message: msgspec.Struct) -> None:
+        """A message is about to be encoded and encrypted."""
+
+
+@dataclass(frozen=True, slots=True)
+class Host:
+    """All that a router is given."""
+
+    settings: Settings
+    city: CityMap
+    model: Published
+    agenda: Agenda
+    wire: Wire
+    random: Random
+    memory: bytes = b""
+    """What `Router.memory` returned before a restart. Empty on a new disk."""
+    observer: Observer | None = None
+
+
+@dataclass(slots=True)
+class Status:
+    ready: bool
+    """Joined, with this device's offers delivered."""
+    settled: bool
+    """Ready, with no link, offer or catching up left to do."""
+    role: str
+    neighbours: list[str]
+    gauges: dict[str, float] = field(default_factory=dict)
+    counters: dict[str, int] = field(default_factory=dict)
+
+
+class Router(Protocol):
+    """Starts work when it is made. The driver sets `agenda.now` before each call."""
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        deadline_s: float,
+        hop_limit: int,
+        done: Callable[[Outcome], None],
+        explain: bool = False,
+    ) -> None:
+        """Calls `done` once, perhaps at once, and at the latest `deadline_s` from now.
+
+        The id is random and below 2**63. The segment is on the map.
+        """
+
+    def published(self, contexts: Iterable[Context]) -> None:
+        """The model has a new version, in which these contexts changed or were withdrawn."""
+
+    def cork(self) -> None:
+        """Hold outgoing queries and replies until `uncork`, so that they share packets."""
+
+    def uncork(self) -> None: ...
+
+    def behind(self, lag_s: float) -> None:
+        """The input that follows has waited this long for the processor. Holds until reset."""
+
+    def allow_relay(self, allowed: bool) -> None: ...
+
+    def leave(self) -> None:
+        """Say goodbye and end every pending query. Drive it 0.3 s more, for resends."""
+
+    def memory(self) -> bytes:
+        """What to keep on disk for the next start. Losing the latest copy is harmless."""
+
+    def status(self) -> Status: ...
+
+    def entries(self) -> dict[Context, str]:
+        """For each context in the near table, the neighbour that it ranks first."""
+
+
+RouterFactory: TypeAlias = Callable[[Host], Router]
