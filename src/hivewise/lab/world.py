@@ -1,0 +1,368 @@
+"""A world: a map, its devices, and all that they observe, ask and suffer. Five CSV files on disk.
+
+Observations and questions run to tens of millions of rows, so they are held as numpy columns.
+"""
+
+import csv
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, fields
+from datetime import date
+from functools import cached_property
+from itertools import chain, islice
+from pathlib import Path
+from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias, get_args
+
+import msgspec
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import WEATHERS, Days, slot_of
+from hivewise.routing.interface import DEFAULT_CAPACITY, MAX_NAME_BYTES, Kind
+
+Action: TypeAlias = Literal[
+    "leave", "kill", "start", "wipe", "pause", "resume", "partition", "heal", "absent"
+]
+Floats: TypeAlias = NDArray[np.float64]
+Ints: TypeAlias = NDArray[np.int64]
+
+_CHUNK_ROWS: Final = 2048  # few enough that a chunk's strings stay in the processor's cache
+_CLOCK: Final = [f"{minute // 60:02}:{minute % 60:02}" for minute in range(24 * 60)]
+_DAY_WITHOUT_OBSERVATIONS: Final = date(2027, 1, 4)
+
+
+class WorldError(ValueError):
+    """A world's files are missing or wrong. The message names the file, the row and the cause."""
+
+
+class Device(NamedTuple):
+    name: str
+    kind: Kind
+    capacity: int
+    dialable: bool = True
+
+
+class Event(NamedTuple):
+    at_s: float
+    action: Action
+    devices: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class _Columns:
+    at_s: Floats
+    device: NDArray[np.int32]
+    """An index into `World.devices`."""
+    segment: Ints
+    """The segment's id."""
+    weather: NDArray[np.uint8]
+    """An index into `WEATHERS`."""
+
+    def __len__(self) -> int:
+        return len(self.at_s)
+
+    def __getitem__(self, rows: NDArray[Any] | slice) -> Self:
+        return type(self)(*(getattr(self, column.name)[rows] for column in fields(self)))
+
+    @classmethod
+    def join(cls, parts: Sequence[Self]) -> Self:
+        return cls(*(np.concatenate([getattr(p, c.name) for p in parts]) for c in fields(cls)))
+
+    def by_device(self, devices: int) -> list[Ints]:
+        """Each device's row numbers, in order of `at_s`, with history first."""
+        rows = np.lexsort((np.nan_to_num(self.at_s, nan=-np.inf), self.device))
+        return np.split(rows, np.searchsorted(self.device[rows], np.arange(1, devices)))
+
+
+@dataclass(frozen=True)
+class Observations(_Columns):
+    time: NDArray[np.datetime64]
+    """The city's local time, in whole seconds."""
+    seconds: Floats
+
+    @property
+    def is_history(self) -> NDArray[np.bool_]:
+        """Which rows are on their device's disk before the start. Their `at_s` is NaN."""
+        return np.isnan(self.at_s)
+
+
+@dataclass(frozen=True)
+class Questions(_Columns):
+    minute: NDArray[np.int16]
+    """Minutes after midnight."""
+    actual_s: Floats
+
+
+@dataclass(frozen=True)
+class World:
+    segments: list[Segment]
+    devices: list[Device]
+    observations: Observations
+    questions: Questions
+    """In the file's order, since a question is known by its row."""
+    events: list[Event] = field(default_factory=list)
+    """In order of time."""
+
+    @cached_property
+    def city(self) -> CityMap:
+        return CityMap(self.segments)
+
+    @cached_property
+    def index_of(self) -> dict[str, int]:
+        return {device.name: index for index, device in enumerate(self.devices)}
+
+    @cached_property
+    def today(self) -> date:
+        """The latest date of any observation. All questions are about it."""
+        if not len(self.observations):
+            return _DAY_WITHOUT_OBSERVATIONS
+        return date.fromisoformat(str(self.observations.time.max().astype("datetime64[D]")))
+
+    @property
+    def days(self) -> Days:
+        return "weekend" if self.today.weekday() >= 5 else "weekday"
+
+    @cached_property
+    def duration_s(self) -> float:
+        """When the last question, observation or event is due."""
+        due = (self.questions.at_s, self.observations.at_s, [event.at_s for event in self.events])
+        return float(max(np.nanmax(times, initial=0.0) for times in due))
+
+    def question_slots(self) -> NDArray[np.uint8]:
+        table = [[slot_of(self.days, hour, weather) for weather in WEATHERS] for hour in range(24)]
+        return np.array(table, np.uint8)[self.questions.minute // 60, self.questions.weather]
+
+
+# Reading
+
+
+class _Column(NamedTuple):
+    parse: Callable[[str], Any]
+    """Raises ValueError or KeyError for a bad cell."""
+    dtype: DTypeLike
+    expected: str
+    optional: bool = False
+
+
+def _choice(options: Mapping[str, Any], dtype: DTypeLike, expected: str = "") -> _Column:
+    return _Column(options.__getitem__, dtype, expected or "one of " + ", ".join(options))
+
+
+def _finite(text: str) -> float:
+    if not math.isfinite(number := float(text)):
+        raise ValueError(text)
+    return number
+
+
+def _positive(text: str) -> float:
+    if not 0 < (number := float(text)) < math.inf:
+        raise ValueError(text)
+    return number
+
+
+def _finite_or_empty(text: str) -> float:
+    return _finite(text) if text else math.nan
+
+
+def _name(text: str) -> str:
+    if text.split() != [text] or len(text.encode()) > MAX_NAME_BYTES:
+        raise ValueError(text)
+    return text
+
+
+def _capacity(text: str) -> int:
+    if text and int(text) < 1:
+        raise ValueError(text)
+    return int(text or 0)
+
+
+def _local_time(text: str) -> str:
+    if len(text) < 16 or not {"+", "-", "Z"}.isdisjoint(text[10:]):
+        raise ValueError(text)
+    return text
+
+
+_ID: Final = _Column(int, np.int64, "a whole number below 2^63")
+_NUMBER: Final = _Column(_finite, np.float64, "a number")
+_WEATHER: Final = _choice({name: index for index, name in enumerate(WEATHERS)}, np.uint8)
+_MINUTE_OF: Final = {
+    text: minute for minute, clock in enumerate(_CLOCK) for text in (clock, clock.removeprefix("0"))
+}
+
+
+def read_world(folder: Path) -> World:
+    """Only the map and the devices are required. A missing file of the other three is empty."""
+    for required in ("segments.csv", "devices.csv"):
+        if not (folder / required).is_file():
+            raise WorldError(f"{folder} is not a world: it has no {required}")
+    segments = read_segments(folder / "segments.csv")
+    devices = _read_devices(folder / "devices.csv")
+    index_of = {device.name: index for index, device in enumerate(devices)}
+    ids = {segment.segment: segment.segment for segment in segments}
+    common = {
+        "device": _choice(index_of, np.int32, "a device in devices.csv"),
+        "segment": _Column(lambda text: ids[int(text)], np.int64, "a segment in segments.csv"),
+        "weather": _WEATHER,
+    }
+    at_s_or_empty = _Column(_finite_or_empty, np.float64, "a number, or empty")
+    observations = _read(
+        folder / "observations.csv",
+        at_s=at_s_or_empty,
+        time=_Column(_local_time, "datetime64[s]", "a local time like 2027-01-04T08:10:00"),
+        seconds=_Column(_positive, np.float64, "a number above 0"),
+        **common,
+    )
+    questions = _read(
+        folder / "questions.csv",
+        at_s=_NUMBER,
+        time=_choice(_MINUTE_OF, np.int16, "a time like 08:10"),
+        actual_s=at_s_or_empty._replace(optional=True),
+        **common,
+    )
+    questions["minute"] = questions.pop("time")
+    events = _read_events(folder / "events.csv", index_of)
+    return World(segments, devices, Observations(**observations), Questions(**questions), events)
+
+
+def read_segments(path: Path) -> list[Segment]:
+    names = Segment.__struct_fields__
+    table = _read(path, **dict(zip(names, [_ID] * 3 + [_NUMBER] * 4, strict=True)))
+    _require_distinct(path, "segment", table["segment"])
+    return [Segment(*row) for row in _rows(table)]
+
+
+def _read_devices(path: Path) -> list[Device]:
+    table = _read(
+        path,
+        device=_Column(_name, object, f"a name of at most {MAX_NAME_BYTES} bytes with no spaces"),
+        kind=_choice({kind: kind for kind in get_args(Kind)}, object),
+        capacity=_Column(_capacity, np.int64, "a whole number above 0", optional=True),
+        dialable=_choice({"": 1, "0": 0, "1": 1}, bool, "0 or 1")._replace(optional=True),
+    )
+    _require_distinct(path, "device", table["device"])
+    return [
+        Device(name, kind, capacity or DEFAULT_CAPACITY[kind], dialable)
+        for name, kind, capacity, dialable in _rows(table)
+    ]
+
+
+def _read_events(path: Path, index_of: Mapping[str, int]) -> list[Event]:
+    table = _read(
+        path,
+        at_s=_NUMBER,
+        action=_choice({action: action for action in get_args(Action)}, object),
+        devices=_Column(str, object, "names"),
+    )
+    events = [Event(at_s, action, tuple(names.split())) for at_s, action, names in _rows(table)]
+    for row, event in enumerate(events, start=2):
+        if unknown := [name for name in event.devices if name not in index_of]:
+            raise WorldError(f"{path}, row {row}: {unknown[0]!r} is not a device in devices.csv")
+    return sorted(events, key=lambda event: event.at_s)
+
+
+def _require_distinct(path: Path, what: str, values: NDArray[Any]) -> None:
+    if not len(values):
+        raise WorldError(f"{path} lists no {what}")
+    distinct, counts = np.unique(values, return_counts=True)
+    if counts.max() > 1:
+        raise WorldError(f"{path} lists {what} {distinct[counts.argmax()]} more than once")
+
+
+def _rows(table: Mapping[str, NDArray[Any]]) -> Iterator[tuple[Any, ...]]:
+    return zip(*(values.tolist() for values in table.values()), strict=True)
+
+
+def _read(path: Path, **columns: _Column) -> dict[str, NDArray[Any]]:
+    parts = {name: [np.empty(0, column.dtype)] for name, column in columns.items()}
+    required = [name for name, column in columns.items() if not column.optional]
+    first_row = 2
+    for cells in _chunks(path, required) if path.exists() else ():
+        rows = len(cells[required[0]])
+        for name, column in columns.items():
+            texts = cells.get(name, [""] * rows)
+            parts[name].append(_convert(texts, column, path, name, first_row))
+        first_row += rows
+    return {name: np.concatenate(arrays) for name, arrays in parts.items()}
+
+
+def _convert(
+    texts: Sequence[str], column: _Column, path: Path, name: str, first_row: int
+) -> NDArray[Any]:
+    try:
+        return np.array(list(map(column.parse, texts)), column.dtype)
+    except (ValueError, KeyError, OverflowError):
+        if len(texts) > 1:  # Convert cell by cell, to name the one at fault.
+            for row, text in enumerate(texts, start=first_row):
+                _convert([text], column, path, name, row)
+        raise WorldError(
+            f"{path}, row {first_row}: {name} should be {column.expected}, not {texts[0]!r}"
+        ) from None
+
+
+def _chunks(path: Path, required: Sequence[str]) -> Iterator[dict[str, Sequence[str]]]:
+    csv.field_size_limit(1 << 30)  # one event may name every device
+    with path.open(encoding="utf-8-sig", newline="") as file:
+        rows = filter(None, csv.reader(file))
+        header = [name.strip().lower() for name in next(rows, [])]
+        if missing := [name for name in required if name not in header]:
+            raise WorldError(f"{path} has no column {missing[0]}")
+        while chunk := list(islice(rows, _CHUNK_ROWS)):
+            yield dict(zip(header, zip(*chunk, strict=True), strict=True))
+
+
+# Writing
+
+
+def write_world(world: World, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    names = np.array([device.name for device in world.devices], object)
+    weathers, clock = np.array(WEATHERS, object), np.array(_CLOCK, object)
+
+    def observed(rows: Observations) -> Iterable[NDArray[Any]]:
+        time = np.datetime_as_string(rows.time)
+        at_s = _nan_as_empty(rows.at_s)
+        return at_s, names[rows.device], rows.segment, time, weathers[rows.weather], rows.seconds
+
+    def asked(rows: Questions) -> Iterable[NDArray[Any]]:
+        time, weather = clock[rows.minute], weathers[rows.weather]
+        actual_s = _nan_as_empty(rows.actual_s)
+        return rows.at_s, names[rows.device], rows.segment, time, weather, actual_s
+
+    tables: dict[str, tuple[str, Iterable[Iterable[object]]]] = {
+        "segments": (
+            ",".join(Segment.__struct_fields__),
+            map(msgspec.structs.astuple, world.segments),
+        ),
+        "devices": (
+            "device,kind,capacity,dialable",
+            ((d.name, d.kind, d.capacity, int(d.dialable)) for d in world.devices),
+        ),
+        "observations": (
+            "at_s,device,segment,time,weather,seconds",
+            _in_chunks(world.observations, observed),
+        ),
+        "questions": (
+            "at_s,device,segment,time,weather,actual_s",
+            _in_chunks(world.questions, asked),
+        ),
+        "events": (
+            "at_s,action,devices",
+            ((e.at_s, e.action, " ".join(e.devices)) for e in world.events),
+        ),
+    }
+    for name, (header, rows) in tables.items():
+        with (folder / f"{name}.csv").open("w", encoding="utf-8", newline="") as file:
+            csv.writer(file, lineterminator="\n").writerows(chain([header.split(",")], rows))
+
+
+def _in_chunks(
+    table: _Columns, cells: Callable[[Any], Iterable[NDArray[Any]]]
+) -> Iterator[tuple[object, ...]]:
+    for start in range(0, len(table), _CHUNK_ROWS):
+        columns = cells(table[start : start + _CHUNK_ROWS])
+        yield from zip(*(column.tolist() for column in columns), strict=True)
+
+
+def _nan_as_empty(numbers: Floats) -> NDArray[Any]:
+    return np.where(np.isnan(numbers), np.array("", object), numbers)
