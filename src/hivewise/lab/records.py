@@ -1,0 +1,342 @@
+"""Writers of a run's files, shared by the cluster and the simulator.
+
+Each node has a `Recorder`, each client a `ReplyLog`, and whoever directs the run one `RunLog`.
+`merge.merge` then joins the parts. Node processes import this module, so it stays light.
+"""
+
+import csv
+import mmap
+import os
+import time
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from struct import Struct
+from typing import Any, Final, NamedTuple, Protocol, TypeAlias
+
+import msgspec
+
+from hivewise.model.context import Context, split
+from hivewise.model.estimate import Estimate, Published
+from hivewise.routing.interface import Answer, Observer, Outcome, Status
+
+FORMAT: Final = 1
+PARTS: Final = "parts"
+"""The folder, inside a run, of the records that are not yet merged."""
+
+VISIT: Final = Struct("<qdB")
+"""Query id, time, and one of the three marks below. The unwritten end of a tape has mark 0."""
+OWN, SERVED, BUSY = 1, 2, 3
+_MARKS: Final = {None: OWN, True: SERVED, False: BUSY}
+
+STATEMENT: Final = Struct("<dqqBddddIB")
+"""Time, version, segment, slot, confidence, seconds, low_s, high_s, count, and a mark below."""
+PUBLISHED, SENT_ANSWER, SENT_CONFIDENCE = 1, 2, 3
+
+REPLY_COLUMNS: Final = (
+    *("question", "replied_s", "id", "outcome", "path", "seconds", "low_s", "high_s"),
+    *("node", "model_version", "confidence", "degraded", "age_ms", "reason"),
+)
+
+Write: TypeAlias = Callable[[bytes], object]
+Disclosures: TypeAlias = Iterable[tuple[Context, float | Answer]]
+
+
+class Outage(msgspec.Struct, frozen=True):
+    """A machine was lost with its apps and its records, so nobody was there to ask or listen."""
+
+    devices: list[str]
+    from_s: float
+    to_s: float
+
+
+class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
+    """The content of run.json."""
+
+    format: int = FORMAT
+    world: str
+    links: str = "city"
+    lease_ms: int = 1000
+    start_s: float = 0.0
+    """When the first node was started, on the world's clock."""
+    end_s: float | None = None
+    """When the run was stopped. Questions due later were never asked."""
+    outages: list[Outage] = []
+    extra: dict[str, Any] = {}
+    """Anything else worth keeping, such as the seed. It is copied into the report."""
+
+
+class Acknowledged(msgspec.Struct, tag=True):
+    at_s: float
+    observations: list[tuple[str, int, int]]
+    """Id, segment and slot."""
+
+
+class Snapshot(msgspec.Struct, tag=True):
+    at_s: float
+    status: Status
+    entries: int
+    messages: int
+    packets: int
+    sent_bytes: int
+    """Like the two before it, counted since the node last started."""
+
+
+class Opaque(msgspec.Struct, tag=True):
+    """A message was sent of a type that does not say what it discloses."""
+
+    at_s: float
+    message: str
+
+
+Note: TypeAlias = Acknowledged | Snapshot | Opaque
+
+
+class Tapes(NamedTuple):
+    """All that one device recorded, over all its restarts."""
+
+    visits: bytearray
+    statements: bytearray
+    notes: bytearray
+
+    @classmethod
+    def blank(cls) -> "Tapes":
+        return cls(bytearray(), bytearray(), bytearray())
+
+
+class _MappedTape:
+    """Appends with no system call, yet the kernel keeps the bytes if the process is killed.
+
+    Only a small window is mapped at a time, so that the tape does not swell the node's PSS.
+    """
+
+    _WINDOW_BYTES: Final = VISIT.size * mmap.ALLOCATIONGRANULARITY
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._window = self._extend()
+
+    def _extend(self) -> mmap.mmap:
+        with self._path.open("a+b") as file:
+            end = file.tell()
+            file.truncate(end + self._WINDOW_BYTES)
+            return mmap.mmap(file.fileno(), self._WINDOW_BYTES, offset=end)
+
+    def write(self, record: bytes) -> None:
+        try:
+            self._window.write(record)
+        except ValueError:
+            self._window = self._extend()
+            self._window.write(record)
+
+
+def _appender(path: Path) -> Write:
+    def append(data: bytes) -> None:
+        with path.open("ab") as file:
+            file.write(data)
+
+    return append
+
+
+class Recorder(Observer):
+    """One node's records, from one start to the next. `merge` moves them to the world's clock."""
+
+    def __init__(
+        self, device: str, clock: Callable[[], float], visit: Write, state: Write, note: Write
+    ) -> None:
+        self._device, self._clock = device, clock
+        self._visit, self._state, self._note = visit, state, note
+        self._disclosed: set[tuple[Context, float | Answer]] = set()
+        self._opaque: set[type] = set()
+        self._messages = self._packets = self._sent_bytes = 0
+
+    @classmethod
+    def on_disk(
+        cls, run: Path, device: str, clock: Callable[[], float] = time.monotonic
+    ) -> "Recorder":
+        """For a real process. Whatever it has recorded survives SIGKILL."""
+        name = device.encode().hex()  # a device's name need not be a safe file name
+        folder = run / PARTS / "nodes" / name / f"{time.time_ns()}-{os.getpid()}"
+        folder.mkdir(parents=True)
+        visits, statements, notes = (folder / name for name in Tapes._fields)
+        statements.touch()
+        notes.touch()
+        return cls(
+            device, clock, _MappedTape(visits).write, _appender(statements), _appender(notes)
+        )
+
+    @classmethod
+    def in_memory(cls, tapes: Tapes, device: str, clock: Callable[[], float]) -> "Recorder":
+        """For a simulated node. Give it the same tapes after a restart."""
+        return cls(device, clock, *(tape.extend for tape in tapes))
+
+    def visited(self, query_id: int, served: bool | None) -> None:
+        self._visit(VISIT.pack(query_id, self._clock(), _MARKS[served]))
+
+    def sent(self, to: str, message: msgspec.Struct) -> None:
+        """Records, once each, what this device says of its own knowledge.
+
+        A relayed answer tells nothing new: it was recorded as it left the node that it names.
+        """
+        self._messages += 1
+        disclosures = _disclosures(message)
+        if disclosures is None:
+            if type(message) not in self._opaque:
+                self._opaque.add(type(message))
+                self._write(Opaque(self._clock(), type(message).__qualname__))
+            return
+        records = b""
+        for pair in disclosures:
+            context, told = pair
+            relayed = isinstance(told, Answer) and told.node != self._device
+            if not relayed and pair not in self._disclosed:
+                self._disclosed.add(pair)
+                records += _claim(self._clock(), context, told)
+        if records:
+            self._state(records)
+
+    def packet(self, size_bytes: int) -> None:
+        """A datagram went to the socket."""
+        self._packets += 1
+        self._sent_bytes += size_bytes
+
+    def published(self, model: Published, contexts: Iterable[Context] | None = None) -> None:
+        """Call before routing hears of it. With no contexts, the whole model was loaded."""
+        now, version, estimates = self._clock(), model.version, model.estimates
+        self._state(
+            b"".join(
+                _statement(now, version, context, estimates.get(context, _WITHDRAWN), PUBLISHED)
+                for context in (estimates if contexts is None else contexts)
+            )
+        )
+
+    def acknowledged(self, observations: Iterable[tuple[str, Context]]) -> None:
+        """The app is about to be told that these observations, by id and context, are stored."""
+        rows = [(id_, *split(context)) for id_, context in observations]
+        self._write(Acknowledged(self._clock(), rows))
+
+    def snapshot(self, status: Status, entries: int) -> None:
+        """Call at the world's time 0 and at the end, at least. Traffic is their difference."""
+        traffic = self._messages, self._packets, self._sent_bytes
+        self._write(Snapshot(self._clock(), status, entries, *traffic))
+
+    def _write(self, note: Note) -> None:
+        self._note(msgspec.json.encode(note) + b"\n")
+
+
+_WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
+
+
+def _disclosures(message: msgspec.Struct) -> Disclosures | None:
+    """A message type takes part in the privacy check by having a `disclosures()` method."""
+    method: Callable[[], Disclosures] | None = getattr(message, "disclosures", None)
+    return method() if method else None
+
+
+def _claim(now: float, context: Context, told: float | Answer) -> bytes:
+    if isinstance(told, Answer):
+        return _statement(now, told.version, context, told.estimate, SENT_ANSWER)
+    return STATEMENT.pack(now, 0, *split(context), told, 0, 0, 0, 0, SENT_CONFIDENCE)
+
+
+def _statement(now: float, version: int, context: Context, said: Estimate, mark: int) -> bytes:
+    figures = said.confidence, said.seconds, said.low_s, said.high_s, said.count
+    return STATEMENT.pack(now, version, *split(context), *figures, mark)
+
+
+class _Table:
+    def __init__(self, path: Path, columns: Sequence[str], *, live: bool = True) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self.file = path.open("w", newline="", encoding="utf-8", buffering=1 if live else -1)
+        self.add = csv.writer(self.file, lineterminator="\n").writerow
+        self.add(columns)
+
+
+class Reply(Protocol):
+    """Any object with the fields of a reply of the local API."""
+
+    def __getattribute__(self, name: str, /) -> Any: ...
+
+
+class ReplyLog:
+    """The replies that one client got. `part` tells apart the clients of a run."""
+
+    def __init__(self, run: Path, part: str | int = 0) -> None:
+        self._table = _Table(run / PARTS / f"replies-{part}.csv", REPLY_COLUMNS, live=False)
+
+    def reply(self, question: int, replied_s: float, reply: Reply) -> None:
+        head = question, f"{replied_s:.6f}", reply.id, reply.outcome, " ".join(reply.path)
+        if reply.outcome != "answer":
+            self._table.add((*head, *_NO_ANSWER, reply.reason))
+            return
+        times = reply.seconds, reply.low_s, reply.high_s
+        tags = reply.node, reply.model_version, reply.confidence
+        label = "true" if reply.degraded else "false"
+        self._table.add((*head, *times, *tags, label, reply.age_ms, reply.reason))
+
+    def outcome(self, question: int, replied_s: float, query_id: int, outcome: Outcome) -> None:
+        """The same, straight from a router."""
+        head = question, f"{replied_s:.6f}", query_id
+        path, answer, reason = " ".join(outcome.path), outcome.answer, outcome.reason
+        if answer is None:
+            self._table.add((*head, "refusal", path, *_NO_ANSWER, reason))
+            return
+        times = answer.estimate.seconds, answer.estimate.low_s, answer.estimate.high_s
+        tags = answer.node, answer.version, answer.estimate.confidence
+        label = "true" if reason else "false"
+        self._table.add((*head, "answer", path, *times, *tags, label, outcome.age_ms, reason))
+
+    def close(self) -> None:
+        self._table.file.close()
+
+
+_NO_ANSWER: Final = (None,) * 8
+
+
+class NodeRow(NamedTuple):
+    device: str
+    kind: str
+    pid: int | None = None
+    peer: str = ""
+    api: str = ""
+    token: str = ""
+    config: str = ""
+
+
+class RunLog:
+    """What the director of a run records. Times are on the world's clock."""
+
+    def __init__(self, run: Path) -> None:
+        self._run = run
+        self._events = _Table(run / "events.csv", ("at_s", "action", "devices"))
+        self._memory = _Table(run / "memory.csv", ("at_s", "device", "pss_bytes"))
+
+    def info(self, info: RunInfo) -> None:
+        (self._run / "run.json").write_bytes(msgspec.json.format(msgspec.json.encode(info)))
+
+    def nodes(self, rows: Iterable[NodeRow]) -> None:
+        """Replaces nodes.csv in one step, since other programs read it while the run goes on."""
+        draft = self._run / "nodes.csv.new"
+        draft.touch(mode=0o600)  # it holds the API tokens
+        _write_table(draft, NodeRow._fields, rows)
+        draft.replace(self._run / "nodes.csv")
+
+    def event(self, at_s: float, action: str, devices: Iterable[str]) -> None:
+        self._events.add((f"{at_s:.6f}", action, " ".join(devices)))
+
+    def memory(self, at_s: float, device: str, pss_bytes: int) -> None:
+        self._memory.add((f"{at_s:.3f}", device, pss_bytes))
+
+    def disks(self, held: Iterable[tuple[str, str]]) -> None:
+        """(device, observation id) for what each disk holds at the end. History may be left out."""
+        _write_table(self._run / "disks.csv", ("device", "id"), held)
+
+    def close(self) -> None:
+        self._events.file.close()
+        self._memory.file.close()
+
+
+def _write_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = _Table(path, columns, live=False)
+    with table.file:
+        for row in rows:
+            table.add(row)
