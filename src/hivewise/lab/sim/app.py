@@ -1,0 +1,59 @@
+"""An app's side of a question: like the real client, it owns the last timer."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Final
+
+from hivewise.lab.sim.network import Device, Network
+from hivewise.model.context import Context
+from hivewise.routing.interface import Outcome, Router
+
+CLIENT_MARGIN_S: Final = 0.010
+NODE_MARGIN_S: Final = 0.025
+
+
+@dataclass(slots=True)
+class Question:
+    id: int
+    asker: Device
+    context: Context
+    on_reply: Callable[["Question", Outcome], None]
+    deadline_s: float = 0.4
+    hop_limit: int = 8
+    explain: bool = False
+    replied: bool = False
+    """Whether the app has its reply, from the node or from its own timer."""
+    node_replied: bool = False
+
+
+def ask(network: Network, question: Question) -> None:
+    """Calls `question.on_reply` once, before the deadline. A router that replies twice raises."""
+    asked_s = network.now
+
+    def reply(outcome: Outcome) -> None:
+        if not question.replied:
+            question.replied = True
+            question.on_reply(question, outcome)
+
+    def give_up() -> None:
+        if not question.replied:
+            reply(Outcome([question.asker.name], reason="unavailable"))
+
+    def done(outcome: Outcome) -> None:
+        if question.node_replied:
+            raise AssertionError(f"{question.asker.name} replied twice to query {question.id}")
+        question.node_replied = True
+        reply(outcome)
+
+    def hand_over(router: Router) -> None:
+        left_s = question.deadline_s - NODE_MARGIN_S - (network.now - asked_s)
+        if left_s > 0:
+            router.ask(
+                question.id, question.context, left_s, question.hop_limit, done, question.explain
+            )
+
+    if question.asker.state == "down" or question.asker.leaving:
+        return give_up()
+    network.call(question.asker, hand_over)
+    if not question.replied:
+        network.at(asked_s + question.deadline_s - CLIENT_MARGIN_S, give_up)

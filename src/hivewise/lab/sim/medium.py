@@ -1,0 +1,229 @@
+"""What lies between devices: addresses, NATs, delay, loss and cuts.
+
+Every draw for a packet comes from its sender's own generator, and packets that are due together
+are ordered by their contents. So a run does not depend on how devices are shared among processes.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from heapq import heappush
+from ipaddress import IPv4Address
+from math import inf
+from random import Random
+from typing import Any, Final, TypeAlias
+
+from hivewise.lab.citylinks import FOG_S, LOST, Links, delay_s
+from hivewise.links.wire import Address
+from hivewise.routing.interface import Kind
+
+PORT: Final = 7400
+NAT_EXPIRY_S: Final = 30.0
+LEAST_DELAY_S: Final[dict[Links, float]] = {"city": 2 * FOG_S, "none": 0.0001}
+
+Packet: TypeAlias = tuple[float, int, int, int, int, Any, Address, Address]
+"""(arrival, receiver's index, sender's index, session, number, payload, from, to)."""
+
+
+@dataclass(frozen=True, slots=True)
+class Conditions:
+    """What a device's own uplink adds to every packet, in both directions."""
+
+    delay_s: float = 0.0
+    loss: float = 0.0
+    duplication: float = 0.0
+    """The share of packets that arrive twice, the copy up to `straggle_s` later."""
+    reordering: float = 0.0
+    """The share of packets that are held for up to `straggle_s`."""
+    straggle_s: float = 0.2
+
+
+class Radio:
+    """Falls asleep when idle. The next packet, in or out, waits for it to wake."""
+
+    __slots__ = ("_awake_from", "_awake_until", "_idle_s", "_wake_s")
+
+    def __init__(self, wake_s: float, idle_s: float = 10.0) -> None:
+        self._wake_s, self._idle_s = wake_s, idle_s
+        self._awake_from = self._awake_until = -inf
+
+    def awake_at(self, now: float) -> float:
+        if now > self._awake_until:
+            self._awake_from = now + self._wake_s
+        awake = max(now, self._awake_from)
+        self._awake_until = awake + self._idle_s
+        return awake
+
+
+class Nat:
+    """A symmetric NAT: a port for each destination, which only outgoing packets keep alive."""
+
+    __slots__ = ("_host", "_last_port", "_mappings")
+
+    def __init__(self, host: str) -> None:
+        self._host = host
+        self._last_port = 0
+        self._mappings: dict[Address, list[Any]] = {}
+        """Destination -> [the address that it sees, expiry]."""
+
+    def outgoing(self, to: Address, now: float) -> Address:
+        mapping = self._mappings.get(to)
+        if mapping is None or mapping[1] < now:
+            self._last_port += 1
+            if self._last_port % 64 == 0:
+                self._mappings = {a: m for a, m in self._mappings.items() if m[1] >= now}
+            mapping = self._mappings[to] = [(self._host, 10_000 + self._last_port % 50_000), now]
+        mapping[1] = now + NAT_EXPIRY_S
+        public: Address = mapping[0]
+        return public
+
+    def admits(self, source: Address, to: Address, now: float) -> bool:
+        mapping = self._mappings.get(source)
+        return mapping is not None and mapping[0] == to and now <= mapping[1]
+
+
+class Station:
+    """A device as the medium sees it."""
+
+    __slots__ = (
+        "address",
+        "bytes_sent",
+        "conditions",
+        "cut_from",
+        "cut_to",
+        "index",
+        "kind",
+        "name",
+        "nat",
+        "outbox",
+        "packets_sent",
+        "radio",
+        "sides",
+        "uniform",
+    )
+    address: Address
+    nat: Nat | None
+    uniform: Callable[[], float]
+
+    def __init__(self, index: int, name: str, kind: Kind) -> None:
+        self.index, self.name, self.kind = index, name, kind
+        self.conditions: Conditions | None = None
+        self.radio: Radio | None = None
+        self.sides = 0
+        """One bit for each partition that it is inside."""
+        self.cut_from = self.cut_to = 0
+        """One bit for each one-way cut that starts, or ends, here."""
+        self.outbox: list[Packet] | None = None
+        """Where its packets go if another process runs it."""
+        self.packets_sent = self.bytes_sent = 0
+
+    def reseed(self, seed: str) -> None:
+        self.uniform = Random(seed).random
+
+
+class Medium:
+    """Turns sends into packets on the queue, and decides which of them get in."""
+
+    def __init__(self, links: Links, now: float) -> None:
+        self.now = now
+        self.queue: list[tuple[Any, ...]] = []
+        """A heap that the event loop shares: packets, and its own entries."""
+        self.drops: Callable[[Station, Station, Any], bool] | None = None
+        """Given sender, receiver and payload, says whether to lose that packet."""
+        self._flat_s = None if links == "city" else LEAST_DELAY_S[links]
+        self._at_host: dict[str, Station] = {}
+        self._last_host = IPv4Address("10.0.0.0")
+        self._cuts = 0
+
+    def attach(self, station: Station, dialable: bool, address: Address | None = None) -> None:
+        """Give a station a new address, or the one that another has left."""
+        if address is None:
+            self._last_host += 1
+            address = (str(self._last_host), PORT)
+        station.address = address
+        station.nat = None if dialable else Nat(address[0])
+        self._at_host[address[0]] = station
+
+    def partition(self, inside: Iterable[Station]) -> Callable[[], None]:
+        """Cut these off from the rest. Returns what heals it."""
+        stations, bit = list(dict.fromkeys(inside)), self._new_bit()
+
+        def toggle() -> None:
+            for station in stations:
+                station.sides ^= bit
+
+        toggle()
+        return toggle
+
+    def cut(self, senders: Iterable[Station], receivers: Iterable[Station]) -> Callable[[], None]:
+        """Lose all that these senders send to these receivers. Returns what mends it."""
+        starts, ends = list(dict.fromkeys(senders)), list(dict.fromkeys(receivers))
+        bit = self._new_bit()
+
+        def toggle() -> None:
+            for station in starts:
+                station.cut_from ^= bit
+            for station in ends:
+                station.cut_to ^= bit
+
+        toggle()
+        return toggle
+
+    def _new_bit(self) -> int:
+        self._cuts += 1
+        return 1 << self._cuts
+
+    def send(self, sender: Station, to: Address, session: int, number: int, payload: Any) -> None:
+        sender.packets_sent += 1
+        now = self.now
+        source = sender.address if sender.nat is None else sender.nat.outgoing(to, now)
+        if sender.radio is not None:
+            now = sender.radio.awake_at(now)
+        receiver = self._at_host.get(to[0])
+        if receiver is None or (self.drops is not None and self.drops(sender, receiver, payload)):
+            return
+        arrival = now + (self._flat_s or delay_s(sender.kind, receiver.kind, sender.uniform))
+        if arrival == LOST:
+            return
+        packet = (arrival, receiver.index, sender.index, session, number, payload, source, to)
+        if sender.conditions is not None or receiver.conditions is not None:
+            self._send_impaired(sender, receiver, packet)
+        elif receiver.outbox is None:
+            heappush(self.queue, packet)
+        else:
+            receiver.outbox.append(packet)
+
+    def _send_impaired(self, sender: Station, receiver: Station, packet: Packet) -> None:
+        arrivals = [packet[0]]
+        for conditions in (sender.conditions, receiver.conditions):
+            if conditions is not None:
+                arrivals = [t for one in arrivals for t in _impair(one, conditions, sender.uniform)]
+        for arrival in arrivals:
+            if receiver.outbox is None:
+                heappush(self.queue, (arrival, *packet[1:]))
+            else:
+                receiver.outbox.append((arrival, *packet[1:]))
+
+    def admits(self, sender: Station, receiver: Station, packet: Packet) -> bool:
+        """Whether a packet that is due gets in now. One that wakes a radio is queued again."""
+        if sender.sides != receiver.sides or sender.cut_from & receiver.cut_to:
+            return False
+        if receiver.nat is None:
+            if packet[7] != receiver.address:
+                return False
+        elif not receiver.nat.admits(packet[6], packet[7], self.now):
+            return False
+        if receiver.radio is not None and (awake := receiver.radio.awake_at(self.now)) > self.now:
+            heappush(self.queue, (awake, *packet[1:]))
+            return False
+        return True
+
+
+def _impair(arrival: float, conditions: Conditions, uniform: Callable[[], float]) -> list[float]:
+    if uniform() < conditions.loss:
+        return []
+    arrival += conditions.delay_s
+    if uniform() < conditions.reordering:
+        arrival += uniform() * conditions.straggle_s
+    if uniform() < conditions.duplication:
+        return [arrival, arrival + uniform() * conditions.straggle_s]
+    return [arrival]

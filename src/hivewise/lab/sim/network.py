@@ -1,0 +1,217 @@
+"""The event loop: it runs every device's router in virtual time, and starts and stops them."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from heapq import heappop, heappush
+from itertools import count
+from math import inf
+from random import Random
+from typing import Final, Literal
+
+from hivewise.lab.citylinks import Links
+from hivewise.lab.sim.medium import Medium, Packet, Station
+from hivewise.lab.sim.wire import SimWire
+from hivewise.links.agenda import Agenda
+from hivewise.links.wire import Address
+from hivewise.model.citymap import CityMap
+from hivewise.model.estimate import Published
+from hivewise.routing.interface import Host, Observer, Router, RouterFactory, Settings
+
+GOODBYE_S: Final = 0.3
+SOCKET_PACKETS: Final = 256
+"""How many packets wait for a paused node. Later ones are lost."""
+_UPTIME_S: Final = 100_000.0
+_ROUNDING_S: Final = 1e-9
+"""Added to each wake-up, so that a timer is due on its own node's clock too."""
+_ACTION: Final = -1
+"""Marks a queue entry as (when, _ACTION, order, action)."""
+_WAKE: Final = -1
+"""Marks a queue entry as (when, device, _WAKE)."""
+
+
+class Device(Station):
+    """A machine, and the node on it while one runs."""
+
+    __slots__ = (
+        "agenda",
+        "backlog",
+        "calls",
+        "clock_s",
+        "leaving",
+        "memory",
+        "model",
+        "observer",
+        "router",
+        "settings",
+        "starts",
+        "state",
+        "wakes_at",
+        "wire",
+    )
+    agenda: Agenda
+    model: Published
+    router: Router
+    wire: SimWire
+
+    def __init__(self, index: int, settings: Settings) -> None:
+        super().__init__(index, settings.name, settings.kind)
+        self.settings = settings
+        self.observer: Observer | None = None
+        self.memory = b""
+        self.state: Literal["down", "running", "paused"] = "down"
+        self.leaving = False
+        self.starts = 0
+        self.clock_s = 0.0
+        """How far this node's clock is ahead of the network's."""
+        self.wakes_at = inf
+        self.backlog: list[Packet] = []
+        self.calls: list[Callable[[Router], None]] = []
+        """What its app has asked of it during a pause."""
+
+
+class Network(Medium):
+    """Devices, with all that can happen to them. A fault that does not apply does nothing."""
+
+    def __init__(
+        self,
+        city: CityMap,
+        router: RouterFactory,
+        *,
+        seed: int = 1,
+        links: Links = "city",
+        now: float = 0.0,
+    ) -> None:
+        super().__init__(links, now)
+        self.city, self.seed = city, seed
+        self.devices: list[Device] = []
+        self._router = router
+        self._order = count()
+
+    def add(self, settings: Settings, dialable: bool = True) -> Device:
+        """A device that is down. Its address here takes the place of the one in `settings`."""
+        device = Device(len(self.devices), settings)
+        self.devices.append(device)
+        self.attach(device, dialable)
+        return device
+
+    def move(self, device: Device, address: Address | None = None) -> None:
+        """Change its address. A running node is not told, and a restarted one advertises it."""
+        self.attach(device, device.nat is None, address)
+
+    def start(self, device: Device, router: RouterFactory | None = None) -> None:
+        """Start its node, with `device.model` and `device.memory`. A running one is killed."""
+        self.kill(device)
+        device.starts += 1
+        seed = f"{self.seed}/{device.name}/{device.starts}"
+        random = Random(seed)
+        device.reseed(seed + "/links")
+        device.clock_s = _UPTIME_S * (1 + random.random())
+        device.agenda = Agenda(self.now + device.clock_s)
+        device.wire = SimWire(self, device, device.agenda, count(device.starts << 32))
+        device.state = "running"
+        settings = replace(device.settings, address=device.address if device.nat is None else None)
+        host = Host(
+            settings,
+            self.city,
+            device.model,
+            device.agenda,
+            device.wire,
+            random,
+            device.memory,
+            device.observer,
+        )
+        device.router = (router or self._router)(host)
+        self._set_alarm(device)
+
+    def kill(self, device: Device) -> None:
+        if device.state == "down":
+            return
+        if not device.leaving:
+            device.memory = device.router.memory()
+        device.state, device.leaving, device.wakes_at = "down", False, inf
+        device.backlog, device.calls = [], []
+        del device.router, device.wire, device.agenda
+
+    def leave(self, device: Device) -> None:
+        self.resume(device)
+        if device.state == "down" or device.leaving:
+            return
+        device.memory, device.leaving = device.router.memory(), True
+        self.call(device, lambda router: router.leave())
+        life = device.starts
+        self.at(self.now + GOODBYE_S, lambda: self.kill(device) if device.starts == life else None)
+
+    def pause(self, device: Device) -> None:
+        if device.state == "running":
+            device.state, device.wakes_at = "paused", inf
+
+    def resume(self, device: Device) -> None:
+        """An event loop may turn to its timers or its sockets first, so either can happen here."""
+        if device.state != "paused":
+            return
+        device.state = "running"
+        now = device.agenda.now = self.now + device.clock_s
+        if device.uniform() < 0.5:
+            device.agenda.run(now)
+        backlog, calls, device.backlog, device.calls = device.backlog, device.calls, [], []
+        for packet in backlog:
+            device.router.behind(self.now - packet[0])
+            device.wire.receive(self.devices[packet[2]], packet)
+        device.router.behind(0.0)
+        for call in calls:
+            call(device.router)
+        self._set_alarm(device)
+
+    def call(self, device: Device, action: Callable[[Router], None]) -> None:
+        """Call into its router: now, on resuming if it is paused, or never if it is down."""
+        if device.state == "running":
+            device.agenda.now = self.now + device.clock_s
+            action(device.router)
+            self._set_alarm(device)
+        elif device.state == "paused":
+            device.calls.append(action)
+
+    def at(self, when: float, action: Callable[[], object]) -> None:
+        heappush(self.queue, (max(when, self.now), _ACTION, next(self._order), action))
+
+    def inject(self, packets: Iterable[Packet]) -> None:
+        """Take in packets that another process's devices sent."""
+        for packet in packets:
+            heappush(self.queue, packet)
+
+    def run_until(self, end: float) -> None:
+        """Do all that is due before `end`."""
+        queue, devices, admits = self.queue, self.devices, self.admits
+        while queue and queue[0][0] < end:
+            entry = heappop(queue)
+            now = self.now = entry[0]
+            if entry[1] == _ACTION:
+                entry[3]()
+                continue
+            device = devices[entry[1]]
+            try:
+                if entry[2] == _WAKE:
+                    if now != device.wakes_at:
+                        continue
+                    device.wakes_at = inf
+                    device.agenda.run(now + device.clock_s)
+                elif device.state == "down" or not admits(devices[entry[2]], device, entry):
+                    continue
+                elif device.state == "paused":
+                    if len(device.backlog) < SOCKET_PACKETS:
+                        device.backlog.append(entry)
+                    continue
+                else:
+                    device.agenda.now = now + device.clock_s
+                    device.wire.receive(devices[entry[2]], entry)
+            except Exception as error:
+                error.add_note(f"on {device.name} at {now:.4f} s, with seed {self.seed}")
+                raise
+            self._set_alarm(device)
+        self.now = max(self.now, end)
+
+    def _set_alarm(self, device: Device) -> None:
+        when = device.agenda.due() - device.clock_s + _ROUNDING_S
+        if when < device.wakes_at and device.state == "running":
+            device.wakes_at = max(when, self.now)
+            heappush(self.queue, (device.wakes_at, device.index, _WAKE))

@@ -1,0 +1,286 @@
+"""A few named nodes with given confidences, for tests that read as stories.
+
+    story = Story(Peer)
+    story.fog("depot")
+    story.phone("ann", knows={story.context(7): 0.8})
+    story.phone("bob", dialable=False)
+    story.settle()
+    assert story.ask("bob", story.context(7)).node == "ann"
+
+Every question is also held to two promises: one reply from its node, and no loops.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any
+
+import msgspec
+
+from hivewise.lab.citylinks import Links
+from hivewise.lab.sim.app import Question, ask
+from hivewise.lab.sim.medium import Conditions
+from hivewise.lab.sim.network import Device, Network
+from hivewise.links.wire import Address
+from hivewise.model.citymap import ZONE_M, CityMap, Segment
+from hivewise.model.context import Context, Weather, context_of, slot_of
+from hivewise.model.estimate import Estimate
+from hivewise.routing.interface import (
+    DEFAULT_CAPACITY,
+    NEW_NETWORK_S,
+    Kind,
+    Observer,
+    Outcome,
+    RouterFactory,
+    Settings,
+    Status,
+)
+
+
+def grid_city(side: int = 16) -> CityMap:
+    """Segments 0 to side² - 1, row by row, four to a zone."""
+    step_m = ZONE_M / 2
+    return CityMap(
+        Segment(n, n, n + 1, (n % side + 0.5) * step_m, (n // side + 0.5) * step_m, step_m, 20.0)
+        for n in range(side * side)
+    )
+
+
+@dataclass(slots=True)
+class GivenModel:
+    version: int = 1
+    estimates: dict[Context, Estimate] = field(default_factory=dict)
+
+    def publish(self, confidences: Mapping[Context, float]) -> None:
+        """A confidence of 0 withdraws the context."""
+        self.version += 1
+        for context, confidence in confidences.items():
+            if confidence:
+                self.estimates[context] = Estimate(60.0, 45.0, 80.0, confidence, 12, 0.05, -1.0)
+            else:
+                self.estimates.pop(context, None)
+
+
+@dataclass(slots=True)
+class Asked:
+    """A question, and its reply once that has come."""
+
+    asked_s: float
+    hop_limit: int
+    outcome: Outcome = field(default_factory=lambda: Outcome([]))
+    wait_s: float | None = None
+    visits: list[str] = field(default_factory=list)
+    """Every node that received it, by that node's own account."""
+
+    @property
+    def node(self) -> str | None:
+        """Who answered."""
+        return None if self.outcome.answer is None else self.outcome.answer.node
+
+    @property
+    def degraded(self) -> bool:
+        return self.outcome.answer is not None and self.outcome.reason is not None
+
+
+class _Witness(Observer):
+    def __init__(self, story: "Story", name: str) -> None:
+        self._story, self._name = story, name
+
+    def visited(self, query_id: int, served: bool | None) -> None:
+        asked = self._story.asked[query_id]
+        asked.visits.append(self._name)
+        self._story.served[self._name] += bool(served)
+        if asked.visits.count(self._name) > 1 or len(asked.visits) > asked.hop_limit + 1:
+            raise AssertionError(f"query {query_id} looped or went too far: {asked.visits}")
+
+    def sent(self, to: str, message: msgspec.Struct) -> None:
+        if self._story.on_sent is not None:
+            self._story.on_sent(self._name, to, message)
+
+
+class Story:
+    def __init__(
+        self,
+        router: RouterFactory,
+        *,
+        seed: int = 1,
+        links: Links = "city",
+        city: CityMap | None = None,
+    ) -> None:
+        self.network = Network(city or grid_city(), router, seed=seed, links=links)
+        self.random = Random(seed)
+        self.devices: dict[str, Device] = {}
+        self.models: dict[str, GivenModel] = {}
+        self.asked: dict[int, Asked] = {}
+        self.served: Counter[str] = Counter()
+        """How many queries each node has served for others."""
+        self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
+        """Sees each message's sender, receiver and contents."""
+
+    @property
+    def now(self) -> float:
+        return self.network.now
+
+    @staticmethod
+    def context(segment: int, hour: int = 8, weather: Weather = "clear") -> Context:
+        return context_of(segment, slot_of("weekday", hour, weather))
+
+    def trace(self) -> None:
+        """Print every message from now on."""
+        self.on_sent = lambda by, to, message: print(f"{self.now:9.4f} {by} -> {to} {message}")
+
+    def add(
+        self,
+        name: str,
+        kind: Kind,
+        knows: Mapping[Context, float] | None = None,
+        *,
+        capacity: int | None = None,
+        dialable: bool = True,
+        relay: bool = True,
+        lease_s: float = 1.0,
+        seeds: Sequence[str] | None = None,
+        start: bool = True,
+    ) -> Device:
+        """By default it joins through the first three dialable nodes; the first founds."""
+        if seeds is None:
+            seeds = [d.name for d in self.network.devices if d.nat is None][:3]
+        addresses = [self.devices[seed].address for seed in seeds]
+        capacity = capacity or DEFAULT_CAPACITY[kind]
+        settings = Settings(name, kind, capacity, None, addresses, relay, lease_s)
+        device = self.devices[name] = self.network.add(settings, dialable)
+        device.model = self.models[name] = GivenModel()
+        self.models[name].publish(knows or {})
+        device.observer = _Witness(self, name)
+        if start:
+            self.start(name)
+        return device
+
+    def fog(self, name: str, knows: Mapping[Context, float] | None = None, **more: Any) -> Device:
+        return self.add(name, "fog", knows, **more)
+
+    def phone(self, name: str, knows: Mapping[Context, float] | None = None, **more: Any) -> Device:
+        return self.add(name, "phone", knows, **more)
+
+    def run(self, seconds: float) -> None:
+        self.network.run_until(self.now + seconds)
+
+    def run_until(self, holds: Callable[[], object], within_s: float, step_s: float = 0.1) -> float:
+        """How long it took for a condition to hold. Raises if that is over `within_s`."""
+        began = self.now
+        while not holds():
+            if self.now - began > within_s:
+                raise AssertionError(f"still not so after {within_s} s; {self._unsettled()=}")
+            self.run(step_s)
+        return self.now - began
+
+    def settle(self, within_s: float = 60.0) -> float:
+        """Run until the network is no longer new and every running node is settled."""
+        return self.run_until(
+            lambda: self.now > NEW_NETWORK_S and not self._unsettled(), within_s, step_s=0.5
+        )
+
+    def _unsettled(self) -> list[str]:
+        running = (d.name for d in self.network.devices if d.state == "running" and not d.leaving)
+        return [name for name in running if not self.status(name).settled]
+
+    def status(self, name: str) -> Status:
+        device = self.devices[name]
+        if device.state == "running":
+            device.agenda.now = self.now + device.clock_s
+        return device.router.status()
+
+    def send(
+        self,
+        name: str,
+        context: Context,
+        deadline_s: float = 0.4,
+        hop_limit: int = 8,
+        explain: bool = False,
+    ) -> Asked:
+        """Ask without waiting. The result fills in as the story runs."""
+        query_id, asked = self.random.getrandbits(63), Asked(self.now, hop_limit)
+        self.asked[query_id] = asked
+
+        def on_reply(_: Question, outcome: Outcome) -> None:
+            asked.outcome, asked.wait_s = outcome, self.now - asked.asked_s
+
+        asker = self.devices[name]
+        ask(
+            self.network,
+            Question(query_id, asker, context, on_reply, deadline_s, hop_limit, explain),
+        )
+        return asked
+
+    def ask(self, name: str, context: Context, **more: Any) -> Asked:
+        """Ask, and run until the reply."""
+        asked = self.send(name, context, **more)
+        while asked.wait_s is None:
+            self.run(0.005)
+        return asked
+
+    def load(
+        self, askers: Sequence[str], contexts: Sequence[Context], rate: float, seconds: float
+    ) -> list[Asked]:
+        """Ask at random at a steady rate, and run until every reply is in."""
+        asked = []
+        for _ in range(round(rate * seconds)):
+            asked.append(self.send(self.random.choice(askers), self.random.choice(contexts)))
+            self.run(1 / rate)
+        self.run(0.4)
+        return asked
+
+    def publish(self, name: str, confidences: Mapping[Context, float]) -> None:
+        """A new version of its model. A confidence of 0 withdraws the context."""
+        self.models[name].publish(confidences)
+        self.network.call(self.devices[name], lambda router: router.published(list(confidences)))
+
+    def start(self, name: str, memory: bytes | None = None) -> None:
+        """With `memory`, from that older copy of its disk."""
+        device = self.devices[name]
+        self.network.kill(device)
+        if memory is not None:
+            device.memory = memory
+        self.network.start(device)
+
+    def wipe(self, name: str) -> None:
+        """Start it with an empty disk."""
+        self.network.kill(self.devices[name])
+        self.devices[name].model = self.models[name] = GivenModel(self.models[name].version + 1)
+        self.start(name, memory=b"")
+
+    def kill(self, *names: str) -> None:
+        for device in self._named(names):
+            self.network.kill(device)
+
+    def leave(self, *names: str) -> None:
+        for device in self._named(names):
+            self.network.leave(device)
+
+    def pause(self, *names: str) -> None:
+        for device in self._named(names):
+            self.network.pause(device)
+
+    def resume(self, *names: str) -> None:
+        for device in self._named(names):
+            self.network.resume(device)
+
+    def partition(self, *names: str) -> Callable[[], None]:
+        """Cut these off from the rest. Returns what heals it."""
+        return self.network.partition(self._named(names))
+
+    def cut(self, senders: Iterable[str], receivers: Iterable[str]) -> Callable[[], None]:
+        """A one-way cut. Returns what mends it."""
+        return self.network.cut(self._named(senders), self._named(receivers))
+
+    def impair(self, *names: str, **conditions: float) -> None:
+        """Set these nodes' `Conditions`. With none, they are healthy again."""
+        for device in self._named(names):
+            device.conditions = Conditions(**conditions) if conditions else None
+
+    def move(self, name: str, address: Address | None = None) -> None:
+        self.network.move(self.devices[name], address)
+
+    def _named(self, names: Iterable[str]) -> list[Device]:
+        return [self.devices[name] for name in names]
