@@ -1,0 +1,53 @@
+"""One trip along one segment. It never leaves the device that made it."""
+
+from datetime import datetime
+from typing import Final, TypeAlias
+
+import msgspec
+
+from hivewise.model.context import WEATHERS, Context, Weather, context_of, slot_of
+
+MIN_SECONDS: Final = 0.001
+MAX_SECONDS: Final = 86_400
+MAX_ID_BYTES: Final = 128
+
+Sample: TypeAlias = tuple[Context, int, float]
+"""All that the model needs of an observation: its context, its date's ordinal and its seconds."""
+
+
+def slot_at(time: datetime, weather: Weather) -> int:
+    """The slot of a time on the city's clock."""
+    return slot_of("weekend" if time.weekday() >= 5 else "weekday", time.hour, weather)
+
+
+class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+    """Raises ValueError, naming the cause, rather than hold something that cannot be stored."""
+
+    segment: int
+    time: datetime
+    """On the city's clock, so with no zone."""
+    weather: Weather
+    seconds: float
+    id: str | None = None
+    """Makes a retry harmless: an id is stored once."""
+
+    def __post_init__(self) -> None:
+        if not -(2**63) <= self.segment < 2**63:
+            raise ValueError(f"segment {self.segment} does not fit in 64 bits")
+        if self.time.tzinfo is not None:
+            raise ValueError(f"time {self.time} must first be converted to the city's clock")
+        if self.weather not in WEATHERS:
+            raise ValueError(f"weather {self.weather!r} is not one of {', '.join(WEATHERS)}")
+        if not MIN_SECONDS <= self.seconds <= MAX_SECONDS:
+            raise ValueError(
+                f"seconds must be from {MIN_SECONDS} to {MAX_SECONDS}, not {self.seconds}"
+            )
+        if self.id is not None and not 0 < len(self.id.encode()) <= MAX_ID_BYTES:
+            raise ValueError(f"id must be 1 to {MAX_ID_BYTES} bytes long")
+
+    @property
+    def context(self) -> Context:
+        return context_of(self.segment, slot_at(self.time, self.weather))
+
+    def sample(self) -> Sample:
+        return self.context, self.time.toordinal(), self.seconds

@@ -1,0 +1,189 @@
+"""A device's model, and the rules for what it may publish.
+
+A context is published from 3 observations on, and moves only by 3 or more that count. Until then
+they wait, and affect nothing. No method but `apply` changes a model: the others return a
+`Publication`, which the caller stores first, so that a restart cannot publish a smaller step.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping
+from datetime import date
+from math import log
+from typing import Final, Self, TypeVar
+
+import msgspec
+
+from hivewise.model.confidence import estimate
+from hivewise.model.context import Context, split
+from hivewise.model.estimate import Estimate
+from hivewise.model.observation import Sample
+from hivewise.model.posterior import STEP, Evidence, Trip, absorb, credible
+
+_USUAL_VARIANCE: Final = 0.2**2  # of log times in a context, before a device knows better
+_USUAL_WEIGHT: Final = 10
+_MOST_SAY: Final = 10  # observations' worth that one context has in its device's prior
+_NO_EVIDENCE: Final = Evidence()
+_T = TypeVar("_T")
+
+
+class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """All that a model holds about one context."""
+
+    evidence: Evidence = _NO_EVIDENCE
+    prior: float = 0.0
+    """The device's usual variance at the last step. Fixed, so other contexts cannot move this."""
+    waiting: tuple[Trip, ...] = ()
+
+
+class Pool(msgspec.Struct, frozen=True, gc=False):
+    """How much trips vary in this device's published contexts: the prior for its next step."""
+
+    squares: float = _USUAL_WEIGHT * _USUAL_VARIANCE
+    freedom: float = _USUAL_WEIGHT
+
+    @property
+    def variance(self) -> float:
+        return self.squares / self.freedom
+
+    def plus(self, contexts: Iterable[Evidence], sign: int = 1) -> "Pool":
+        squares, freedom = self.squares, self.freedom
+        for evidence in contexts:
+            if own := evidence.freedom:
+                say = sign * min(own, _MOST_SAY)
+                squares += say * evidence.squares / own
+                freedom += say
+        return Pool(squares, freedom)
+
+
+class Publication(msgspec.Struct, frozen=True):
+    """Store it, then apply it, then tell the router."""
+
+    version: int
+    """The same as before if no estimate changed."""
+    estimates: dict[Context, Estimate | None]
+    """The contexts that changed. None withdraws one."""
+    cells: dict[Context, Cell | None]
+    today: date
+    pool: Pool
+    private: Callable[[int], bool]
+
+
+class Snapshot:
+    """What a model has published, and nothing else. Implements `Published`."""
+
+    __slots__ = ("estimates", "version")
+
+    def __init__(self, version: int, estimates: dict[Context, Estimate]) -> None:
+        self.version = version
+        self.estimates = estimates
+
+    def apply(self, publication: Publication) -> None:
+        self.version = publication.version
+        _update(self.estimates, publication.estimates)
+
+
+def nowhere(segment: int) -> bool:
+    return False
+
+
+class Model(Snapshot):
+    """Each `version` given to it must be new for this node. `private` tells of a segment."""
+
+    __slots__ = ("cells", "pool", "private", "today")
+
+    def __init__(
+        self,
+        today: date,
+        version: int = 0,
+        cells: dict[Context, Cell] | None = None,
+        private: Callable[[int], bool] = nowhere,
+    ) -> None:
+        super().__init__(version, {})
+        self.today, self.private = today, private
+        self.cells = cells or {}
+        self.pool = Pool()
+        self.apply(self.review(today, version))
+
+    @classmethod
+    def from_history(cls, samples: Iterable[Sample], today: date, version: int = 1) -> Self:
+        model = cls(today)
+        model.apply(model.learn(samples, version))
+        return model
+
+    def learn(self, samples: Iterable[Sample], version: int) -> Publication:
+        today = self.today.toordinal()
+        arrived: defaultdict[Context, list[Trip]] = defaultdict(list)
+        for context, day, seconds in samples:
+            # A wrong date far ahead must not make every real trip look old.
+            arrived[context].append((min(day, today), log(seconds)))
+
+        cells: dict[Context, Cell | None] = {}
+        steps: dict[Context, tuple[Evidence, list[Trip]]] = {}
+        for context, trips in arrived.items():
+            cell = self.cells.get(context, _EMPTY)
+            trips += cell.waiting
+            if len(trips) >= STEP and len(counted := credible(trips)) >= STEP:
+                steps[context] = cell.evidence, counted
+            else:
+                cells[context] = Cell(cell.evidence, cell.prior, tuple(trips))
+
+        prior = self.pool.variance
+        grown = {context: absorb(old, trips, prior) for context, (old, trips) in steps.items()}
+        shared = [context for context in steps if not self.private(split(context)[0])]
+        pool = self.pool.plus([grown[c] for c in shared]).plus([steps[c][0] for c in shared], -1)
+        prior = pool.variance
+        cells.update((context, Cell(evidence, prior)) for context, evidence in grown.items())
+        estimates: dict[Context, Estimate | None] = {
+            context: estimate(grown[context], prior, today) for context in shared
+        }
+        version = version if estimates else self.version
+        return Publication(version, estimates, cells, self.today, pool, self.private)
+
+    def review(
+        self,
+        today: date,
+        version: int,
+        *,
+        private: Callable[[int], bool] | None = None,
+        replace: Mapping[Context, Cell | None] | None = None,
+    ) -> Publication:
+        """Goes over every context: for a new day, other private segments or erased contexts."""
+        private, replace, day = private or self.private, replace or {}, today.toordinal()
+        shared = {
+            context: cell
+            for context, cell in {**self.cells, **replace}.items()
+            if cell and cell.evidence.count and not private(split(context)[0])
+        }
+        estimates: dict[Context, Estimate | None] = {
+            context: None for context in self.estimates if context not in shared
+        }
+        for context, cell in shared.items():
+            if (new := estimate(cell.evidence, cell.prior, day)) != self.estimates.get(context):
+                estimates[context] = new
+        pool = Pool().plus(cell.evidence for cell in shared.values())
+        version = version if estimates else self.version
+        return Publication(version, estimates, dict(replace), today, pool, private)
+
+    def apply(self, publication: Publication) -> None:
+        super().apply(publication)
+        _update(self.cells, publication.cells)
+        self.today, self.pool = publication.today, publication.pool
+        self.private = publication.private
+
+    def snapshot(self) -> Snapshot:
+        return Snapshot(self.version, dict(self.estimates))
+
+    def keep_learning(self, contexts: Collection[Context]) -> None:
+        """Frees most of the memory of a model that will only ever `learn`, and only of these."""
+        self.cells = {c: cell for c, cell in self.cells.items() if c in contexts}
+
+
+_EMPTY: Final = Cell()
+
+
+def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:
+    for context, value in changes.items():
+        if value is None:
+            held.pop(context, None)
+        else:
+            held[context] = value
