@@ -1,0 +1,277 @@
+"""One link: casts that may be lost, a stream that may not, and the sense that the peer is there.
+
+A payload is one of
+
+    CAST  0, messages                 a MessagePack array
+    DATA  1, number, stamp, bytes     a chunk of the stream; an empty one is a probe
+    ACK   2, number, stamp, next      that chunk arrived, as did all before `next`
+"""
+
+from struct import Struct
+from typing import TYPE_CHECKING, Any, Final
+
+import msgspec
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.links.wire import MAX_PAYLOAD, Session
+
+if TYPE_CHECKING:
+    from hivewise.links.endpoint import Endpoint
+
+_DATA: Final = Struct("!BIH")
+_ACK: Final = Struct("!BIHI")
+_CHUNK_BYTES: Final = MAX_PAYLOAD - _DATA.size
+_WINDOW: Final = 16
+MAX_MESSAGE_BYTES: Final = 8 << 20
+MAX_BACKLOG_BYTES: Final = 64 << 20
+SUSPECT_TRIES: Final = 3
+DEAD_S: Final = 8.0
+_DEAD_TRIES: Final = 8
+"""Tries are made only while this node runs, so its own stall cannot condemn a neighbour."""
+
+
+class Link:
+    __slots__ = (
+        "_acked",
+        "_backlog",
+        "_early",
+        "_endpoint",
+        "_expected",
+        "_flight",
+        "_inbox",
+        "_numbered",
+        "_timer",
+        "_tries",
+        "heard_at",
+        "name",
+        "open",
+        "opened_at",
+        "rtt_s",
+        "session",
+        "suspect_since",
+    )
+
+    def __init__(self, endpoint: "Endpoint[Any]", session: Session) -> None:
+        self._endpoint = endpoint
+        self.session = session
+        self.name = session.name
+        self.open = True
+        self.opened_at = self.heard_at = endpoint.agenda.now
+        self.rtt_s = 0.09
+        self.suspect_since: float | None = None
+        """Set while the peer owes a sign of life."""
+        self._numbered = self._acked = self._expected = self._tries = 0
+        self._timer: Timer | None = None
+        # Most links are idle, so these exist only while they hold something.
+        self._backlog: bytearray | None = None
+        self._flight: dict[int, tuple[float, bytes]] | None = None
+        self._early: dict[int, bytes] | None = None
+        self._inbox: bytearray | None = None
+
+    @property
+    def resend_s(self) -> float:
+        return max(1.5 * self.rtt_s, 0.03)
+
+    @property
+    def drained(self) -> bool:
+        """Whether the peer has all that was sent on the stream."""
+        return not self._backlog and not self._flight
+
+    def cast(self, message: msgspec.Struct) -> bytes:
+        """Send once. Returns the encoded message, for `recast`."""
+        endpoint = self._endpoint
+        if endpoint.tap is not None:
+            endpoint.tap(self.name, message)
+        body = endpoint.encode(message)
+        self.recast(body)
+        return body
+
+    def recast(self, body: bytes) -> None:
+        if len(body) > MAX_PAYLOAD - 4:
+            self._enqueue(body)
+        elif (corked := self._endpoint.corked) is None:
+            self.session.send(b"\x00\x91" + body)
+        elif self in corked:
+            corked[self].append(body)
+        else:
+            corked[self] = [body]
+
+    def cast_together(self, bodies: list[bytes]) -> None:
+        start, size = 0, 4
+        for index, body in enumerate(bodies):
+            if size + len(body) > MAX_PAYLOAD:
+                self._cast_array(bodies[start:index])
+                start, size = index, 4
+            size += len(body)
+        self._cast_array(bodies[start:])
+
+    def _cast_array(self, bodies: list[bytes]) -> None:
+        self.session.send(b"\x00\xdc" + len(bodies).to_bytes(2) + b"".join(bodies))
+
+    def send(self, message: msgspec.Struct) -> None:
+        """Deliver once and in order, unless the link ends first."""
+        endpoint = self._endpoint
+        if endpoint.tap is not None:
+            endpoint.tap(self.name, message)
+        self._enqueue(endpoint.encode(message))
+
+    def probe(self) -> None:
+        """Ask for a sign of life."""
+        if self.open and self.drained:
+            self._launch(b"")
+
+    def suspect(self) -> None:
+        """Count the peer as silent until it is next heard."""
+        if self.open and self.suspect_since is None:
+            self.suspect_since = self._endpoint.agenda.now
+            self.probe()
+            self._endpoint.owner.suspected(self)
+
+    def measured(self, rtt_s: float) -> None:
+        self.rtt_s += (min(rtt_s, 1.0) - self.rtt_s) * 0.2
+
+    def receive(self, payload: bytes) -> None:
+        endpoint = self._endpoint
+        self.heard_at = endpoint.agenda.now
+        if self.suspect_since is not None and self.open:
+            self.suspect_since = None
+            endpoint.owner.recovered(self)
+        kind = payload[0] if payload else None
+        if kind == 0:
+            try:
+                messages = endpoint.decode_many(payload[1:])
+            except (msgspec.MsgspecError, UnicodeError, RecursionError):
+                endpoint.malformed += 1
+                return
+            for message in messages:
+                if self.open:
+                    endpoint.handlers[type(message)](self, message)
+        elif kind == 1 and len(payload) >= _DATA.size:
+            self._on_data(payload)
+        elif kind == 2 and len(payload) == _ACK.size:
+            self._on_ack(payload)
+        else:
+            endpoint.malformed += 1
+
+    def lost(self) -> None:
+        self._endpoint.drop(self)
+
+    def release(self) -> None:
+        """Free the session. Only the endpoint calls this."""
+        cancel(self._timer)
+        self._backlog = self._flight = self._early = self._inbox = self._timer = None
+        self.session.close()
+
+    def _enqueue(self, body: bytes) -> None:
+        if not self.open:
+            return
+        agenda = self._endpoint.agenda
+        if self._backlog is None:
+            self._backlog = bytearray()
+            agenda.at(agenda.now, self._fill_window)  # later, so that a burst shares packets
+        self._backlog += len(body).to_bytes(4) + body
+
+    def _fill_window(self) -> None:
+        backlog = self._backlog
+        while backlog and self._numbered < self._acked + _WINDOW:
+            self._launch(bytes(backlog[:_CHUNK_BYTES]))
+            del backlog[:_CHUNK_BYTES]
+        if not backlog:
+            self._backlog = None
+
+    def _launch(self, chunk: bytes) -> None:
+        self._transmit(self._numbered, chunk)
+        self._numbered += 1
+        if self._timer is None:
+            agenda = self._endpoint.agenda
+            self._tries = 1
+            self._timer = agenda.at(agenda.now + self.resend_s, self._resend)
+
+    def _transmit(self, number: int, chunk: bytes) -> None:
+        now = self._endpoint.agenda.now
+        if self._flight is None:
+            self._flight = {}
+        self._flight[number] = now, chunk
+        self.session.send(_DATA.pack(1, number, int(now * 1000) & 0xFFFF) + chunk)
+
+    def _resend(self) -> None:
+        agenda = self._endpoint.agenda
+        silent_s = agenda.now - self.heard_at
+        if self._tries >= SUSPECT_TRIES and silent_s > SUSPECT_TRIES * self.resend_s:
+            self.suspect()
+        if self._given_up(agenda.now):
+            self._endpoint.drop(self)
+            return
+        overdue = agenda.now - 0.9 * self.resend_s
+        late = [(n, chunk) for n, (at, chunk) in (self._flight or {}).items() if at <= overdue]
+        for number, chunk in late[: 1 if self._tries > 1 else _WINDOW]:
+            self._transmit(number, chunk)
+        self._tries += 1
+        backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)
+        self._timer = agenda.at(agenda.now + min(self.resend_s * backoff, 0.7), self._resend)
+
+    def _given_up(self, now: float) -> bool:
+        if not self.open:
+            return self._tries > SUSPECT_TRIES
+        if len(self._backlog or b"") > MAX_BACKLOG_BYTES or self._tries > 5 * _DEAD_TRIES:
+            return True  # it may still be heard, but it does not hear us
+        since = self.suspect_since
+        return since is not None and self._tries >= _DEAD_TRIES and now - since > DEAD_S
+
+    def _on_ack(self, payload: bytes) -> None:
+        _, number, stamp, following = _ACK.unpack(payload)
+        flight = self._flight
+        if not flight:
+            return
+        rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
+        if self._acked:
+            self.measured(rtt_s)
+        else:
+            self.rtt_s = min(rtt_s, 0.2)
+        flight.pop(number, None)
+        for earlier in range(self._acked, min(following, self._numbered)):
+            flight.pop(earlier, None)
+        self._acked = min(flight, default=self._numbered)
+        self._tries = 1
+        if not flight:
+            cancel(self._timer)
+            self._flight = self._timer = None
+        self._fill_window()
+        if not self.open and self.drained:
+            self.release()
+
+    def _on_data(self, payload: bytes) -> None:
+        _, number, stamp = _DATA.unpack_from(payload)
+        if number >= self._expected + _WINDOW:
+            self._endpoint.malformed += 1
+            return
+        early = self._early or {}
+        if number >= self._expected:
+            early[number] = payload[_DATA.size :]
+        inbox = self._inbox or bytearray()
+        while self._expected in early:
+            inbox += early.pop(self._expected)
+            self._expected += 1
+        self._early = early or None
+        self.session.send(_ACK.pack(2, number, stamp, self._expected))
+        self._deliver(inbox)
+        self._inbox = inbox if inbox and self.open else None
+
+    def _deliver(self, inbox: bytearray) -> None:
+        endpoint = self._endpoint
+        while self.open and len(inbox) >= 4:
+            end = 4 + int.from_bytes(inbox[:4])
+            if end > MAX_MESSAGE_BYTES:
+                endpoint.malformed += 1
+                endpoint.drop(self)
+                return
+            if len(inbox) < end:
+                return
+            body = inbox[4:end]
+            del inbox[:end]
+            try:
+                message = endpoint.decode(body)
+            except (msgspec.MsgspecError, UnicodeError, RecursionError):
+                endpoint.malformed += 1  # perhaps a later release's message: skip it
+            else:
+                endpoint.handlers[type(message)](self, message)
