@@ -1,0 +1,153 @@
+"""`hivewise ca`: create an authority, and enrol, renew and revoke devices."""
+
+import json
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+
+from hivewise.links import authority as ca
+from hivewise.links.certs import (
+    AUTHORITY_FILE,
+    KEY_FILE,
+    REVOKED_FILE,
+    CertificateError,
+    Credentials,
+    Identity,
+    date_text,
+    read_identities,
+)
+
+REQUEST_FILE: Final = "device.csr"
+
+app = typer.Typer(help="Create an authority, and enrol, renew and revoke devices.")
+
+AuthorityFolder = Annotated[Path, typer.Argument(help="The authority's folder.")]
+Name = Annotated[str, typer.Argument(help="The device's name: up to 64 bytes, with no spaces.")]
+Days = Annotated[int, typer.Option(min=1, max=ca.MAX_DAYS, help="How long it stays valid.")]
+
+
+@contextmanager
+def _errors_reported() -> Iterator[None]:
+    try:
+        yield
+    except (CertificateError, OSError) as error:
+        typer.echo(f"error: {error}", err=True)
+        raise typer.Exit(1) from None
+
+
+@app.command()
+def create(authority: AuthorityFolder, days: Days = ca.AUTHORITY_DAYS) -> None:
+    """Create an authority. Whoever can read its folder can enrol devices."""
+    with _errors_reported():
+        made = ca.Authority.create(authority, days=days).identity
+    typer.echo(f"Created {made.name} in {authority}, valid until {date_text(made.expires_at)}.")
+
+
+@app.command()
+def request(
+    name: Name,
+    credentials: Annotated[Path, typer.Argument(help="The device's credentials folder.")],
+) -> None:
+    """On the device: make its private key, and a request to send to the authority."""
+    with _errors_reported():
+        ca.refuse_existing(credentials, KEY_FILE, REQUEST_FILE)
+        key = ca.new_key()
+        signing_request = ca.make_request(key, name)
+        credentials.mkdir(mode=0o700, parents=True, exist_ok=True)
+        ca.write_new(credentials / KEY_FILE, key, secret=True)
+        ca.write_new(credentials / REQUEST_FILE, signing_request)
+    typer.echo(f"Send {credentials / REQUEST_FILE} to the authority. {KEY_FILE} stays here.")
+
+
+@app.command()
+def enrol(
+    authority: AuthorityFolder,
+    request: Annotated[Path, typer.Argument(help=f"The device's {REQUEST_FILE}.")],
+    out: Annotated[Path, typer.Argument(help="A folder for the files that go back to it.")],
+    name: Annotated[str | None, typer.Option(help="Instead of the name that it asks for.")] = None,
+    days: Days = ca.DEVICE_DAYS,
+) -> None:
+    """Sign a device's request."""
+    with _errors_reported():
+        ca.refuse_existing(out, *ca.HANDED_OVER)
+        signer = ca.Authority(authority)
+        certificate = signer.enrol(request.read_bytes(), name=name, days=days)
+        signer.hand_over(certificate, out)
+    typer.echo(f"Enrolled {_term(certificate)}.")
+    typer.echo(f"Put {', '.join(ca.HANDED_OVER)} from {out} beside its {KEY_FILE}.")
+
+
+@app.command()
+def renew(
+    authority: AuthorityFolder,
+    name: Name,
+    out: Annotated[Path, typer.Argument(help="A new file, to replace the device's device.pem.")],
+    days: Days = ca.DEVICE_DAYS,
+) -> None:
+    """Sign a fresh certificate for the key that a device already has."""
+    with _errors_reported():
+        ca.refuse_existing(out.parent, out.name)
+        certificate = ca.Authority(authority).renew(name, days=days)
+        ca.write_new(out, certificate)
+    typer.echo(f"Renewed {_term(certificate)}, in {out}.")
+
+
+@app.command()
+def revoke(
+    authority: AuthorityFolder,
+    names: Annotated[list[str], typer.Argument(help="The devices to shut out, for good.")],
+) -> None:
+    """Revoke devices, and sign a new revocation list."""
+    with _errors_reported():
+        ca.Authority(authority).revoke(*names)
+    typer.echo(f"Revoked {' '.join(names)}.")
+    typer.echo(f"A node shuts them out once it has loaded {authority / REVOKED_FILE}.")
+
+
+@app.command()
+def show(
+    folder: Annotated[Path, typer.Argument(help="An authority's folder, or a device's.")],
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+) -> None:
+    """List what an authority has signed, or check a device's credentials (exit 1 if unusable)."""
+    now = time.time()
+    fault = None
+    with _errors_reported():
+        if (folder / ca.LEDGER_FILE).exists():
+            devices = ca.Authority(folder).issued()
+        else:
+            own = Credentials.load(folder)
+            devices = [(own.identity, own.identity.serial in own.revoked)]
+            fault = own.fault(own.identity, now)
+        roots = read_identities((folder / AUTHORITY_FILE).read_bytes())
+    rows = [_row("authority", root, False, now) for root in roots]
+    rows += [_row("device", device, revoked, now) for device, revoked in devices]
+    if as_json:
+        typer.echo(json.dumps(rows, indent=2))
+    else:
+        for row in rows:
+            typer.echo("{role:9}  {state:13}  until {until}  {name}".format_map(row))
+    if fault is not None:
+        raise typer.Exit(1)
+
+
+def _term(certificate: bytes) -> str:
+    (device,) = read_identities(certificate)
+    return f"{device.name} until {date_text(device.expires_at)}"
+
+
+def _row(role: str, identity: Identity, revoked: bool, now: float) -> dict[str, str]:
+    untimely = identity.untimely(now)
+    return {
+        "role": role,
+        "name": identity.name,
+        "state": "revoked" if revoked else untimely.text if untimely else "valid",
+        "from": date_text(identity.valid_from),
+        "until": date_text(identity.expires_at),
+        "issuer": identity.issuer,
+        "serial": f"{identity.serial:x}",
+    }

@@ -1,0 +1,309 @@
+"""The certificate authority: it signs devices' public keys, and has no part in routing.
+
+key = new_key()                               # on the device, where it stays
+request = make_request(key, "d-81f3")
+certificate = Authority(folder).enrol(request)  # on the operator's machine or backend
+"""
+
+import os
+import secrets
+import sqlite3
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Final, Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID
+
+from hivewise.links.certs import (
+    AUTHORITY_FILE,
+    CERTIFICATE_FILE,
+    DAY_S,
+    KEY_FILE,
+    REVOKED_FILE,
+    CertificateError,
+    Identity,
+    check_name,
+    check_public_key,
+    common_name,
+    date_text,
+    load_key,
+    parsing,
+    read_identities,
+)
+
+AUTHORITY_DAYS: Final = 20 * 365
+DEVICE_DAYS: Final = 365
+MAX_DAYS: Final = 100 * 365
+BACKDATE_S: Final = DAY_S
+"""A device whose clock is slow, or set to the wrong zone, must still accept a new certificate."""
+
+SIGNING_KEY_FILE: Final = "authority.key"
+LEDGER_FILE: Final = "issued.db"
+HANDED_OVER: Final = (CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
+
+_PEM: Final = serialization.Encoding.PEM
+_LEDGER_VERSION: Final = 1
+_LEDGER: Final = f"""
+CREATE TABLE issued (
+    name TEXT NOT NULL, serial TEXT NOT NULL, public_key BLOB NOT NULL,
+    certificate BLOB NOT NULL, revoked_at REAL
+);
+CREATE INDEX by_name ON issued (name);
+CREATE INDEX by_key ON issued (public_key);
+PRAGMA user_version = {_LEDGER_VERSION};
+"""
+_IN_FORCE: Final = "name = ? AND revoked_at IS NULL"
+
+
+def new_key() -> bytes:
+    return ec.generate_private_key(ec.SECP256R1()).private_bytes(
+        _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def make_request(key: bytes, name: str) -> bytes:
+    """A signing request: the name and the public key, with proof of holding the private one."""
+    builder = x509.CertificateSigningRequestBuilder().subject_name(_subject(name))
+    return builder.sign(load_key(key), hashes.SHA256()).public_bytes(_PEM)
+
+
+def refuse_existing(folder: Path, *files: str) -> None:
+    for file in files:
+        if os.path.lexists(folder / file):
+            raise CertificateError(f"{folder / file} exists, and is never overwritten")
+
+
+def write_new(path: Path, data: bytes, *, secret: bool = False) -> None:
+    """Write a file durably. FileExistsError if it is there already."""
+    mode = 0o600 if secret else 0o644
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+        try:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        except OSError:
+            path.unlink()
+            raise
+
+
+class Authority:
+    """A folder with the authority's key and a ledger of all that it signed. Arguments and results
+    are PEM. Several threads or processes may use one folder at once."""
+
+    def __init__(self, folder: Path, clock: Callable[[], float] = time.time) -> None:
+        self.folder = folder
+        self._clock = clock
+        try:
+            self.certificate = (folder / AUTHORITY_FILE).read_bytes()
+            self._key = load_key((folder / SIGNING_KEY_FILE).read_bytes())
+        except OSError as error:
+            raise CertificateError(
+                f"no usable authority in {folder}: {error.filename}: {error.strerror}"
+            ) from error
+        self.identity = read_identities(self.certificate)[0]
+
+    @classmethod
+    def create(
+        cls, folder: Path, *, days: int = AUTHORITY_DAYS, clock: Callable[[], float] = time.time
+    ) -> Self:
+        refuse_existing(folder, SIGNING_KEY_FILE, AUTHORITY_FILE, REVOKED_FILE, LEDGER_FILE)
+        pem = new_key()
+        key = load_key(pem)
+        # Certificates refer to their authority by name, so its successor needs another.
+        name = f"hivewise-{secrets.token_hex(6)}"
+        certificate = (
+            _draft(name, name, key.public_key(), clock(), clock() + _lifetime_s(days))
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(_usage(authority=True), critical=True)
+            .sign(key, hashes.SHA256())
+        )
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_new(folder / SIGNING_KEY_FILE, pem, secret=True)
+        write_new(folder / AUTHORITY_FILE, certificate.public_bytes(_PEM))
+        with closing(sqlite3.connect(folder / LEDGER_FILE)) as ledger:
+            ledger.executescript(_LEDGER)
+        authority = cls(folder, clock)
+        with authority._ledger() as ledger:
+            authority._publish_revocations(ledger)
+        return authority
+
+    def enrol(self, request: bytes, *, name: str | None = None, days: int = DEVICE_DAYS) -> bytes:
+        """Sign a device's request, under `name` if given and otherwise the name that it asks for.
+
+        A name belongs to one key until it is revoked, and a revoked key is never signed again.
+        """
+        with parsing("the signing request"):
+            parsed = x509.load_pem_x509_csr(request)
+            key = check_public_key(parsed.public_key())
+            name = common_name(parsed.subject) if name is None else name
+            if not parsed.is_signature_valid:
+                raise ValueError("its signature is wrong")
+        with self._ledger() as ledger:
+            return self._issue(ledger, check_name(name), key, days)
+
+    def hand_over(self, certificate: bytes, folder: Path) -> None:
+        """Write the three public files that a device needs beside its key."""
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_new(folder / CERTIFICATE_FILE, certificate)
+        write_new(folder / AUTHORITY_FILE, self.certificate)
+        write_new(folder / REVOKED_FILE, self.revocations())
+
+    def provision(self, name: str, folder: Path) -> None:
+        """Make a whole credentials folder, key included, for a device on this same machine."""
+        refuse_existing(folder, KEY_FILE, *HANDED_OVER)
+        key = new_key()
+        self.hand_over(self.enrol(make_request(key, name)), folder)
+        write_new(folder / KEY_FILE, key, secret=True)
+
+    def renew(self, name: str, *, days: int = DEVICE_DAYS) -> bytes:
+        """A fresh certificate for the key that the device has. Its old one runs to its end."""
+        with self._ledger() as ledger:
+            key = check_public_key(serialization.load_der_public_key(_key_of(ledger, name)))
+            return self._issue(ledger, name, key, days)
+
+    def revoke(self, *names: str) -> bytes:
+        """Revoke all the certificates of these devices. Returns the new `revocations()`."""
+        with self._ledger() as ledger:
+            for name in names:
+                if not ledger.execute("SELECT 1 FROM issued WHERE name = ?", (name,)).fetchone():
+                    raise CertificateError(f"no device was enrolled as {name!r}")
+                ledger.execute(
+                    f"UPDATE issued SET revoked_at = ? WHERE {_IN_FORCE}", (self._clock(), name)
+                )
+        # The ledger commits first: a crash here is mended by revoking again.
+        with self._ledger() as ledger:
+            return self._publish_revocations(ledger)
+
+    def revocations(self) -> bytes:
+        """The signed list for the nodes, as kept in the folder's `revoked.pem`."""
+        return (self.folder / REVOKED_FILE).read_bytes()
+
+    def issued(self) -> list[tuple[Identity, bool]]:
+        """Every certificate signed, oldest first, and whether it is revoked."""
+        with self._ledger() as ledger:
+            rows = ledger.execute("SELECT certificate, revoked_at FROM issued ORDER BY rowid")
+            return [(read_identities(pem)[0], revoked_at is not None) for pem, revoked_at in rows]
+
+    def _issue(
+        self, ledger: sqlite3.Connection, name: str, key: ec.EllipticCurvePublicKey, days: int
+    ) -> bytes:
+        public = key.public_bytes(
+            serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+        )
+        _check_claim(ledger, name, public)
+        now, last = self._clock(), self.identity.expires_at
+        if now >= last:
+            raise CertificateError(f"the authority expired {date_text(last)}; create a new one")
+        both_ends = [ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH]
+        certificate = (
+            _draft(name, self.identity.name, key, now, min(now + _lifetime_s(days), last))
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(_usage(authority=False), critical=True)
+            .add_extension(x509.ExtendedKeyUsage(both_ends), critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        pem = certificate.public_bytes(_PEM)
+        row = (name, str(certificate.serial_number), public, pem)
+        ledger.execute("INSERT INTO issued VALUES (?, ?, ?, ?, NULL)", row)
+        return pem
+
+    def _publish_revocations(self, ledger: sqlite3.Connection) -> bytes:
+        rows = ledger.execute("SELECT serial, revoked_at FROM issued WHERE revoked_at IS NOT NULL")
+        entries = [
+            x509.RevokedCertificateBuilder(int(serial), _date(at)).build() for serial, at in rows
+        ]
+        now = self._clock()
+        builder = x509.CertificateRevocationListBuilder(
+            _subject(self.identity.name),
+            _date(now),
+            _date(max(now, self.identity.expires_at)),
+            revoked_certificates=entries,
+        )
+        pem = builder.sign(self._key, hashes.SHA256()).public_bytes(_PEM)
+        draft = self.folder / f"{REVOKED_FILE}.new"
+        draft.unlink(missing_ok=True)
+        write_new(draft, pem)
+        draft.replace(self.folder / REVOKED_FILE)
+        return pem
+
+    @contextmanager
+    def _ledger(self) -> Iterator[sqlite3.Connection]:
+        """One transaction, which holds off all other users of the folder."""
+        path = (self.folder / LEDGER_FILE).absolute()
+        try:
+            ledger = sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, timeout=30)
+            with closing(ledger), ledger:
+                ledger.execute("BEGIN IMMEDIATE")
+                (version,) = ledger.execute("PRAGMA user_version").fetchone()
+                if version != _LEDGER_VERSION:
+                    raise CertificateError(f"{path} has format {version}, not {_LEDGER_VERSION}")
+                yield ledger
+        except sqlite3.Error as error:
+            raise CertificateError(f"cannot use the ledger {path}: {error}") from error
+
+
+def _key_of(ledger: sqlite3.Connection, name: str) -> bytes:
+    row = ledger.execute(f"SELECT public_key FROM issued WHERE {_IN_FORCE}", (name,)).fetchone()
+    if row is None:
+        raise CertificateError(f"{name!r} was never enrolled, or is revoked")
+    return bytes(row[0])
+
+
+def _check_claim(ledger: sqlite3.Connection, name: str, public_key: bytes) -> None:
+    query = "SELECT name, public_key, revoked_at FROM issued WHERE name = ? OR public_key = ?"
+    for holder, key, revoked_at in ledger.execute(query, (name, public_key)):
+        if key != public_key:
+            if revoked_at is None:
+                raise CertificateError(f"{name} is enrolled with another key; revoke it first")
+        elif revoked_at is not None:
+            raise CertificateError(f"this key was revoked, as {holder}; make a new one")
+        elif holder != name:
+            raise CertificateError(f"this key is enrolled already, as {holder}")
+
+
+def _lifetime_s(days: int) -> int:
+    if not 1 <= days <= MAX_DAYS:
+        raise CertificateError(f"a certificate lasts from 1 to {MAX_DAYS} days, not {days}")
+    return days * DAY_S
+
+
+def _date(unix_s: float) -> datetime:
+    return datetime.fromtimestamp(unix_s, UTC)
+
+
+def _subject(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, check_name(name))])
+
+
+def _draft(
+    name: str, issuer: str, key: ec.EllipticCurvePublicKey, now: float, expires_at: float
+) -> x509.CertificateBuilder:
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_subject(name))
+        .issuer_name(_subject(issuer))
+        .public_key(key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(_date(now - BACKDATE_S))
+        .not_valid_after(_date(expires_at))
+    )
+
+
+def _usage(*, authority: bool) -> x509.KeyUsage:
+    return x509.KeyUsage(
+        digital_signature=not authority,
+        key_cert_sign=authority,
+        crl_sign=authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )

@@ -1,0 +1,228 @@
+"""What a node shows its peers, and whom it believes."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from enum import IntEnum
+from pathlib import Path
+from typing import Final, NamedTuple, Self
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+KEY_FILE: Final = "device.key"
+CERTIFICATE_FILE: Final = "device.pem"
+AUTHORITY_FILE: Final = "authority.pem"
+REVOKED_FILE: Final = "revoked.pem"
+
+MAX_NAME_BYTES: Final = 64
+MAX_CERTIFICATE_BYTES: Final = 700
+"""So that each flight of a handshake fits one packet."""
+DAY_S: Final = 86_400
+RENEW_WITHIN_S: Final = 30 * DAY_S
+_CRL_END: Final = b"-----END X509 CRL-----"
+
+
+class CertificateError(ValueError):
+    """A key, request, certificate or revocation list cannot be used; the message says why."""
+
+
+class Fault(IntEnum):
+    """Why a certificate gets no link. The numbers go on the wire."""
+
+    UNTRUSTED = 1
+    EXPIRED = 2
+    NOT_YET_VALID = 3
+    REVOKED = 4
+
+    @property
+    def text(self) -> str:
+        return self.name.lower().replace("_", " ")
+
+
+class Identity(NamedTuple):
+    """As much of a certificate as a session must keep. Times are Unix seconds."""
+
+    name: str
+    serial: int
+    issuer: str
+    valid_from: float
+    expires_at: float
+
+    @classmethod
+    def of(cls, certificate: x509.Certificate) -> Self:
+        return cls(
+            common_name(certificate.subject),
+            certificate.serial_number,
+            common_name(certificate.issuer),
+            certificate.not_valid_before_utc.timestamp(),
+            certificate.not_valid_after_utc.timestamp(),
+        )
+
+    def untimely(self, unix_s: float) -> Fault | None:
+        if unix_s > self.expires_at:
+            return Fault.EXPIRED
+        return Fault.NOT_YET_VALID if unix_s < self.valid_from else None
+
+
+def read_identities(pem: bytes) -> list[Identity]:
+    with parsing("the certificate"):
+        return [Identity.of(each) for each in x509.load_pem_x509_certificates(pem)]
+
+
+def check_name(name: str) -> str:
+    if name.split() != [name] or any(c < " " or "\ud800" <= c <= "\udfff" for c in name):
+        raise CertificateError(f"a name is text without spaces or control characters: {name!r}")
+    if len(name.encode()) > MAX_NAME_BYTES:
+        raise CertificateError(f"the name {name!r} is longer than {MAX_NAME_BYTES} bytes")
+    return name
+
+
+def common_name(subject: x509.Name) -> str:
+    names = subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    if len(names) != 1:
+        raise CertificateError(f"{subject.rfc4514_string()!r} must hold exactly one common name")
+    return check_name(str(names[0].value))
+
+
+def date_text(unix_s: float) -> str:
+    return f"{datetime.fromtimestamp(unix_s, UTC):%Y-%m-%d %H:%M} UTC"
+
+
+@contextmanager
+def parsing(what: str) -> Iterator[None]:
+    """Turns the library's complaints about bad bytes into one that names the thing."""
+    try:
+        yield
+    except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise CertificateError(f"cannot read {what}: {error}") from error
+
+
+def check_public_key(key: object) -> ec.EllipticCurvePublicKey:
+    if not isinstance(key, ec.EllipticCurvePublicKey) or key.curve.name != ec.SECP256R1.name:
+        raise CertificateError("keys must be ECDSA on the curve P-256")
+    return key
+
+
+def load_key(pem: bytes) -> ec.EllipticCurvePrivateKey:
+    with parsing("the private key"):
+        key = serialization.load_pem_private_key(pem, password=None)
+    check_public_key(key.public_key())
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
+def load_revocations(pem: bytes) -> list[x509.CertificateRevocationList]:
+    """One list for each authority, end to end. An empty or cut file is an error, not a pardon."""
+    *lists, rest = pem.split(_CRL_END)
+    if not lists or rest.strip():
+        raise CertificateError("the revocation list is empty, cut short or something else")
+    with parsing("the revocation list"):
+        return [x509.load_pem_x509_crl(each + _CRL_END) for each in lists]
+
+
+@dataclass(frozen=True, slots=True)
+class Credentials:
+    """Loading checks that the parts belong together. Dates are judged at each use."""
+
+    key: ec.EllipticCurvePrivateKey
+    certificate: x509.Certificate
+    identity: Identity
+    authorities: dict[str, x509.Certificate]
+    """By name. There are two while the authority is being replaced."""
+    revoked: frozenset[int]
+    """Serial numbers."""
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        """All four files are required: a missing revocation list must not pardon anyone."""
+        files = (KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
+        try:
+            return cls.from_pem(*((folder / file).read_bytes() for file in files))
+        except OSError as error:
+            raise CertificateError(f"cannot read {error.filename}: {error.strerror}") from error
+
+    @classmethod
+    def from_pem(
+        cls, key: bytes, certificate: bytes, authority: bytes, revoked: bytes | None = None
+    ) -> Self:
+        private = load_key(key)
+        with parsing("the device's certificate"):
+            own = x509.load_pem_x509_certificate(certificate)
+            identity = Identity.of(own)
+            public = own.public_key()
+        with parsing("the authority's certificate"):
+            roots = x509.load_pem_x509_certificates(authority)
+            authorities = {common_name(root.subject): root for root in roots}
+        if public != private.public_key():
+            raise CertificateError(f"the certificate of {identity.name} is for another key")
+        if len(own.public_bytes(serialization.Encoding.DER)) > MAX_CERTIFICATE_BYTES:
+            raise CertificateError(f"the certificate is over {MAX_CERTIFICATE_BYTES} bytes")
+        try:
+            own.verify_directly_issued_by(authorities[identity.issuer])
+        except (KeyError, ValueError, InvalidSignature) as error:
+            raise CertificateError(
+                f"the certificate of {identity.name} is not signed by a trusted authority: "
+                f"it names {identity.issuer}, and this node trusts {', '.join(authorities)}"
+            ) from error
+        serials = frozenset() if revoked is None else _revoked_serials(revoked, authorities)
+        return cls(private, own, identity, authorities, serials)
+
+    @property
+    def name(self) -> str:
+        return self.identity.name
+
+    @property
+    def expires_at(self) -> float:
+        """When this device's certificate, or the authority behind it, lapses."""
+        return self._within_authority(self.identity).expires_at
+
+    def fault(self, identity: Identity, unix_s: float) -> Fault | None:
+        """Judge a certificate whose signature has been checked already."""
+        if identity.issuer not in self.authorities:
+            return Fault.UNTRUSTED
+        if identity.serial in self.revoked:
+            return Fault.REVOKED
+        return self._within_authority(identity).untimely(unix_s)
+
+    def warning(self, unix_s: float) -> str | None:
+        """What the operator should know about this device's own certificate, if anything."""
+        *_, valid_from, expires_at = self._within_authority(self.identity)
+        subject = f"the certificate of {self.name}"
+        match self.fault(self.identity, unix_s):
+            case Fault.NOT_YET_VALID:
+                return (
+                    f"{subject} is not yet valid: it starts {date_text(valid_from)}, and this "
+                    f"machine's clock says {date_text(unix_s)}; waiting"
+                )
+            case Fault.EXPIRED:
+                return f"{subject} expired {date_text(expires_at)}; renew it"
+            case Fault.REVOKED:
+                return f"{subject} is revoked; enrol the device again with a new key"
+        if expires_at - unix_s < RENEW_WITHIN_S:
+            return f"{subject} expires {date_text(expires_at)}; renew it"
+        return None
+
+    def _within_authority(self, identity: Identity) -> Identity:
+        root = self.authorities[identity.issuer]
+        return identity._replace(
+            valid_from=max(identity.valid_from, root.not_valid_before_utc.timestamp()),
+            expires_at=min(identity.expires_at, root.not_valid_after_utc.timestamp()),
+        )
+
+
+def _revoked_serials(pem: bytes, authorities: dict[str, x509.Certificate]) -> frozenset[int]:
+    serials: set[int] = set()
+    for listed in load_revocations(pem):
+        with parsing("the revocation list"):
+            issuer = common_name(listed.issuer)
+        root = authorities.get(issuer)
+        if root is None or not listed.is_signature_valid(check_public_key(root.public_key())):
+            raise CertificateError(
+                f"the revocation list from {issuer} is not signed by a trusted authority"
+            )
+        serials.update(entry.serial_number for entry in listed)
+    return frozenset(serials)

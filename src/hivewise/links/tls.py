@@ -1,0 +1,102 @@
+"""OpenSSL's TLS 1.3 handshake, one flight at a time, for the sake of its exported keys."""
+
+from typing import Final, NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric import ec
+from OpenSSL import SSL, crypto
+
+from hivewise.links.certs import Credentials, Identity
+from hivewise.links.wire import MAX_PACKET
+
+_LABEL: Final = b"EXPORTER-hivewise-link"
+_NO_CHECK_TIME: Final = 0x200000
+"""OpenSSL's X509_V_FLAG_NO_CHECK_TIME. `Credentials.fault` judges dates, for old sessions too."""
+_ID_BIT: Final = 1 << 31
+"""Set in every connection id, and clear in the first four bytes of every handshake packet."""
+
+
+class HandshakeError(Exception):
+    """The peer's flight was malformed, or its certificate is not from a trusted authority."""
+
+
+class Secrets(NamedTuple):
+    """What both ends know after a handshake, and nobody else."""
+
+    key: bytes
+    dialler_id: int
+    """The connection id on packets to the dialler."""
+    answerer_id: int
+    proof: bytes
+    """Sent by the answerer to say that it has accepted the dialler."""
+
+
+def make_context(credentials: Credentials) -> SSL.Context:
+    context = SSL.Context(SSL.TLS_METHOD)
+    context.set_min_proto_version(SSL.TLS1_3_VERSION)
+    # One group: a post-quantum key share alone would be larger than a packet.
+    context.set_tmp_ecdh(ec.SECP256R1())
+    context.set_options(SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    context.set_mode(SSL.MODE_RELEASE_BUFFERS | 0x8)  # SSL_MODE_NO_AUTO_CHAIN: peers have the root
+    context.use_certificate(credentials.certificate)
+    context.use_privatekey(credentials.key)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    context.set_verify_depth(0)
+    store = context.get_cert_store()
+    assert store is not None
+    store.set_flags(_NO_CHECK_TIME)
+    for root in credentials.authorities.values():
+        store.add_cert(crypto.X509.from_cryptography(root))
+    return context
+
+
+class Tls:
+    """One end of one handshake. It is large, so nothing keeps it once the keys are out."""
+
+    __slots__ = ("_connection",)
+
+    def __init__(self, context: SSL.Context, *, dialler: bool) -> None:
+        self._connection = SSL.Connection(context)
+        if dialler:
+            self._connection.set_connect_state()
+        else:
+            self._connection.set_accept_state()
+
+    def begin(self, flight: bytes = b"") -> bytes:
+        """This end's first flight: the dialler's hello, or the answer to one."""
+        if self._advance(flight):
+            raise HandshakeError("the handshake ended early")
+        return self.flight()
+
+    def finish(self, flight: bytes) -> tuple[Identity, Secrets]:
+        """Take the peer's last flight. The dialler then has one more `flight` to send."""
+        if not self._advance(flight):
+            raise HandshakeError("the flight is incomplete")
+        certificate = self._connection.get_peer_certificate(as_cryptography=True)
+        if certificate is None:
+            raise HandshakeError("no certificate")
+        try:
+            identity = Identity.of(certificate)
+        except ValueError as error:
+            raise HandshakeError(str(error)) from error
+        exported = self._connection.export_keying_material(_LABEL, 36)
+        # The ids differ in their last bit, which keeps the two directions' nonces apart.
+        connection_id = int.from_bytes(exported[16:20]) | _ID_BIT
+        return identity, Secrets(exported[:16], connection_id, connection_id ^ 1, exported[20:])
+
+    def flight(self) -> bytes:
+        try:
+            return self._connection.bio_read(MAX_PACKET)
+        except SSL.WantReadError:
+            raise HandshakeError("the flight is incomplete") from None
+
+    def _advance(self, flight: bytes) -> bool:
+        try:
+            if flight:
+                self._connection.bio_write(flight)
+            self._connection.do_handshake()
+        except SSL.WantReadError:
+            return False
+        except SSL.Error as error:
+            raise HandshakeError(str(error)) from error
+        return True
