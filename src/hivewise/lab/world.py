@@ -5,11 +5,12 @@ Observations and questions run to tens of millions of rows, so they are held as 
 
 import csv
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from datetime import date
 from functools import cached_property
-from itertools import chain, islice
+from itertools import chain, islice, repeat
 from pathlib import Path
 from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias, get_args
 
@@ -17,8 +18,11 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from hivewise.files.maps import read_map
+from hivewise.files.table import FileError, read_table
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.context import WEATHERS, Days, slot_of
+from hivewise.model.context import DAYS, WEATHERS, Days, context_of, slot_of
+from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation, Sample
 from hivewise.routing.interface import DEFAULT_CAPACITY, MAX_NAME_BYTES, Kind
 
 Action: TypeAlias = Literal[
@@ -29,11 +33,14 @@ Ints: TypeAlias = NDArray[np.int64]
 
 _CHUNK_ROWS: Final = 2048  # few enough that a chunk's strings stay in the processor's cache
 _CLOCK: Final = [f"{minute // 60:02}:{minute % 60:02}" for minute in range(24 * 60)]
+_SLOTS: Final = np.array(
+    [[[slot_of(days, hour, sky) for sky in WEATHERS] for hour in range(24)] for days in DAYS],
+    np.uint8,
+)
 _DAY_WITHOUT_OBSERVATIONS: Final = date(2027, 1, 4)
 
 
-class WorldError(ValueError):
-    """A world's files are missing or wrong. The message names the file, the row and the cause."""
+WorldError: TypeAlias = FileError
 
 
 class Device(NamedTuple):
@@ -86,6 +93,23 @@ class Observations(_Columns):
         """Which rows are on their device's disk before the start. Their `at_s` is NaN."""
         return np.isnan(self.at_s)
 
+    def slots(self) -> NDArray[np.uint8]:
+        day = self.time.astype("datetime64[D]")
+        hour = (self.time - day).astype(np.int64) // 3600
+        return np.asarray(_SLOTS[(~np.is_busday(day)).astype(np.uint8), hour, self.weather])
+
+    def samples(self) -> list[Sample]:
+        """The rows as a model learns them."""
+        contexts = map(context_of, self.segment.tolist(), self.slots().tolist())
+        days = self.time.astype("datetime64[D]").astype(np.int64) + date(1970, 1, 1).toordinal()
+        return list(zip(contexts, days.tolist(), self.seconds.tolist(), strict=True))
+
+    def records(self, ids: Iterable[str] | None = None) -> list[Observation]:
+        """The rows as a device stores them."""
+        weathers = (WEATHERS[weather] for weather in self.weather.tolist())
+        columns = self.segment.tolist(), self.time.tolist(), weathers, self.seconds.tolist()
+        return list(map(Observation, *columns, repeat(None) if ids is None else ids))
+
 
 @dataclass(frozen=True)
 class Questions(_Columns):
@@ -127,11 +151,11 @@ class World:
     def duration_s(self) -> float:
         """When the last question, observation or event is due."""
         due = (self.questions.at_s, self.observations.at_s, [event.at_s for event in self.events])
-        return float(max(np.nanmax(times, initial=0.0) for times in due))
+        return float(max(np.fmax.reduce(times, initial=0.0) for times in due))
 
     def question_slots(self) -> NDArray[np.uint8]:
-        table = [[slot_of(self.days, hour, weather) for weather in WEATHERS] for hour in range(24)]
-        return np.array(table, np.uint8)[self.questions.minute // 60, self.questions.weather]
+        hour = self.questions.minute // 60
+        return np.asarray(_SLOTS[DAYS.index(self.days), hour, self.questions.weather])
 
 
 # Reading
@@ -155,8 +179,8 @@ def _finite(text: str) -> float:
     return number
 
 
-def _positive(text: str) -> float:
-    if not 0 < (number := float(text)) < math.inf:
+def _seconds(text: str) -> float:
+    if not MIN_SECONDS <= (number := float(text)) <= MAX_SECONDS:
         raise ValueError(text)
     return number
 
@@ -183,7 +207,6 @@ def _local_time(text: str) -> str:
     return text
 
 
-_ID: Final = _Column(int, np.int64, "a whole number below 2^63")
 _NUMBER: Final = _Column(_finite, np.float64, "a number")
 _WEATHER: Final = _choice({name: index for index, name in enumerate(WEATHERS)}, np.uint8)
 _MINUTE_OF: Final = {
@@ -195,8 +218,8 @@ def read_world(folder: Path) -> World:
     """Only the map and the devices are required. A missing file of the other three is empty."""
     for required in ("segments.csv", "devices.csv"):
         if not (folder / required).is_file():
-            raise WorldError(f"{folder} is not a world: it has no {required}")
-    segments = read_segments(folder / "segments.csv")
+            raise WorldError(folder, None, f"not a world: it has no {required}")
+    segments = list(read_map(folder / "segments.csv").segments.values())
     devices = _read_devices(folder / "devices.csv")
     index_of = {device.name: index for index, device in enumerate(devices)}
     ids = {segment.segment: segment.segment for segment in segments}
@@ -210,26 +233,19 @@ def read_world(folder: Path) -> World:
         folder / "observations.csv",
         at_s=at_s_or_empty,
         time=_Column(_local_time, "datetime64[s]", "a local time like 2027-01-04T08:10:00"),
-        seconds=_Column(_positive, np.float64, "a number above 0"),
+        seconds=_Column(_seconds, np.float64, f"from {MIN_SECONDS} to {MAX_SECONDS}"),
         **common,
     )
     questions = _read(
         folder / "questions.csv",
         at_s=_NUMBER,
         time=_choice(_MINUTE_OF, np.int16, "a time like 08:10"),
-        actual_s=at_s_or_empty._replace(optional=True),
         **common,
+        actual_s=at_s_or_empty._replace(optional=True),
     )
     questions["minute"] = questions.pop("time")
     events = _read_events(folder / "events.csv", index_of)
     return World(segments, devices, Observations(**observations), Questions(**questions), events)
-
-
-def read_segments(path: Path) -> list[Segment]:
-    names = Segment.__struct_fields__
-    table = _read(path, **dict(zip(names, [_ID] * 3 + [_NUMBER] * 4, strict=True)))
-    _require_distinct(path, "segment", table["segment"])
-    return [Segment(*row) for row in _rows(table)]
 
 
 def _read_devices(path: Path) -> list[Device]:
@@ -240,7 +256,11 @@ def _read_devices(path: Path) -> list[Device]:
         capacity=_Column(_capacity, np.int64, "a whole number above 0", optional=True),
         dialable=_choice({"": 1, "0": 0, "1": 1}, bool, "0 or 1")._replace(optional=True),
     )
-    _require_distinct(path, "device", table["device"])
+    if not len(table["device"]):
+        raise WorldError(path, None, "there are no devices")
+    [(name, times)] = Counter(table["device"].tolist()).most_common(1)
+    if times > 1:
+        raise WorldError(path, None, f"it lists {name} more than once")
     return [
         Device(name, kind, capacity or DEFAULT_CAPACITY[kind], dialable)
         for name, kind, capacity, dialable in _rows(table)
@@ -248,25 +268,20 @@ def _read_devices(path: Path) -> list[Device]:
 
 
 def _read_events(path: Path, index_of: Mapping[str, int]) -> list[Event]:
+    def known(text: str) -> str:
+        if not all(name in index_of for name in text.split()):
+            raise ValueError(text)
+        return text
+
+    csv.field_size_limit(1 << 30)  # one event may name every device
     table = _read(
         path,
         at_s=_NUMBER,
         action=_choice({action: action for action in get_args(Action)}, object),
-        devices=_Column(str, object, "names"),
+        devices=_Column(known, object, "names from devices.csv"),
     )
     events = [Event(at_s, action, tuple(names.split())) for at_s, action, names in _rows(table)]
-    for row, event in enumerate(events, start=2):
-        if unknown := [name for name in event.devices if name not in index_of]:
-            raise WorldError(f"{path}, row {row}: {unknown[0]!r} is not a device in devices.csv")
     return sorted(events, key=lambda event: event.at_s)
-
-
-def _require_distinct(path: Path, what: str, values: NDArray[Any]) -> None:
-    if not len(values):
-        raise WorldError(f"{path} lists no {what}")
-    distinct, counts = np.unique(values, return_counts=True)
-    if counts.max() > 1:
-        raise WorldError(f"{path} lists {what} {distinct[counts.argmax()]} more than once")
 
 
 def _rows(table: Mapping[str, NDArray[Any]]) -> Iterator[tuple[Any, ...]]:
@@ -274,41 +289,28 @@ def _rows(table: Mapping[str, NDArray[Any]]) -> Iterator[tuple[Any, ...]]:
 
 
 def _read(path: Path, **columns: _Column) -> dict[str, NDArray[Any]]:
+    """The optional columns come last."""
     parts = {name: [np.empty(0, column.dtype)] for name, column in columns.items()}
     required = [name for name, column in columns.items() if not column.optional]
-    first_row = 2
-    for cells in _chunks(path, required) if path.exists() else ():
-        rows = len(cells[required[0]])
-        for name, column in columns.items():
-            texts = cells.get(name, [""] * rows)
-            parts[name].append(_convert(texts, column, path, name, first_row))
-        first_row += rows
+    rows = read_table(path, required, list(columns)[len(required) :]) if path.exists() else iter(())
+    while chunk := list(islice(rows, _CHUNK_ROWS)):
+        lines, cells = zip(*chunk, strict=True)
+        for name, texts in zip(columns, zip(*cells, strict=True), strict=True):
+            parts[name].append(_convert(texts, lines, columns[name], path, name))
     return {name: np.concatenate(arrays) for name, arrays in parts.items()}
 
 
 def _convert(
-    texts: Sequence[str], column: _Column, path: Path, name: str, first_row: int
+    texts: Sequence[str], lines: Sequence[int], column: _Column, path: Path, name: str
 ) -> NDArray[Any]:
     try:
         return np.array(list(map(column.parse, texts)), column.dtype)
     except (ValueError, KeyError, OverflowError):
         if len(texts) > 1:  # Convert cell by cell, to name the one at fault.
-            for row, text in enumerate(texts, start=first_row):
-                _convert([text], column, path, name, row)
-        raise WorldError(
-            f"{path}, row {first_row}: {name} should be {column.expected}, not {texts[0]!r}"
-        ) from None
-
-
-def _chunks(path: Path, required: Sequence[str]) -> Iterator[dict[str, Sequence[str]]]:
-    csv.field_size_limit(1 << 30)  # one event may name every device
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        rows = filter(None, csv.reader(file))
-        header = [name.strip().lower() for name in next(rows, [])]
-        if missing := [name for name in required if name not in header]:
-            raise WorldError(f"{path} has no column {missing[0]}")
-        while chunk := list(islice(rows, _CHUNK_ROWS)):
-            yield dict(zip(header, zip(*chunk, strict=True), strict=True))
+            for text, line in zip(texts, lines, strict=True):
+                _convert([text], [line], column, path, name)
+        cause = f"{name} should be {column.expected}, not {texts[0][:200]!r}"
+        raise WorldError(path, lines[0], cause) from None
 
 
 # Writing

@@ -1,0 +1,83 @@
+"""Invents worlds. The same arguments always give the same world."""
+
+from pathlib import Path
+from typing import Final
+
+from numpy.random import default_rng
+
+from hivewise.files.maps import read_map
+from hivewise.lab.generate.city import City, Trip
+from hivewise.lab.generate.draft import Draft
+from hivewise.lab.generate.roads import Roads
+from hivewise.lab.generate.scenarios import SCENARIOS, Scenario
+from hivewise.lab.generate.streets import invent_map
+from hivewise.lab.world import World
+
+__all__ = ["SCENARIOS", "City", "Scenario", "Trip", "generate", "make_city"]
+
+MIN_PHONES: Final = 2
+MAX_DEVICES: Final = 2_500_000
+MAX_QUESTIONS: Final = 200_000_000
+SEGMENTS: Final = range(50, 1_000_001)
+
+
+def generate(
+    scenario: str,
+    devices: int = 1000,
+    rate: float | None = None,
+    seconds: float | None = None,
+    seed: int = 1,
+    map: Path | None = None,
+    *,
+    fog: int | None = None,
+    segments: int | None = None,
+) -> World:
+    """What is left as None comes from the scenario. `fog` counts among the `devices`."""
+    chosen = _scenario(scenario)
+    rate = chosen.rate * min(1, devices / 1000) if rate is None else rate
+    seconds = chosen.seconds if seconds is None else seconds
+    if not (rate >= 0 and 0 < seconds <= 12 * 3600):
+        raise ValueError(
+            "the rate must be 0 or more, and the length above 0 s and at most 12 hours"
+        )
+    if rate * seconds > MAX_QUESTIONS:
+        raise ValueError(f"a world holds at most {MAX_QUESTIONS:,} questions")
+    city = make_city(scenario, devices, seed, map, fog=fog, segments=segments)
+    draft = Draft(city, rate, seconds, default_rng([seed, 2]))
+    if chosen.alter:
+        chosen.alter(draft)
+    return draft.finish()
+
+
+def make_city(
+    scenario: str,
+    devices: int = 1000,
+    seed: int = 1,
+    map: Path | None = None,
+    *,
+    fog: int | None = None,
+    segments: int | None = None,
+) -> City:
+    """The city behind the world with the same arguments. It knows the true travel times."""
+    chosen = _scenario(scenario)
+    fog = chosen.fog(devices) if fog is None else fog
+    if fog < 0 or not fog + MIN_PHONES <= devices <= MAX_DEVICES:
+        raise ValueError(
+            f"{devices:,} devices with {fog:,} fog boxes: "
+            f"a city has at least {MIN_PHONES} phones and at most {MAX_DEVICES:,} devices"
+        )
+    if seed < 0:
+        raise ValueError("the seed must be 0 or more")
+    if segments is not None and (map or segments not in SEGMENTS):
+        raise ValueError(f"give either a map, or {SEGMENTS[0]} to {SEGMENTS[-1]:,} segments")
+    if map:
+        streets = list(read_map(map / "segments.csv" if map.is_dir() else map).segments.values())
+    else:
+        streets = invent_map(segments or chosen.segments(devices), default_rng([seed, 0]))
+    return City(Roads(streets), devices, fog, default_rng([seed, 1]))
+
+
+def _scenario(name: str) -> Scenario:
+    if name not in SCENARIOS:
+        raise ValueError(f"there is no scenario {name!r}: choose from {', '.join(SCENARIOS)}")
+    return SCENARIOS[name]

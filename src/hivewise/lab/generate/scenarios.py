@@ -1,0 +1,213 @@
+"""The scenarios. Each alters an ordinary rush hour, at times relative to the run's length."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from hivewise.lab.generate.city import CLEAR, RAIN
+from hivewise.lab.generate.demand import Topics
+from hivewise.lab.generate.draft import STARTING_S, Draft
+from hivewise.lab.generate.habits import Habits
+from hivewise.lab.generate.roads import NO_ROAD
+from hivewise.lab.world import Floats, Ints
+
+FOG_QUERIES_PER_QUESTION: Final = 0.9
+"""What the fog boxes together carry in `rush-hour`. `weak-hubs` leaves them half of it."""
+CHURN_A_MINUTE: Final = 0.05
+GOODBYE_SHARE: Final = 0.2
+OVERLOAD_FACTOR: Final = 6
+"""With a base rate of half what the nodes can hold, the surge is three times what they can."""
+STADIUM_ROADS: Final = 5
+
+
+def _nearest(draft: Draft, devices: Ints, xy: Floats, count: int) -> Ints:
+    return devices[np.argsort(np.linalg.norm(draft.city.xy[devices] - xy, axis=1))[:count]]
+
+
+def _require_fog(draft: Draft) -> Ints:
+    if not len(draft.city.boxes):
+        raise ValueError("this scenario needs at least one fog box")
+    return draft.city.boxes
+
+
+def _blackout(draft: Draft) -> None:
+    city, rng, boxes = draft.city, draft.rng, _require_fog(draft)
+    second = draft.seconds / 180  # the times below are those of the default length
+    dead = _nearest(draft, boxes, city.xy[rng.choice(boxes)], round(0.6 * len(boxes)))
+    survivors = rng.permutation(np.setdiff1d(boxes, dead))
+    wiped, restarted, _ = np.array_split(rng.permutation(dead), 3)
+    paused = survivors[: (len(survivors) + 2) // 3]
+    everyone = np.arange(len(city.devices))
+    district = _nearest(draft, everyone, city.xy[rng.choice(boxes)], len(everyone) // 7 + 1)
+    fifth = rng.choice(city.phones, max(1, len(city.phones) // 5), replace=False)
+
+    draft.happen(16 * second, "kill", dead)
+    draft.happen(42 * second, "wipe", wiped)
+    draft.happen(42 * second, "start", restarted)
+    draft.happen(50 * second, "pause", paused)
+    draft.happen(56 * second, "resume", paused)
+    draft.happen(70 * second, "partition", district)
+    draft.happen(90 * second, "heal", district)
+    draft.happen(116 * second, "partition", fifth)
+    draft.happen(136 * second, "heal", fifth)
+
+    victims = rng.choice(city.phones, len(city.phones) // 50 + 1, replace=False)
+    observed_s = rng.uniform(162 * second, 167 * second, len(victims))
+    draft.live.append(draft.backlog(victims, observed_s))
+    for victim, at_s in zip(
+        victims, observed_s + rng.uniform(0.02, 0.3, len(victims)), strict=True
+    ):
+        draft.happen(at_s, "kill", [victim])
+        draft.happen(at_s + 4 * second, "start", [victim])
+
+
+def _fog_loss(draft: Draft) -> None:
+    boxes = _require_fog(draft)
+    _, closest = KDTree(draft.city.xy[boxes]).query(draft.city.roads.xy)
+    questions = np.bincount(np.asarray(closest)[draft.topics.road], minlength=len(boxes))
+    draft.happen(draft.seconds / 2, "kill", [boxes[questions.argmax()]])
+
+
+def _weak_hubs(draft: Draft) -> None:
+    boxes = _require_fog(draft)
+    capacity = max(1, int(draft.rate * FOG_QUERIES_PER_QUESTION / 2 / len(boxes)))
+    for box in boxes:
+        draft.devices[box] = draft.devices[box]._replace(capacity=capacity)
+
+
+def _churn(draft: Draft) -> None:
+    """A tenth of the phones start absent. Whoever has been away longest is the next to join."""
+    rng = draft.rng
+    phones = rng.permutation(draft.city.phones).tolist()
+    spare = len(phones) // 10 + 1
+    away, present = deque(phones[:spare]), phones[spare:]
+    draft.happen(0, "absent", away)
+    joined_s: dict[int, float] = {}
+    for at_s in draft.arrivals(CHURN_A_MINUTE * len(present) / 60, 0, draft.seconds):
+        seat = rng.integers(len(present))
+        leaver, joiner = present[seat], away[0]
+        if at_s - joined_s.get(leaver, -np.inf) > STARTING_S:
+            draft.happen(at_s, "leave" if rng.random() < GOODBYE_SHARE else "kill", [leaver])
+            draft.happen(at_s, "start", [joiner])
+            present[seat], joined_s[joiner] = away.popleft(), at_s
+            away.append(leaver)
+
+
+def _storm(draft: Draft) -> None:
+    """A front crosses from west to east. Behind it, riders ask about rain and observe it."""
+    city, rng = draft.city, draft.rng
+    x = city.roads.xy[:, 0]
+    wet_s = draft.seconds * (0.1 + 0.6 * (x - x.min()) / (np.ptp(x) + 1))
+    turned = (draft.asked_s > wet_s[draft.topics.road]) & (rng.random(len(draft.asked_s)) < 0.9)
+    draft.topics.weather[turned] = RAIN
+
+    # A wet season is pressed into minutes: each driver gains about as many observations of a
+    # road as its present expert has, so that the lead changes hands in a city of any size.
+    drivers = rng.permutation(len(city.phones))[: min(len(city.phones), len(city.roads) // 8) // 2]
+    routes = city.commutes.route[drivers]
+    driver = drivers[np.nonzero(routes != NO_ROAD)[0]]
+    road = routes[routes != NO_ROAD].astype(np.int64)
+    hour = city.commutes.minute[driver].astype(np.int64) // 60
+    to_beat = draft.demand.most_seen(Topics(road, hour, np.full(len(road), RAIN)))
+    counts = np.clip(to_beat * rng.lognormal(-0.2, 0.5, len(road)), 3, 80).astype(np.int64)
+    at_s = wet_s[road] + rng.uniform(0, 0.3 * draft.seconds, len(road))
+    row = np.repeat(np.arange(len(road)), counts)
+    draft.live.append(
+        city.drive(
+            city.phones[driver[row]],
+            road[row, None].astype(np.int32),
+            np.zeros(len(row), np.int64),
+            hour[row] * 60 + rng.uniform(0, 60, len(row)),
+            rng,
+            weather=RAIN,
+            at_s=at_s[row],
+        )
+    )
+    _churn(draft)
+
+
+def _crowd(draft: Draft, experts: int) -> Ints:
+    """Sends half of the questions to five back streets. Returns the phones that know them well."""
+    city, rng = draft.city, draft.rng
+    everywhere = np.arange(len(city.roads))
+    seen = draft.demand.most_seen(Topics(everywhere, 0 * everywhere + 8, 0 * everywhere + CLEAR))
+    gate = city.roads.xy[rng.integers(len(city.roads))]
+    distance_m = np.linalg.norm(city.roads.xy - gate, axis=1)
+    roads = np.lexsort((distance_m, np.maximum(seen, 4)))[:STADIUM_ROADS]
+
+    # A few visitors know the streets poorly, so that an answer remains when the experts are gone.
+    phones = rng.permutation(city.phones)[: experts + 3]
+    trips = np.where(np.arange(len(phones)) < experts, 120.0, 10.0)
+    city.traffic.noise[phones[:experts]] = 1.0
+    route = np.tile(roads.astype(np.int32), (len(phones), 1))
+    draft.history.append(city.history(Habits.of(phones, route, 505, trips), rng))
+    for phone in phones[:experts]:
+        draft.devices[phone] = draft.devices[phone]._replace(capacity=200)
+
+    crowd = np.flatnonzero(rng.random(len(draft.asked_s)) < 0.5)
+    draft.topics.road[crowd] = rng.choice(roads, len(crowd))
+    draft.topics.hour[crowd], draft.topics.weather[crowd] = 8, CLEAR
+    return phones[:experts]
+
+
+def _stadium(draft: Draft) -> None:
+    expert = _crowd(draft, experts=1)
+    draft.happen(draft.seconds * 0.3, "pause", expert)
+    draft.happen(draft.seconds * 0.4, "resume", expert)
+    draft.happen(draft.seconds * 0.7, "kill", expert)
+
+
+def _stadium_shared(draft: Draft) -> None:
+    _crowd(draft, experts=5)
+
+
+def _overload(draft: Draft) -> None:
+    extra = (OVERLOAD_FACTOR - 1) * draft.rate
+    surge = draft.arrivals(extra, draft.seconds * 3 / 8, draft.seconds * 5 / 8)
+    draft.asked_s = np.sort(np.append(draft.asked_s, surge))
+    draft.topics = draft.demand.draw(len(draft.asked_s), draft.rng)
+
+
+def _usual_segments(devices: int) -> int:
+    """12,000 for 1,000 devices and 50,000 for 100,000: a larger city is also a denser one."""
+    return round(12_000 * math.pow(devices / 1000, 0.55 if devices < 1000 else 0.31))
+
+
+@dataclass(frozen=True)
+class Scenario:
+    summary: str
+    rate: float
+    """Questions a second, for 1,000 devices or more. A smaller city asks in proportion."""
+    seconds: float
+    alter: Callable[[Draft], None] | None = None
+    fog: Callable[[int], int] = lambda devices: max(2, round(0.02 * devices))
+    segments: Callable[[int], int] = _usual_segments
+
+
+SCENARIOS: Final = {
+    "rush-hour": Scenario("An ordinary morning", 5000, 60),
+    "blackout": Scenario("60% of the fog boxes die; wipes, pauses, cuts", 10_000, 180, _blackout),
+    "fog-loss": Scenario("The fog box nearest most questions dies", 20_000, 60, _fog_loss),
+    "weak-hubs": Scenario("Fog boxes can carry half of their usual load", 20_000, 90, _weak_hubs),
+    "no-fog": Scenario("Phones alone", 2000, 60, fog=lambda _: 0),
+    "two-fog": Scenario(
+        "2 fog boxes to 998 phones", 2000, 60, fog=lambda devices: max(1, round(devices / 500))
+    ),
+    "storm": Scenario("Rain crosses the city while phones come and go", 20_000, 300, _storm),
+    "stadium": Scenario("A crowd asks one phone, which pauses and dies", 20_000, 90, _stadium),
+    "stadium-shared": Scenario("A crowd asks five equal phones", 20_000, 60, _stadium_shared),
+    "overload": Scenario("Six times the rate for a quarter of the run", 2000, 40, _overload),
+    "churn": Scenario("Half an hour of phones coming and going", 1000, 1800, _churn),
+    "dense": Scenario(
+        "Hundreds of phones know each busy context, and come and go",
+        2000,
+        600,
+        _churn,
+        segments=lambda devices: max(200, devices // 10),
+    ),
+}
