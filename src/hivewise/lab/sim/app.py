@@ -2,14 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Final
 
+from hivewise.api.asker import RETURN_S
+from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT, inside
 from hivewise.lab.sim.network import Device, Network
 from hivewise.model.context import Context
 from hivewise.routing.interface import Outcome, Router
-
-CLIENT_MARGIN_S: Final = 0.010
-NODE_MARGIN_S: Final = 0.025
 
 
 @dataclass(slots=True)
@@ -18,8 +16,8 @@ class Question:
     asker: Device
     context: Context
     on_reply: Callable[["Question", Outcome], None]
-    deadline_s: float = 0.4
-    hop_limit: int = 8
+    deadline_ms: float = DEADLINE_MS
+    hop_limit: int = HOP_LIMIT
     explain: bool = False
     replied: bool = False
     """Whether the app has its reply, from the node or from its own timer."""
@@ -28,7 +26,7 @@ class Question:
 
 def ask(network: Network, question: Question) -> None:
     """Calls `question.on_reply` once, before the deadline. A router that replies twice raises."""
-    asked_s = network.now
+    ends = network.now + inside(question.deadline_ms)
 
     def reply(outcome: Outcome) -> None:
         if not question.replied:
@@ -46,7 +44,7 @@ def ask(network: Network, question: Question) -> None:
         reply(outcome)
 
     def hand_over(router: Router) -> None:
-        left_s = question.deadline_s - NODE_MARGIN_S - (network.now - asked_s)
+        left_s = ends - RETURN_S - network.now
         if left_s > 0:
             router.ask(
                 question.id, question.context, left_s, question.hop_limit, done, question.explain
@@ -56,4 +54,4 @@ def ask(network: Network, question: Question) -> None:
         return give_up()
     network.call(question.asker, hand_over)
     if not question.replied:
-        network.at(asked_s + question.deadline_s - CLIENT_MARGIN_S, give_up)
+        network.at(ends, give_up)

@@ -18,7 +18,7 @@ from hivewise.routing.interface import Kind
 
 PORT: Final = 7400
 NAT_EXPIRY_S: Final = 30.0
-LEAST_DELAY_S: Final[dict[Links, float]] = {"city": 2 * FOG_S, "none": 0.0001}
+_LOOPBACK_S: Final = 0.0001
 
 Packet: TypeAlias = tuple[float, int, int, int, int, Any, Address, Address]
 """(arrival, receiver's index, sender's index, session, number, payload, from, to)."""
@@ -86,7 +86,6 @@ class Station:
 
     __slots__ = (
         "address",
-        "bytes_sent",
         "conditions",
         "cut_from",
         "cut_to",
@@ -94,8 +93,8 @@ class Station:
         "kind",
         "name",
         "nat",
+        "on_packet",
         "outbox",
-        "packets_sent",
         "radio",
         "sides",
         "uniform",
@@ -114,7 +113,8 @@ class Station:
         """One bit for each one-way cut that starts, or ends, here."""
         self.outbox: list[Packet] | None = None
         """Where its packets go if another process runs it."""
-        self.packets_sent = self.bytes_sent = 0
+        self.on_packet: Callable[[int], None] | None = None
+        """Is told the size of each packet that it sends."""
 
     def reseed(self, seed: str) -> None:
         self.uniform = Random(seed).random
@@ -129,7 +129,8 @@ class Medium:
         """A heap that the event loop shares: packets, and its own entries."""
         self.drops: Callable[[Station, Station, Any], bool] | None = None
         """Given sender, receiver and payload, says whether to lose that packet."""
-        self._flat_s = None if links == "city" else LEAST_DELAY_S[links]
+        self.least_delay_s = 2 * FOG_S if links == "city" else _LOOPBACK_S
+        self._flat_s = None if links == "city" else _LOOPBACK_S
         self._at_host: dict[str, Station] = {}
         self._last_host = IPv4Address("10.0.0.0")
         self._cuts = 0
@@ -172,8 +173,11 @@ class Medium:
         self._cuts += 1
         return 1 << self._cuts
 
-    def send(self, sender: Station, to: Address, session: int, number: int, payload: Any) -> None:
-        sender.packets_sent += 1
+    def send(
+        self, sender: Station, to: Address, session: int, number: int, payload: Any, size: int
+    ) -> None:
+        if sender.on_packet is not None:
+            sender.on_packet(size)
         now = self.now
         source = sender.address if sender.nat is None else sender.nat.outgoing(to, now)
         if sender.radio is not None:

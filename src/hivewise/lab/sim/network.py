@@ -15,7 +15,7 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.model.estimate import Published
-from hivewise.routing.interface import Host, Observer, Router, RouterFactory, Settings
+from hivewise.routing.interface import Host, Observer, Router, RouterFactory, Settings, Status
 
 GOODBYE_S: Final = 0.3
 SOCKET_PACKETS: Final = 256
@@ -107,7 +107,9 @@ class Network(Medium):
         device.reseed(seed + "/links")
         device.clock_s = _UPTIME_S * (1 + random.random())
         device.agenda = Agenda(self.now + device.clock_s)
-        device.wire = SimWire(self, device, device.agenda, count(device.starts << 32))
+        device.wire = SimWire(
+            self, device, device.agenda, count(device.index << 48 | device.starts << 32)
+        )
         device.state = "running"
         settings = replace(device.settings, address=device.address if device.nat is None else None)
         host = Host(
@@ -162,6 +164,11 @@ class Network(Medium):
             call(device.router)
         self._set_alarm(device)
 
+    def step_clock(self, device: Device, ahead_s: float) -> None:
+        """Its node's clock jumps forward. No node reads a clock that can go back."""
+        device.clock_s += ahead_s
+        self.call(device, lambda _: None)
+
     def call(self, device: Device, action: Callable[[Router], None]) -> None:
         """Call into its router: now, on resuming if it is paused, or never if it is down."""
         if device.state == "running":
@@ -170,6 +177,11 @@ class Network(Medium):
             self._set_alarm(device)
         elif device.state == "paused":
             device.calls.append(action)
+
+    def status(self, device: Device) -> Status:
+        if device.state == "running":
+            device.agenda.now = self.now + device.clock_s
+        return device.router.status()
 
     def at(self, when: float, action: Callable[[], object]) -> None:
         heappush(self.queue, (max(when, self.now), _ACTION, next(self._order), action))

@@ -18,6 +18,7 @@ from typing import Any
 
 import msgspec
 
+from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
 from hivewise.lab.citylinks import Links
 from hivewise.lab.sim.app import Question, ask
 from hivewise.lab.sim.medium import Conditions
@@ -186,17 +187,14 @@ class Story:
         return [name for name in running if not self.status(name).settled]
 
     def status(self, name: str) -> Status:
-        device = self.devices[name]
-        if device.state == "running":
-            device.agenda.now = self.now + device.clock_s
-        return device.router.status()
+        return self.network.status(self.devices[name])
 
     def send(
         self,
         name: str,
         context: Context,
-        deadline_s: float = 0.4,
-        hop_limit: int = 8,
+        deadline_ms: float = DEADLINE_MS,
+        hop_limit: int = HOP_LIMIT,
         explain: bool = False,
     ) -> Asked:
         """Ask without waiting. The result fills in as the story runs."""
@@ -209,7 +207,7 @@ class Story:
         asker = self.devices[name]
         ask(
             self.network,
-            Question(query_id, asker, context, on_reply, deadline_s, hop_limit, explain),
+            Question(query_id, asker, context, on_reply, deadline_ms, hop_limit, explain),
         )
         return asked
 
@@ -228,7 +226,7 @@ class Story:
         for _ in range(round(rate * seconds)):
             asked.append(self.send(self.random.choice(askers), self.random.choice(contexts)))
             self.run(1 / rate)
-        self.run(0.4)
+        self.run(DEADLINE_MS / 1000)
         return asked
 
     def publish(self, name: str, confidences: Mapping[Context, float]) -> None:

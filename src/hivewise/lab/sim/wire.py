@@ -1,7 +1,7 @@
 """A `Wire` that behaves like the real one and skips the cryptography.
 
-A handshake is three round trips, as in DTLS with a cookie. The caller resends each of its flights
-until it is answered. The called end opens on the third flight, and the caller on the reply to it.
+A handshake has the flights of `links.handshake`, and only the dialler resends. Where a real flight
+carries keys, this one carries the id under which its sender will know the session.
 """
 
 from collections.abc import Iterator
@@ -10,17 +10,23 @@ from typing import Final
 
 from hivewise.lab.sim.medium import Medium, Packet, Station
 from hivewise.links.agenda import Agenda, Timer, cancel
+from hivewise.links.handshake import RESEND_S
+from hivewise.links.session import HEADER, WINDOW
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD, Address, Listener, Receiver
 
-RESEND_S: Final = 0.25
-REPLAY_WINDOW: Final = 1024
-OVERHEAD_BYTES: Final = 28
-"""What a real packet adds to its payload."""
-_FLIGHT_BYTES: Final = 400
-_WINDOW_MASK: Final = (1 << REPLAY_WINDOW) - 1
+_OVERHEAD_BYTES: Final = HEADER.size + 16  # and the tag
+_WINDOW_MASK: Final = (1 << WINDOW) - 1
 
 # Data packets are numbered from 1, which leaves the negative numbers for the handshake.
-_HELLO, _COOKIE, _HELLO_AGAIN, _WELCOME, _FINISH, _FINISHED = range(-1, -7, -1)
+_KNOCK, _COOKIE, _HELLO, _WELCOME, _FINISH, _DONE = range(-1, -7, -1)
+_FLIGHT_BYTES: Final = {
+    _KNOCK: 28,
+    _COOKIE: 28,
+    _HELLO: 1200,
+    _WELCOME: 900,
+    _FINISH: 600,
+    _DONE: 28,
+}
 
 
 class SimSession:
@@ -37,15 +43,16 @@ class SimSession:
         "receiver",
     )
 
-    def __init__(self, wire: "SimWire", name: str, packet: Packet, dialled: bool) -> None:
+    def __init__(
+        self, wire: "SimWire", name: str, ids: tuple[int, int], address: Address, dialled: bool
+    ) -> None:
         self._wire = wire
-        self._id: int = packet[3]
-        self._their_id: int = packet[5]
+        self._id, self._their_id = ids
         self._sent = self._newest = 0
         self._missing = 0
         """Bit n is set if the packet n before the newest has yet to arrive."""
         self.name = name
-        self.address = packet[6]
+        self.address = address
         self.dialled = dialled
         self.receiver: Receiver | None = None
 
@@ -56,8 +63,8 @@ class SimSession:
         wire = self._wire
         if self._id in wire.sessions:
             self._sent += 1
-            wire.station.bytes_sent += size + OVERHEAD_BYTES
-            wire.medium.send(wire.station, self.address, self._their_id, self._sent, bytes(payload))
+            payload, size = bytes(payload), size + _OVERHEAD_BYTES
+            wire.medium.send(wire.station, self.address, self._their_id, self._sent, payload, size)
 
     def close(self) -> None:
         self._wire.sessions.pop(self._id, None)
@@ -83,7 +90,7 @@ class _Call:
     id: int
     address: Address
     gives_up_at: float
-    flight: int = _HELLO
+    flight: int = _KNOCK
     their_id: int = 0
     timer: Timer | None = None
 
@@ -111,6 +118,8 @@ class SimWire:
         """Incoming handshakes that await their last flight."""
 
     def dial(self, address: Address) -> None:
+        if any(call.address == address for call in self._calls.values()):
+            return
         call = _Call(next(self._ids), address, self._agenda.now + DIAL_TIMEOUT_S)
         self._calls[call.id] = call
         self._push(call)
@@ -119,9 +128,12 @@ class SimWire:
         number = packet[4]
         if number > 0:
             session = self.sessions.get(packet[3])
+            if session is None and packet[3] in self._calls:
+                self._connect(sender, self._calls[packet[3]])  # a payload has overtaken DONE
+                session = self.sessions.get(packet[3])
             if session is not None and session.name == sender.name:
                 session.accept(packet)
-        elif number in (_HELLO, _HELLO_AGAIN, _FINISH):
+        elif number in (_KNOCK, _HELLO, _FINISH):
             self._answer(sender, packet)
         else:
             self._advance(sender, packet)
@@ -134,46 +146,48 @@ class SimWire:
                 self.listener.dial_failed(call.address)
             return
         self._send_flight(call.address, call.their_id, call.flight, call.id)
-        call.timer = self._agenda.at(
-            min(now + RESEND_S, call.gives_up_at), lambda: self._push(call)
-        )
+        again = now + RESEND_S[0] + (RESEND_S[1] - RESEND_S[0]) * self.station.uniform()
+        call.timer = self._agenda.at(min(again, call.gives_up_at), lambda: self._push(call))
 
     def _advance(self, sender: Station, packet: Packet) -> None:
         call = self._calls.get(packet[3])
         if call is None or packet[4] != call.flight - 1:
             return
-        cancel(call.timer)
-        if packet[4] == _FINISHED:
-            del self._calls[call.id]
-            self._open(SimSession(self, sender.name, packet, dialled=True), call.id)
+        if packet[4] == _DONE:
+            self._connect(sender, call)
         else:
+            cancel(call.timer)
             call.flight, call.their_id = packet[4] - 1, packet[5]
             self._push(call)
 
+    def _connect(self, answerer: Station, call: _Call) -> None:
+        if call.flight == _FINISH:
+            cancel(self._calls.pop(call.id).timer)
+            self._open(answerer.name, (call.id, call.their_id), call.address, dialled=True)
+
     def _answer(self, sender: Station, packet: Packet) -> None:
         _, _, _, own_id, flight, their_id, source, _ = packet
-        if flight == _HELLO:
+        if flight == _KNOCK:
             self._send_flight(source, their_id, _COOKIE, 0)
-        elif flight == _HELLO_AGAIN:
+        elif flight == _HELLO:
             new_id = next(self._ids)
             expiry = self._agenda.now + DIAL_TIMEOUT_S
             self._welcomed[new_id] = self._agenda.at(expiry, lambda: self._unwelcome(new_id))
             self._send_flight(source, their_id, _WELCOME, new_id)
         elif own_id in self._welcomed:
             self._unwelcome(own_id)
-            self._send_flight(source, their_id, _FINISHED, own_id)
-            self._open(SimSession(self, sender.name, packet, dialled=False), own_id)
+            self._send_flight(source, their_id, _DONE, own_id)
+            self._open(sender.name, (own_id, their_id), source, dialled=False)
         elif own_id in self.sessions:
-            self._send_flight(source, their_id, _FINISHED, own_id)
+            self._send_flight(source, their_id, _DONE, own_id)
 
     def _unwelcome(self, own_id: int) -> None:
         cancel(self._welcomed.pop(own_id))
 
-    def _open(self, session: SimSession, own_id: int) -> None:
+    def _open(self, name: str, ids: tuple[int, int], address: Address, dialled: bool) -> None:
         if self.listener is not None:
-            self.sessions[own_id] = session
+            session = self.sessions[ids[0]] = SimSession(self, name, ids, address, dialled)
             self.listener.opened(session)
 
     def _send_flight(self, to: Address, their_id: int, flight: int, own_id: int) -> None:
-        self.station.bytes_sent += _FLIGHT_BYTES
-        self.medium.send(self.station, to, their_id, flight, own_id)
+        self.medium.send(self.station, to, their_id, flight, own_id, _FLIGHT_BYTES[flight])

@@ -1,0 +1,165 @@
+"""A world's devices on a simulated network: their real models, their records and their events."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
+from datetime import date
+from functools import partial
+from typing import Final
+
+import numpy as np
+
+from hivewise.lab.records import Recorder, Tapes
+from hivewise.lab.sim.network import Device, Network
+from hivewise.lab.sim.shards import Shard
+from hivewise.lab.world import Action, Observations, World
+from hivewise.model.context import DAYS, WEATHERS, context_of, slot_of
+from hivewise.model.observation import Sample
+from hivewise.model.publishing import Model
+from hivewise.routing.interface import Router, Settings
+
+SEEDS: Final = 4
+_READY_POLL_S: Final = 0.05
+_EPOCH: Final = date(1970, 1, 1)
+_SLOTS: Final = np.array(
+    [[[slot_of(days, hour, sky) for sky in WEATHERS] for hour in range(24)] for days in DAYS]
+)
+
+
+def samples_of(observations: Observations) -> Iterator[Sample]:
+    days, hours = np.divmod(observations.time.astype("datetime64[h]").astype(np.int64), 24)
+    weekend = ((days + _EPOCH.weekday()) % 7 >= 5).astype(int)
+    slots = _SLOTS[weekend, hours, observations.weather]
+    contexts = map(context_of, observations.segment.tolist(), slots.tolist())
+    ordinals = days + _EPOCH.toordinal()
+    return zip(contexts, ordinals.tolist(), observations.seconds.tolist(), strict=True)
+
+
+@dataclass(slots=True)
+class Disk:
+    """What a device keeps through a restart. Only its tapes outlive a wipe."""
+
+    model: Model
+    ids: list[str] = field(default_factory=list)
+    """The observations that it has acknowledged during the run."""
+    tapes: Tapes = field(default_factory=Tapes.blank)
+
+
+class City:
+    """One shard's view: it knows of every device, and runs those that have a disk here."""
+
+    def __init__(self, world: World, network: Network, shard: Shard, lease_s: float) -> None:
+        self.world, self.network = world, network
+        self.zero_s = 0.0
+        """The network's time at which the world's clock reads 0."""
+        self.readied: list[tuple[float, str]] = []
+        """When each device that an event started became ready, on the world's clock."""
+        self._heals: defaultdict[frozenset[str], list[Callable[[], None]]] = defaultdict(list)
+        self._recorders: dict[Device, Recorder] = {}
+        self.devices = {
+            name: network.add(Settings(name, kind, capacity, None, (), True, lease_s), dialable)
+            for name, kind, capacity, dialable in world.devices
+        }
+        absent = {name for e in world.events if e.action == "absent" for name in e.devices}
+        in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
+        self.present = [device for device in in_order if device.name not in absent]
+        """In the order in which they join: fog boxes first."""
+        self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
+        addresses = [device.address for device in self.seeds]
+        for rank, device in enumerate(in_order):
+            device.settings = replace(device.settings, seeds=addresses)
+            if rank % shard.count != shard.index:
+                device.outbox = shard.outboxes[rank % shard.count]
+        self.runs_here = np.array([device.outbox is None for device in network.devices])
+        self.disks = dict(self._load_history())
+
+    def _load_history(self) -> Iterator[tuple[Device, Disk]]:
+        observations = self.world.observations
+        observations = observations[self.runs_here[observations.device]]
+        rows_of = observations.by_device(len(self.devices))
+        for device, rows in zip(self.network.devices, rows_of, strict=True):
+            if device.outbox is None:
+                own = observations[rows]
+                model = Model.from_history(samples_of(own[own.is_history]), self.world.today)
+                model.keep_learning({sample[0] for sample in samples_of(own[~own.is_history])})
+                yield device, Disk(model)
+
+    def at(self, at_s: float, action: Callable[[], object]) -> None:
+        """Do something at a time on the world's clock."""
+        self.network.at(self.zero_s + at_s, action)
+
+    def start(self, device: Device, founds: bool = False) -> None:
+        disk, settings = self.disks[device], device.settings
+        recorder = Recorder.in_memory(disk.tapes, device.name, self._clock)
+        recorder.published(disk.model)
+        self._recorders[device] = recorder
+        device.model, device.observer, device.on_packet = disk.model, recorder, recorder.packet
+        device.settings = replace(settings, seeds=()) if founds else settings
+        self.network.start(device)
+        device.settings = settings
+
+    def _clock(self) -> float:
+        return self.network.now
+
+    def apply(self, action: Action, names: tuple[str, ...]) -> None:
+        devices, network = [self.devices[name] for name in names], self.network
+        if action == "partition":
+            self._heals[frozenset(names)].append(network.partition(devices))
+        elif action == "heal":
+            if heals := self._heals[frozenset(names)]:
+                heals.pop()()
+        elif action != "absent":
+            to_each: Callable[[Device], None] = {
+                "leave": network.leave,
+                "kill": network.kill,
+                "pause": network.pause,
+                "resume": network.resume,
+                "start": self._restart,
+                "wipe": self._wipe,
+            }[action]
+            for device in devices:
+                if device in self.disks:
+                    to_each(device)
+
+    def _wipe(self, device: Device) -> None:
+        self.network.kill(device)
+        disk = self.disks[device]
+        disk.model, disk.ids = Model(self.world.today, disk.model.version + 1), []
+        device.memory = b""
+        self._restart(device)
+
+    def _restart(self, device: Device) -> None:
+        if device.state == "down" or device.leaving:
+            self.start(device)
+            self._watch_until_ready(device, device.starts)
+
+    def _watch_until_ready(self, device: Device, life: int) -> None:
+        if device.starts != life or device.state == "down" or device.leaving:
+            return
+        if device.state == "running" and self.network.status(device).ready:
+            self.readied.append((self.network.now - self.zero_s, device.name))
+        else:
+            again = partial(self._watch_until_ready, device, life)
+            self.network.at(self.network.now + _READY_POLL_S, again)
+
+    def observe(self, device: Device, id_: str, sample: Sample) -> None:
+        def store(router: Router) -> None:
+            disk, recorder = self.disks[device], self._recorders[device]
+            publication = disk.model.learn([sample], disk.model.version + 1)
+            disk.model.apply(publication)
+            disk.ids.append(id_)
+            recorder.acknowledged([(id_, sample[0])])
+            if publication.estimates:
+                recorder.published(disk.model, publication.estimates)
+                router.published(publication.estimates)
+
+        if not device.leaving:
+            self.network.call(device, store)
+
+    def running(self) -> Iterator[Device]:
+        return (d for d in self.disks if d.state == "running" and not d.leaving)
+
+    def snapshot(self) -> None:
+        for device in self.running():
+            status = self.network.status(device)
+            self._recorders[device].snapshot(status, len(device.router.entries()))

@@ -1,0 +1,215 @@
+"""Plays a world in virtual time, and writes a run that the checker can score."""
+
+import gc
+import math
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from itertools import count
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from hivewise.api.questions import DEADLINE_MS
+from hivewise.lab.citylinks import Links
+from hivewise.lab.merge import merge
+from hivewise.lab.records import NodeRow, ReplyLog, RunInfo, RunLog, Tapes
+from hivewise.lab.sim.app import Question, ask
+from hivewise.lab.sim.city import City, samples_of
+from hivewise.lab.sim.network import Network
+from hivewise.lab.sim.shards import Shard, in_shards
+from hivewise.lab.world import Floats, Ints, World, read_world
+from hivewise.model.context import context_of
+from hivewise.routing.interface import NEW_NETWORK_S, Kind, Outcome, RouterFactory
+
+JOINS_PER_S: Final[dict[Kind, float]] = {"fog": 500, "phone": 2500}
+SETTLE_LIMIT_S: Final = 120
+"""After the last join. The world then starts anyway, and run.json says how many were unsettled."""
+UNSETTLED_SHARE: Final = 0.001
+"""A large city always has a few devices that are mending a link."""
+_WAVE_GAP_S: Final = 0.5
+
+
+class _Result(NamedTuple):
+    zero_s: float
+    unsettled: int
+    readied: list[tuple[float, str]]
+    tapes: dict[str, Tapes]
+    held: dict[str, list[str]]
+    scripted: object
+
+
+def simulate(
+    world_dir: Path,
+    out: Path,
+    *,
+    seed: int = 1,
+    links: Links = "city",
+    lease_ms: int = 1000,
+    router: RouterFactory | None = None,
+    processes: int = 1,
+    script: Callable[[City], object] | None = None,
+    progress: Callable[[str], None] | None = None,
+) -> list[object]:
+    """The run has the same rows for any number of `processes`. Raises ValueError for bad input.
+
+    `script` is called in each process at the world's time 0, to schedule further faults or
+    measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
+    """
+    if router is None:
+        from hivewise.routing.peer import Peer
+
+        router = Peer
+    if processes < 1 or lease_ms < 0:
+        raise ValueError("processes must be at least 1, and the lease at least 0")
+    if processes > 1 and links != "city":
+        raise ValueError("several processes need city links, whose delay lets them run apart")
+    if out.exists() and any(out.iterdir()):
+        raise ValueError(f"{out} is not empty: choose a new folder for the run")
+    say = progress or (lambda _: None)
+    say("reading the world")
+    world = read_world(world_dir)
+    run = _Run(world, out, seed, links, lease_ms, router, script, say)
+    with _rare_collections():
+        results = in_shards(processes, run.play)
+    say("writing the run")
+    run.write(world_dir, results)
+    return [result.scripted for result in results]
+
+
+@dataclass(frozen=True)
+class _Run:
+    world: World
+    out: Path
+    seed: int
+    links: Links
+    lease_ms: int
+    router: RouterFactory
+    script: Callable[[City], object] | None
+    say: Callable[[str], None]
+
+    @property
+    def end_s(self) -> float:
+        return self.world.duration_s + DEADLINE_MS / 1000
+
+    def play(self, shard: Shard) -> _Result:
+        say = self.say if shard.index == 0 else lambda _: None
+        say(f"training {len(self.world.devices):,} models")
+        network = Network(self.world.city, self.router, seed=self.seed, links=self.links)
+        city = City(self.world, network, shard, self.lease_ms / 1000)
+        unsettled = _join(city, shard, say)
+        city.zero_s = network.now
+        city.snapshot()
+        for at_s, action, names in self.world.events:
+            city.at(at_s, partial(city.apply, action, names))
+        scripted = self.script(city) if self.script else None
+        replies = ReplyLog(self.out, shard.index)
+        feeds = zip(_feed_observations(city), _feed_questions(city, replies), strict=True)
+        for second in range(1, math.ceil(self.end_s) + 1):
+            next(feeds)
+            shard.run_until(network, city.zero_s + min(second, self.end_s))
+            say(f"played {min(second, self.end_s):.0f} of {self.end_s:.0f} s")
+        city.snapshot()
+        replies.close()
+        tapes = {device.name: disk.tapes for device, disk in city.disks.items()}
+        held = {device.name: disk.ids for device, disk in city.disks.items()}
+        return _Result(city.zero_s, unsettled, city.readied, tapes, held, scripted)
+
+    def write(self, world_dir: Path, results: list[_Result]) -> None:
+        zero_s, names = results[0].zero_s, list(self.world.index_of)
+        tapes = {name: tape for result in results for name, tape in result.tapes.items()}
+        held = {name: ids for result in results for name, ids in result.held.items()}
+        readied = sorted(ready for result in results for ready in result.readied)
+        events = [*self.world.events, *((at_s, "ready", (name,)) for at_s, name in readied)]
+        log = RunLog(self.out)
+        log.info(
+            RunInfo(
+                world=str(world_dir.resolve()),
+                links=self.links,
+                lease_ms=self.lease_ms,
+                start_s=-zero_s,
+                end_s=self.end_s,
+                extra={"simulated": True, "seed": self.seed, "unsettled": results[0].unsettled},
+            )
+        )
+        log.nodes(NodeRow(device.name, device.kind) for device in self.world.devices)
+        for event in sorted(events, key=lambda event: event[0]):
+            log.event(*event)
+        log.disks((name, id_) for name in names for id_ in held[name])
+        log.close()
+        merge(self.out, zero_s, {name: tapes[name] for name in names})
+
+
+def _join(city: City, shard: Shard, say: Callable[[str], None]) -> int:
+    """Start the founder, the other seeds, the fog boxes and the phones, and let them settle."""
+    network, at_s, wave = city.network, 0.0, None
+    for rank, device in enumerate(city.present):
+        before, wave = wave, (rank == 0, device in city.seeds, device.kind)
+        at_s += _WAVE_GAP_S if rank and wave != before else 1 / JOINS_PER_S[device.kind]
+        if device in city.disks:
+            network.at(at_s, partial(city.start, device, founds=rank == 0))
+    unsettled = len(city.present)
+    for second in range(1, math.ceil(at_s) + SETTLE_LIMIT_S):
+        shard.run_until(network, second)
+        if second <= max(at_s, NEW_NETWORK_S):
+            say(f"joining, {second} s in")
+            continue
+        unsettled = shard.total(sum(not network.status(d).settled for d in city.running()))
+        say(f"settling, {second} s in: {unsettled:,} devices to go")
+        if unsettled <= UNSETTLED_SHARE * len(city.present):
+            break
+    return unsettled
+
+
+def _by_second(rows: Ints, at_s: Floats) -> Iterator[Ints]:
+    """The rows that fall due in each second, so that the event queue stays short."""
+    rows = rows[np.argsort(at_s[rows], kind="stable")]
+    times, first = at_s[rows], 0
+    for second in count(1):
+        end = int(np.searchsorted(times, second))
+        yield rows[first:end]
+        first = end
+
+
+def _feed_observations(city: City) -> Iterator[None]:
+    table, devices = city.world.observations, city.network.devices
+    live = np.flatnonzero(city.runs_here[table.device] & ~table.is_history)
+    for rows in _by_second(live, table.at_s):
+        due = table[rows]
+        columns = rows.tolist(), due.at_s.tolist(), due.device.tolist(), samples_of(due)
+        for row, at_s, device, sample in zip(*columns, strict=True):
+            city.at(at_s, partial(city.observe, devices[device], str(row), sample))
+        yield
+
+
+def _feed_questions(city: City, replies: ReplyLog) -> Iterator[None]:
+    table, network = city.world.questions, city.network
+    slots = city.world.question_slots()
+    # The low bits make each id unique, and tell which question a reply belongs to.
+    row_bits = len(table).bit_length()
+    noise = np.random.default_rng(abs(network.seed)).integers(1 << 63 - row_bits, size=len(table))
+
+    def on_reply(question: Question, outcome: Outcome) -> None:
+        row = question.id & (1 << row_bits) - 1
+        replies.outcome(row, network.now - city.zero_s, question.id, outcome)
+
+    for rows in _by_second(np.flatnonzero(city.runs_here[table.device]), table.at_s):
+        ids = noise[rows] << row_bits | rows
+        columns = ids, table.at_s[rows], table.device[rows], table.segment[rows], slots[rows]
+        for id_, at_s, device, segment, slot in zip(*(c.tolist() for c in columns), strict=True):
+            question = Question(id_, network.devices[device], context_of(segment, slot), on_reply)
+            city.at(at_s, partial(ask, network, question))
+        yield
+
+
+@contextmanager
+def _rare_collections() -> Iterator[None]:
+    """Nearly all that a simulation keeps lives to its end, so looking for garbage is wasted."""
+    usual = gc.get_threshold()
+    gc.set_threshold(500_000, 20, 100)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*usual)
