@@ -16,8 +16,8 @@ HALF_LIFE_DAYS: Final = 60
 PRIOR_WEIGHT: Final = 15
 """How many observations the prior on the variance is worth."""
 
-_ABSURD: Final = log(3)  # this far from the median of its step, an observation is left out
-_KNEE: Final = 1.5  # deviations, beyond which a trip is more likely an incident than the road
+_ABSURD: Final = log(5)  # this far from the median of its step, an observation is left out
+_KNEE: Final = 2.0  # deviations, beyond which a trip is more likely an incident than the road
 _SLOPE: Final = 0.3  # of its influence beyond the knee. Above 0, so that it still counts
 _MAD_TO_DEVIATION: Final = 1.4826
 
@@ -40,6 +40,11 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def freedom(self) -> float:
         """How many observations the evidence about the variance is worth."""
         return self.weight * (1 - 1 / self.count) if self.count else 0.0
+
+    @property
+    def spread(self) -> float:
+        """The standard deviation with no prior, corrected for how a small sample understates it."""
+        return sqrt(self.squares / self.freedom) * (1 + 1 / (4 * (self.count - 1)))
 
     def variance(self, prior: float) -> float:
         return (PRIOR_WEIGHT * prior + self.squares) / (PRIOR_WEIGHT + self.freedom)

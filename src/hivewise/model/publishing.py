@@ -19,9 +19,10 @@ from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Sample
 from hivewise.model.posterior import STEP, Evidence, Trip, absorb, credible
 
-_USUAL_VARIANCE: Final = 0.2**2  # of log times in a context, before a device knows better
-_USUAL_WEIGHT: Final = 10
+_USUAL_SPREAD: Final = 0.2  # of log times in a context, before a device knows better
+_USUAL_WEIGHT: Final = 6
 _MOST_SAY: Final = 10  # observations' worth that one context has in its device's prior
+_MOST_PASSES: Final = 3
 _NO_EVIDENCE: Final = Evidence()
 _T = TypeVar("_T")
 
@@ -38,21 +39,22 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Pool(msgspec.Struct, frozen=True, gc=False):
     """How much trips vary in this device's published contexts: the prior for its next step."""
 
-    squares: float = _USUAL_WEIGHT * _USUAL_VARIANCE
-    freedom: float = _USUAL_WEIGHT
+    spreads: float = _USUAL_WEIGHT * _USUAL_SPREAD
+    weight: float = _USUAL_WEIGHT
 
     @property
     def variance(self) -> float:
-        return self.squares / self.freedom
+        return (self.spreads / self.weight) ** 2
 
     def plus(self, contexts: Iterable[Evidence], sign: int = 1) -> "Pool":
-        squares, freedom = self.squares, self.freedom
+        """Averages spreads and not variances, which a few wild contexts would dominate."""
+        spreads, weight = self.spreads, self.weight
         for evidence in contexts:
-            if own := evidence.freedom:
-                say = sign * min(own, _MOST_SAY)
-                squares += say * evidence.squares / own
-                freedom += say
-        return Pool(squares, freedom)
+            if evidence.count:
+                say = sign * min(evidence.freedom, _MOST_SAY)
+                spreads += say * evidence.spread
+                weight += say
+        return Pool(spreads, weight)
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -127,11 +129,15 @@ class Model(Snapshot):
             else:
                 cells[context] = Cell(cell.evidence, cell.prior, tuple(trips))
 
-        prior = self.pool.variance
-        grown = {context: absorb(old, trips, prior) for context, (old, trips) in steps.items()}
         shared = [context for context in steps if not self.private(split(context)[0])]
-        pool = self.pool.plus([grown[c] for c in shared]).plus([steps[c][0] for c in shared], -1)
-        prior = pool.variance
+        others = self.pool.plus([steps[context][0] for context in shared], -1)
+        prior = self.pool.variance
+        for _ in range(_MOST_PASSES):  # a long history changes the prior that it was judged by
+            grown = {context: absorb(old, trips, prior) for context, (old, trips) in steps.items()}
+            pool = others.plus([grown[context] for context in shared])
+            assumed, prior = prior, pool.variance
+            if 2 / 3 < prior / assumed < 3 / 2:
+                break
         cells.update((context, Cell(evidence, prior)) for context, evidence in grown.items())
         estimates: dict[Context, Estimate | None] = {
             context: estimate(grown[context], prior, today) for context in shared
