@@ -1,0 +1,1 @@
+"""Benchmarks and rival designs. Run them from the root of the repository."""

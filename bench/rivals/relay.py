@@ -1,0 +1,303 @@
+"""What both rivals need and neither is about: carrying a query over links, once, in time."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, Final, Generic, TypeVar
+
+import msgspec
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.links.endpoint import Endpoint
+from hivewise.links.link import SUSPECT_TRIES, Link
+from hivewise.links.wire import Session
+from hivewise.model.context import Context, context_of, split
+from hivewise.routing.interface import MAX_DEADLINE_S, Answer, Host, Observer, Outcome, Reason
+from hivewise.routing.messages import Confidences
+
+L = TypeVar("L", bound=Link)
+
+BURST_S: Final = 0.1
+"""A node may serve this much of a second's capacity ahead of time."""
+ONWARD_S: Final = 0.06
+"""A relay's reply takes about a phone's round trip longer than an expert's."""
+PAIRS_PER_MESSAGE: Final = 2000
+
+
+class Message(msgspec.Struct, array_like=True, gc=False):
+    def disclosures(self) -> Iterable[tuple[Context, float | Answer]]:
+        return ()
+
+
+class Query(Message, tag=1):
+    id: int
+    segment: int
+    slot: int
+    left_ms: int
+    hops_left: int
+    visited: list[str]
+    have: int
+    final: bool
+    """The receiver was chosen for what it holds, and is not to search further."""
+
+
+class Reply(Message, tag=2):
+    id: int
+    segment: int
+    slot: int
+    answer: Answer | None
+    reason: Reason | None
+    age_ms: int
+    reached: list[str]
+
+    def disclosures(self) -> Iterable[tuple[Context, float | Answer]]:
+        return [(context_of(self.segment, self.slot), self.answer)] if self.answer else ()
+
+
+class Offers(Message, tag=3):
+    """The sender's own confidences."""
+
+    offers: Confidences
+
+    def disclosures(self) -> Iterable[tuple[Context, float | Answer]]:
+        return ((context, value / 1000) for context, value in self.offers.pairs())
+
+
+class Goodbye(Message, tag=4):
+    pass
+
+
+def in_messages(
+    pairs: list[tuple[Context, int]], size: int = PAIRS_PER_MESSAGE
+) -> list[Confidences]:
+    return [Confidences.of(pairs[start : start + size]) for start in range(0, len(pairs), size)]
+
+
+@dataclass(slots=True, eq=False)
+class Search:
+    """One query, at one node."""
+
+    id: int
+    context: Context
+    deadline: float
+    hops_left: int
+    visited: list[str]
+    have: int
+    """The best confidence so far, here or at a node before, in thousandths."""
+    final: bool
+    done: Callable[["Search", Reason | None], None]
+    answer: Answer | None = None
+    age_s: float = 0.0
+
+    def consider(self, answer: Answer | None, age_s: float = 0.0) -> None:
+        if answer is not None and (value := round(answer.estimate.confidence * 1000)) > self.have:
+            self.answer, self.have, self.age_s = answer, value, age_s
+
+
+@dataclass(slots=True, eq=False)
+class _Call:
+    search: Search
+    link: Link
+    body: bytes
+    sent_at: float
+    then: Callable[[Reply], None]
+    tries: int = 1
+    timer: Timer | None = None
+
+
+class Relay(ABC, Generic[L]):
+    """A `Router` but for the choice of where a query goes.
+
+    With `bounded`, a node refuses what exceeds its declared capacity. Without, it serves all
+    that its processor can.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        make_link: Callable[[Endpoint[L], Session], L],
+        handlers: Mapping[type, Callable[[L, Any], None]],
+        bounded: bool,
+    ) -> None:
+        self.host, self.agenda, self.name = host, host.agenda, host.settings.name
+        self._observer = host.observer or Observer()
+        tap = host.observer.sent if host.observer else None
+        self.endpoint: Endpoint[L] = Endpoint(
+            self.name, host.agenda, host.wire, self, make_link, tap
+        )
+        common = {Query: self._on_query, Reply: self._on_reply, Goodbye: self._on_goodbye}
+        self.endpoint.handle({**common, **handlers})
+        self.left = False
+        self._bounded = bounded
+        self._booked_until = self._lag_s = 0.0
+        self._calls: dict[int, _Call] = {}
+        self._replies: dict[int, bytes | None] = {}
+        self._older_replies: dict[int, bytes | None] = {}
+        self._forget_replies()
+
+    @abstractmethod
+    def pursue(self, search: Search) -> None:
+        """Ends, by the search's deadline, in one call of its `done`."""
+
+    @abstractmethod
+    def linked(self, link: L) -> None: ...
+
+    @abstractmethod
+    def unlinked(self, link: L) -> None: ...
+
+    def suspected(self, link: L) -> None:
+        pass
+
+    def recovered(self, link: L) -> None:
+        pass
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        deadline_s: float,
+        hop_limit: int,
+        done: Callable[[Outcome], None],
+        explain: bool = False,
+    ) -> None:
+        def report(search: Search, reason: Reason | None) -> None:
+            reason = reason or (None if search.answer else "unknown")
+            done(Outcome(search.visited, search.answer, reason, round(search.age_s * 1000)))
+
+        self._observer.visited(query_id, None)
+        deadline = self.agenda.now + deadline_s
+        self._begin(Search(query_id, context, deadline, hop_limit, [self.name], 0, False, report))
+
+    def _begin(self, search: Search) -> None:
+        model = self.host.model
+        if estimate := model.estimates.get(search.context):
+            search.consider(Answer(self.name, model.version, estimate))
+        self.pursue(search)
+
+    def _on_query(self, link: L, query: Query) -> None:
+        if query.id in self._replies or query.id in self._older_replies:
+            if body := self._replies.get(query.id) or self._older_replies.get(query.id):
+                link.recast(body)
+            return
+        self._replies[query.id] = None
+        served = self._admit()
+        self._observer.visited(query.id, served)
+        search = Search(
+            query.id,
+            context_of(query.segment, query.slot),
+            self.agenda.now + query.left_ms / 1000 - self._lag_s,
+            query.hops_left,
+            query.visited,
+            query.have,
+            query.final,
+            partial(self._reply, link, len(query.visited)),
+        )
+        if served:
+            self._begin(search)
+        else:
+            search.done(search, "busy")
+
+    def _admit(self) -> bool:
+        now = self.agenda.now
+        if self._bounded and self._booked_until > now + BURST_S:
+            return False
+        self._booked_until = max(self._booked_until, now) + 1 / self.host.settings.capacity
+        return True
+
+    def _reply(self, link: L, before: int, search: Search, reason: Reason | None) -> None:
+        age_ms, reached = round(search.age_s * 1000), search.visited[before:]
+        reply = Reply(search.id, *split(search.context), search.answer, reason, age_ms, reached)
+        self._replies[search.id] = link.cast(reply)
+
+    def _forget_replies(self) -> None:
+        self._older_replies, self._replies = self._replies, {}
+        self.agenda.at(self.agenda.now + MAX_DEADLINE_S, self._forget_replies)
+
+    def forward(self, search: Search, link: L, final: bool, then: Callable[[Reply], None]) -> None:
+        """Resend until the reply comes. Silence until the deadline is a reply of `timeout`."""
+        now = self.agenda.now
+        search.hops_left -= 1
+        left_ms = max(0, round((search.deadline - now - link.rtt_s) * 1000))
+        visited = [*search.visited, link.name]
+        query = Query(
+            search.id,
+            *split(search.context),
+            left_ms,
+            search.hops_left,
+            visited,
+            search.have,
+            final,
+        )
+        call = self._calls[search.id] = _Call(search, link, link.cast(query), now, then)
+        self._wait(call, link.resend_s + (0 if final else ONWARD_S))
+
+    def _wait(self, call: _Call, wait_s: float) -> None:
+        when = min(self.agenda.now + wait_s, call.search.deadline)
+        call.timer = self.agenda.at(when, partial(self._resend, call))
+
+    def _resend(self, call: _Call) -> None:
+        link = call.link
+        if self.agenda.now >= call.search.deadline or not link.open:
+            self._give_up(call)
+            return
+        call.tries += 1
+        if call.tries >= SUSPECT_TRIES and link.heard_at < call.sent_at:
+            link.suspect()
+        link.recast(call.body)
+        self._wait(call, link.resend_s)
+
+    def _give_up(self, call: _Call) -> None:
+        search = call.search
+        del self._calls[search.id]
+        cancel(call.timer)
+        call.then(Reply(search.id, *split(search.context), None, "timeout", 0, []))
+
+    def _on_reply(self, link: L, reply: Reply) -> None:
+        call = self._calls.get(reply.id)
+        if call is None or call.link is not link:
+            return
+        del self._calls[reply.id]
+        cancel(call.timer)
+        search = call.search
+        search.visited += [link.name, *reply.reached]
+        search.hops_left -= len(reply.reached)
+        search.consider(reply.answer, reply.age_ms / 1000)
+        call.then(reply)
+
+    def _on_goodbye(self, link: L, _: Goodbye) -> None:
+        self.endpoint.drop(link)
+
+    def part_from(self, link: L) -> None:
+        link.send(Goodbye())
+        self.endpoint.close(link)
+
+    def dial_a_seed(self) -> None:
+        settings = self.host.settings
+        if seeds := [seed for seed in settings.seeds if seed != settings.address]:
+            self.endpoint.dial(self.host.random.choice(seeds))
+
+    def drained(self) -> bool:
+        return all(link.drained for link in self.endpoint.links.values())
+
+    def leave(self) -> None:
+        self.left = True
+        for call in list(self._calls.values()):
+            self._give_up(call)
+        for link in list(self.endpoint.links.values()):
+            self.part_from(link)
+
+    def cork(self) -> None:
+        self.endpoint.cork()
+
+    def uncork(self) -> None:
+        self.endpoint.uncork()
+
+    def behind(self, lag_s: float) -> None:
+        self._lag_s = lag_s
+
+    def allow_relay(self, allowed: bool) -> None:
+        pass
+
+    def memory(self) -> bytes:
+        return b""

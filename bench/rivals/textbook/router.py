@@ -1,0 +1,179 @@
+"""Greedy forwarding, with a visited list and backtracking.
+
+A phone tells its neighbours its exact confidences. Every node also sends a summary of the best
+that it and those neighbours have: between hubs at the tuned grain, and to phones by zone, which
+is what a phone can hold. Replies correct the entries that led to them. Nobody knows anybody's load.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import partial
+from typing import Final
+
+from bench.rivals.offers import OfferTable, own_confidences
+from bench.rivals.relay import Message, Offers, Relay, Reply, Search, in_messages
+from bench.rivals.textbook.overlay import Attach, Cards, Meet, Neighbour, Overlay
+from bench.rivals.textbook.summary import Grain, Summary, cell_of
+from hivewise.model.context import Context
+from hivewise.routing.interface import Host, Reason, Status
+from hivewise.routing.messages import Confidences
+
+FORGET_S: Final = 10.0
+
+
+@dataclass(frozen=True)
+class Tuning:
+    degree: int = 3
+    """The links that a phone makes."""
+    preference: float = 1.0
+    """The power of a node's degree in its chance of being attached to."""
+    grain: Grain = "context"
+    """Of summaries between hubs."""
+    discount: float = 0.97
+    """What an estimate loses for the extra hop."""
+    beyond: int = 900
+    """What a phone assumes of the part of the network that a hub's summary does not cover."""
+    learning_rate: float = 0.3
+    period_s: float = 1.0
+    """Between updates of summaries."""
+    bounded: bool = True
+
+
+TUNED: Final = Tuning()
+
+
+class Reach(Message, tag=13):
+    """Cells of the sender's summary that changed."""
+
+    cells: Confidences
+
+
+class Textbook(Relay[Neighbour]):
+    def __init__(self, host: Host, tuning: Tuning = TUNED) -> None:
+        self.host, self.agenda, self._tuning = host, host.agenda, tuning
+        self._overlay = overlay = Overlay(self, tuning.degree, tuning.preference, self._attached)
+        handlers = {Meet: overlay.on_meet, Cards: overlay.on_cards, Attach: overlay.on_attach}
+        tables = {Offers: self._on_offers, Reach: self._on_reach}
+        super().__init__(host, Neighbour, handlers | tables, tuning.bounded)
+        self._hub = overlay.card.hub
+        self._grain: Grain = tuning.grain if self._hub else "zone"
+        self._offers = OfferTable()
+        self._guides: list[Neighbour] = []
+        """The neighbours whose summaries this node holds."""
+        self._summaries = {False: Summary("zone", host.city)}
+        """By whether the receiver is a hub. A hub takes no summary from a phone."""
+        if self._hub:
+            self._summaries[True] = Summary(tuning.grain, host.city)
+        self._changed = set(host.model.estimates)
+        self._summarise()
+        self._forget_feedback()
+
+    def pursue(self, search: Search, setback: Reason | None = None) -> None:
+        link, exact = (None, False) if search.final else self._choose(search)
+        if link is None:
+            search.done(search, setback)
+        elif not search.hops_left:
+            search.done(search, "hop_limit")
+        else:
+            self.forward(search, link, exact, partial(self._heard, search, link, exact))
+
+    def _choose(self, search: Search) -> tuple[Neighbour | None, bool]:
+        """The unvisited neighbour that promises most, and whether by its own offer."""
+        links, visited = self._overlay.neighbours, search.visited
+        chosen, expected = None, float(search.have)
+        for value, name in self._offers.ranked(search.context):
+            if value > expected and name not in visited and links[name].suspect_since is None:
+                chosen, expected = links[name], value
+                break
+        hurried = search.hops_left < 2 or search.deadline - self.agenda.now < 0.06
+        if chosen is not None and hurried:
+            return chosen, True
+        cell = cell_of(search.context, self._grain, self.host.city)
+        guide, promise = None, 0.0
+        for link in self._guides:
+            value_there = self._expect(link, cell)
+            if value_there > promise and link.name not in visited and link.suspect_since is None:
+                guide, promise = link, value_there
+        return (guide, False) if promise * self._tuning.discount > expected else (chosen, True)
+
+    def _expect(self, link: Neighbour, cell: int) -> float:
+        value = link.learned.get(cell) or link.reach.get(cell, 0)
+        if self._hub or link.card is None:
+            return value
+        if link.card.hub and value < self._tuning.beyond:
+            return self._tuning.beyond + value / 1000  # the summary still breaks ties
+        return value or link.card.degree / 1000  # with no clue, toward the best linked
+
+    def _heard(self, search: Search, link: Neighbour, exact: bool, reply: Reply) -> None:
+        if not exact and reply.reason != "busy":
+            cell = cell_of(search.context, self._grain, self.host.city)
+            before = link.learned.get(cell) or link.reach.get(cell, 0)
+            link.learned[cell] = before + self._tuning.learning_rate * (search.have - before)
+        if reply.reason == "busy" and not reply.reached:
+            self.pursue(search, "busy")
+        else:
+            search.done(search, reply.reason)
+
+    def _forget_feedback(self) -> None:
+        self.agenda.at(self.agenda.now + FORGET_S, self._forget_feedback)
+        for link in self._guides:
+            link.learned.clear()
+
+    def linked(self, link: Neighbour) -> None:
+        self._overlay.linked(link)
+
+    def unlinked(self, link: Neighbour) -> None:
+        self._overlay.unlinked(link)
+        if link.card is not None:
+            self._changed.update(self._offers.forget(link.name))
+        if link in self._guides:
+            self._guides.remove(link)
+
+    def _attached(self, link: Neighbour) -> None:
+        assert link.card is not None
+        if link.card.hub or not self._hub:
+            self._guides.append(link)
+        self._offer([link], self.host.model.estimates)
+        if summary := self._summaries.get(link.card.hub):
+            for cells in in_messages(list(summary.told.items())):
+                link.send(Reach(cells))
+
+    def published(self, contexts: Iterable[Context]) -> None:
+        contexts = list(contexts)
+        self._changed.update(contexts)
+        self._offer(list(self._overlay.neighbours.values()), contexts)
+
+    def _offer(self, links: list[Neighbour], contexts: Iterable[Context]) -> None:
+        if not self._hub:  # what a hub knows goes in its summary
+            for offers in in_messages(own_confidences(self.host.model, contexts)):
+                for link in links:
+                    link.send(Offers(offers))
+
+    def _on_offers(self, link: Neighbour, message: Offers) -> None:
+        pairs = list(message.offers.pairs())
+        self._offers.update(link.name, pairs)
+        self._changed.update(context for context, _ in pairs)
+
+    def _on_reach(self, link: Neighbour, message: Reach) -> None:
+        link.reach.update(message.cells.pairs())
+
+    def _summarise(self) -> None:
+        self.agenda.at(self.agenda.now + self._tuning.period_s, self._summarise)
+        own, self._changed = own_confidences(self.host.model, self._changed), set()
+        best = [(context, max(value, self._offers.best(context))) for context, value in own]
+        for to_hubs, summary in self._summaries.items():
+            for cells in in_messages(summary.revise(best)):
+                for link in self._overlay.neighbours.values():
+                    if link.card and link.card.hub == to_hubs:
+                        link.send(Reach(cells))
+
+    def status(self) -> Status:
+        neighbours = sorted(self._overlay.neighbours)
+        settings = self.host.settings
+        ready = bool(neighbours) or all(seed == settings.address for seed in settings.seeds)
+        settled = ready and self._overlay.complete and not self._changed and self.drained()
+        return Status(ready, settled, "hub" if self._hub else "leaf", neighbours)
+
+    def entries(self) -> dict[Context, str]:
+        offered = self._offers.by_context
+        return {context: max(offers, key=offers.__getitem__) for context, offers in offered.items()}
