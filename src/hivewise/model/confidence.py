@@ -19,6 +19,9 @@ BIAS: Final = 0.03
 _TIME_GRID: Final = 0.01
 _SPREAD_GRID: Final = 0.02
 _NORMAL_90: Final = 1.2816
+# The interval is for someone else's trip. A device's own trips share a rider, a minute of the hour
+# and often a day, so they vary less than everyone's.
+_OTHER_RIDERS: Final = 1.09
 
 
 def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
@@ -65,7 +68,7 @@ def _interval(spread: int, level: int) -> tuple[float, int]:
     """The variance, and how many steps of the time grid the 80% interval reaches each way."""
     variance, weight = _variance(spread), _weight(level)
     student_90 = _NORMAL_90 + (_NORMAL_90**3 + _NORMAL_90) / (4 * (PRIOR_WEIGHT + weight - 1))
-    reach = student_90 * sqrt(variance * (1 + 1 / weight) + BIAS**2)
+    reach = max(TOLERANCE, _OTHER_RIDERS * student_90 * sqrt(variance * (1 + 1 / weight)))
     return float(f"{variance:.3g}"), round(reach / _TIME_GRID)
 
 
