@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Final, Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
@@ -143,7 +144,7 @@ class Authority:
             key = check_public_key(parsed.public_key())
             name = common_name(parsed.subject) if name is None else name
             if not parsed.is_signature_valid:
-                raise ValueError("its signature is wrong")
+                raise InvalidSignature
         with self._ledger() as ledger:
             return self._issue(ledger, check_name(name), key, days)
 

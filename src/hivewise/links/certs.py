@@ -97,6 +97,8 @@ def parsing(what: str) -> Iterator[None]:
     """Turns the library's complaints about bad bytes into one that names the thing."""
     try:
         yield
+    except InvalidSignature as error:
+        raise CertificateError(f"cannot read {what}: its signature is wrong") from error
     except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
         raise CertificateError(f"cannot read {what}: {error}") from error
 
@@ -157,13 +159,15 @@ class Credentials:
         with parsing("the authority's certificate"):
             roots = x509.load_pem_x509_certificates(authority)
             authorities = {common_name(root.subject): root for root in roots}
+            for root in roots:
+                root.verify_directly_issued_by(root)
         if public != private.public_key():
             raise CertificateError(f"the certificate of {identity.name} is for another key")
         if len(own.public_bytes(serialization.Encoding.DER)) > MAX_CERTIFICATE_BYTES:
             raise CertificateError(f"the certificate is over {MAX_CERTIFICATE_BYTES} bytes")
         try:
             own.verify_directly_issued_by(authorities[identity.issuer])
-        except (KeyError, ValueError, InvalidSignature) as error:
+        except (KeyError, ValueError, UnsupportedAlgorithm, InvalidSignature) as error:
             raise CertificateError(
                 f"the certificate of {identity.name} is not signed by a trusted authority: "
                 f"it names {identity.issuer}, and this node trusts {', '.join(authorities)}"

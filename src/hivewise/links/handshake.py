@@ -108,6 +108,8 @@ class Dial:
     def receive(self, payload: bytes) -> None:
         session = self._session
         assert session is not None
+        # The listener knows a dial by its address, but a host with several may send from another.
+        session.address = self.address
         self._end(session)
         if session.receiver is not None:
             session.receiver.receive(payload)

@@ -1,0 +1,100 @@
+"""Real wires joined by an imaginary network, in virtual time."""
+
+import time
+from math import inf
+
+from hivewise.links.agenda import Agenda
+from hivewise.links.authority import make_request, new_key
+from hivewise.links.certs import Credentials
+from hivewise.links.secure import SecureWire
+
+ONE_WAY_S = 0.03
+
+
+class Device:
+    """A key and its certificate."""
+
+    def __init__(self, authority, name, **options):
+        self.authority = authority
+        self.key = new_key()
+        self.request = make_request(self.key, name)
+        self.certificate = authority.enrol(self.request, **options)
+
+    def credentials(self, *trusted, revoked=None):
+        roots = b"".join(each.certificate for each in trusted or [self.authority])
+        return Credentials.from_pem(self.key, self.certificate, roots, revoked)
+
+
+class Inbox:
+    def __init__(self):
+        self.payloads = []
+        self.losses = 0
+
+    def receive(self, payload):
+        self.payloads.append(payload)
+
+    def lost(self):
+        self.losses += 1
+
+
+class Node:
+    def __init__(self, network, credentials, address):
+        self.network, self.address = network, address
+        self.sessions, self.inboxes, self.failed = [], [], []
+        self.greeting = None
+        self.unix_s = time.time()
+        self.wire = SecureWire(credentials, network.agenda, self._send, lambda: self.unix_s)
+        self.wire.listener = self
+
+    def _send(self, packet, address):
+        self.network.carry(packet, self.address, address)
+
+    def opened(self, session):
+        session.receiver = Inbox()
+        self.sessions.append(session)
+        self.inboxes.append(session.receiver)
+        if self.greeting is not None:
+            session.send(self.greeting)
+
+    def dial_failed(self, address):
+        self.failed.append(address)
+
+
+class Network:
+    def __init__(self):
+        self.agenda = Agenda(1000.0)
+        self.nodes = {}
+        self.sent = []
+        """(packet, source, destination) of all that was sent, lost or not."""
+        self.delays = lambda packet: [ONE_WAY_S]
+        """One delay for each copy of a packet that arrives."""
+
+    def add(self, credentials, address=None):
+        address = address or ("127.0.0.1", 1 + len(self.nodes))
+        node = self.nodes[address] = Node(self, credentials, address)
+        return node
+
+    def move(self, node, address):
+        self.nodes[address] = self.nodes.pop(node.address)
+        node.address = address
+
+    def carry(self, packet, source, destination):
+        self.sent.append((packet, source, destination))
+
+        def arrive():
+            if destination in self.nodes:
+                self.nodes[destination].wire.receive(packet, source)
+
+        for delay_s in self.delays(packet):
+            self.agenda.at(self.agenda.now + delay_s, arrive)
+
+    def run(self, seconds):
+        end = self.agenda.now + seconds
+        while (due := self.agenda.due()) <= end and due < inf:
+            self.agenda.run(due)
+        self.agenda.run(end)
+
+    def link(self, dialler, answerer):
+        dialler.wire.dial(answerer.address)
+        self.run(0.2)
+        return dialler.sessions[-1], answerer.sessions[-1]

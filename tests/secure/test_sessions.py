@@ -1,0 +1,226 @@
+"""Sessions open despite a bad network, and carry each payload at most once."""
+
+import gc
+import random
+
+import pytest
+from OpenSSL import SSL
+
+from hivewise.links import handshake
+from hivewise.links.handshake import MAGIC, Kind
+from hivewise.links.secure import REVIEW_S
+from hivewise.links.session import MAX_SENT, WINDOW
+from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, MAX_PAYLOAD
+from tests.secure.harness import ONE_WAY_S, Device
+
+ELSEWHERE = ("127.0.0.9", 9)
+
+
+def is_kind(packet, kind):
+    return packet.startswith(MAGIC) and packet[3] == kind
+
+
+def intercept(network, session, count):
+    """The packets of `count` numbered payloads, none of which has been delivered."""
+    network.delays = lambda packet: []
+    for number in range(count):
+        session.send(b"%d" % number)
+    return [packet for packet, _, _ in network.sent[-count:]]
+
+
+def test_both_ends_learn_the_others_name_in_three_round_trips(network, phone, fog):
+    phone.wire.dial(fog.address)
+    network.run(6 * ONE_WAY_S + 0.001)
+    (out,), (back,) = phone.sessions, fog.sessions
+    assert (out.name, out.dialled, out.address) == ("fog", True, fog.address)
+    assert (back.name, back.dialled, back.address) == ("phone", False, phone.address)
+    assert len(network.sent) == 6
+
+
+def test_the_longest_names_and_payloads_fit_a_packet_and_are_hidden(network, authority):
+    names, payload = ["é" * 32, "<b>/,=+\\" * 8], b"secret!!" * (MAX_PAYLOAD // 8)
+    one, other = (network.add(Device(authority, name).credentials()) for name in names)
+    out, back = network.link(one, other)
+    out.send(payload)
+    back.send(b"")
+    network.run(1)
+    assert [back.name, out.name] == names
+    assert (other.inboxes[0].payloads, one.inboxes[0].payloads) == ([payload], [b""])
+    for packet, _, _ in network.sent:
+        assert len(packet) <= MAX_PACKET
+        assert not any(text in packet for text in (b"secret", *map(str.encode, names)))
+    with pytest.raises(ValueError, match="over 1160"):
+        out.send(payload + b"!")
+
+
+@pytest.mark.parametrize("kind", [kind for kind in Kind if kind != Kind.REFUSED])
+def test_losing_any_handshake_packet_costs_one_quick_resend(network, phone, fog, kind):
+    lost = []
+
+    def lose_first(packet):
+        if is_kind(packet, kind) and not lost:
+            lost.append(packet)
+            return []
+        return [ONE_WAY_S]
+
+    network.delays = lose_first
+    phone.wire.dial(fog.address)
+    network.run(6 * ONE_WAY_S + 0.251)
+    assert lost and len(phone.sessions) == len(fog.sessions) == 1
+
+
+def test_every_dial_ends_once_under_loss_duplication_and_reordering(network, authority, fog):
+    rng = random.Random(1)
+    network.delays = lambda _: [rng.uniform(0, 0.4) for _ in range(rng.choice([0, 1, 1, 2]))]
+    credentials = Device(authority, "phone").credentials()
+    phones = [network.add(credentials) for _ in range(100)]
+    fog.greeting = b"hello"
+    for phone in phones:
+        phone.wire.dial(fog.address)
+    network.run(DIAL_TIMEOUT_S)
+    assert all(len(phone.sessions) + len(phone.failed) == 1 for phone in phones)
+    assert sum(len(phone.sessions) for phone in phones) > 80
+    network.run(3 * DIAL_TIMEOUT_S)
+    assert len({session.address for session in fog.sessions}) == len(fog.sessions)
+    assert all(phone.wire.held == (len(phone.sessions), 0) for phone in phones)
+    assert fog.wire.held == (len(fog.sessions), 0)
+
+
+def test_a_payload_that_overtakes_the_end_of_the_handshake_is_delivered(network, phone, fog):
+    network.delays = lambda packet: [1.0 if is_kind(packet, Kind.DONE) else ONE_WAY_S]
+    fog.greeting = b"hello"
+    network.link(phone, fog)
+    network.run(2)
+    assert [inbox.payloads for inbox in phone.inboxes] == [[b"hello"]]
+
+
+@pytest.mark.parametrize("done_s", [ONE_WAY_S, 1.0])
+def test_a_dial_opens_under_the_address_dialled_whichever_one_answers(network, phone, fog, done_s):
+    network.delays = lambda packet: [done_s if is_kind(packet, Kind.DONE) else ONE_WAY_S]
+    network.nodes[ELSEWHERE], fog.greeting, seen = fog, b"hello", []
+    phone.opened = lambda session: seen.append(session.address)
+    phone.wire.dial(ELSEWHERE)
+    network.run(2)
+    assert seen == [ELSEWHERE]
+
+
+def test_a_dial_to_nobody_fails_on_time_and_a_second_one_joins_it(network, phone):
+    phone.wire.dial(ELSEWHERE)
+    network.run(1)
+    phone.wire.dial(ELSEWHERE)
+    network.run(DIAL_TIMEOUT_S - 1.01)
+    assert phone.failed == []
+    network.run(0.02)
+    assert phone.failed == [ELSEWHERE]
+    network.run(10)
+    assert (phone.failed, phone.wire.held) == ([ELSEWHERE], (0, 0))
+
+
+def test_two_nodes_may_dial_each_other_at_once(network, phone, fog):
+    phone.greeting, fog.greeting = b"from phone", b"from fog"
+    phone.wire.dial(fog.address)
+    fog.wire.dial(phone.address)
+    network.run(1)
+    assert [inbox.payloads for inbox in phone.inboxes] == [[b"from fog"]] * 2
+    assert [inbox.payloads for inbox in fog.inboxes] == [[b"from phone"]] * 2
+
+
+def test_a_node_that_dials_itself_meets_its_own_name(network, fog):
+    fog.wire.dial(fog.address)
+    network.run(1)
+    assert [(each.name, each.dialled) for each in fog.sessions] == [("fog", False), ("fog", True)]
+
+
+def test_a_restarted_peer_redials_from_the_same_address(network, phone, fog):
+    _, old = network.link(phone, fog)
+    reborn = network.add(phone.wire.credentials, phone.address)
+    _, new = network.link(reborn, fog)
+    old.send(b"for the dead")
+    new.send(b"for the living")
+    network.run(1)
+    assert reborn.inboxes[0].payloads == [b"for the living"]
+    assert reborn.wire.counters["unknown_session"] == 1
+
+
+def test_a_session_follows_a_change_of_address(network, phone, fog):
+    out, back = network.link(phone, fog)
+    network.move(phone, ELSEWHERE)
+    out.send(b"moved")
+    network.run(1)
+    back.send(b"found you")
+    network.run(1)
+    assert phone.inboxes[0].payloads == [b"found you"]
+
+
+def test_only_the_newest_authentic_packet_moves_a_session(network, phone, fog):
+    out, back = network.link(phone, fog)
+    late, newest, next_one = intercept(network, out, 3)
+    fog.wire.receive(newest, phone.address)
+    for packet in (late, newest, next_one[:-1]):
+        fog.wire.receive(packet, ELSEWHERE)
+    assert back.address == phone.address
+    assert fog.inboxes[0].payloads == [b"1", b"0"]
+
+
+@pytest.mark.parametrize("spread", [0, 3, WINDOW // 2])
+def test_reordered_and_repeated_packets_are_delivered_exactly_once(network, phone, fog, spread):
+    rng = random.Random(spread)
+    packets = intercept(network, network.link(phone, fog)[0], 3 * WINDOW)
+    copies = [n for n in range(len(packets)) for _ in range(rng.choice([0, 1, 1, 1, 2]))]
+    for number in sorted(copies, key=lambda n: n + rng.uniform(0, spread)) + copies:
+        fog.wire.receive(packets[number], phone.address)
+    assert sorted(map(int, fog.inboxes[0].payloads)) == sorted(set(copies))
+
+
+def test_a_packet_from_before_the_window_is_dropped(network, phone, fog):
+    packets = intercept(network, network.link(phone, fog)[0], WINDOW + 1)
+    for number in (WINDOW, 0, 1):
+        fog.wire.receive(packets[number], phone.address)
+    assert list(map(int, fog.inboxes[0].payloads)) == [WINDOW, 1]
+
+
+def test_a_closed_session_neither_sends_nor_receives(network, phone, fog):
+    out, back = network.link(phone, fog)
+    back.close()
+    back.close()
+    out.send(b"in")
+    back.send(b"out")
+    network.run(1)
+    assert fog.inboxes[0].payloads == phone.inboxes[0].payloads == []
+    assert (fog.wire.held[0], fog.inboxes[0].losses) == (0, 0)
+
+
+def test_a_session_ends_before_its_packet_numbers_do(network, phone, fog):
+    out, _ = network.link(phone, fog)
+    out.sent = MAX_SENT
+    out.send(b"a great leap")
+    network.run(REVIEW_S)
+    assert fog.inboxes[0].payloads == [b"a great leap"]
+    assert phone.inboxes[0].losses == 1
+
+
+def test_openssl_objects_are_freed_as_the_session_opens(network, phone, fog):
+    def alive():
+        return sum(isinstance(each, SSL.Connection) for each in gc.get_objects())
+
+    gc.collect()
+    before = alive()
+    phone.wire.dial(fog.address)
+    network.run(3.5 * ONE_WAY_S)
+    assert alive() == before + 2
+    network.run(3 * ONE_WAY_S)
+    assert alive() == before
+
+
+def test_a_crowd_over_the_handshake_limit_gets_in_by_resending(
+    network, authority, fog, monkeypatch
+):
+    monkeypatch.setattr(handshake, "MAX_ANSWERING", 10)
+    credentials = Device(authority, "phone").credentials()
+    phones = [network.add(credentials) for _ in range(50)]
+    for phone in phones:
+        phone.wire.dial(fog.address)
+    network.run(3.5 * ONE_WAY_S)
+    assert (fog.wire.held, fog.wire.counters["handshakes_full"]) == ((0, 10), 40)
+    network.run(DIAL_TIMEOUT_S)
+    assert all(phone.sessions for phone in phones)
