@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from OpenSSL import SSL
 
 from hivewise.links.authority import Authority
-from hivewise.links.certs import DAY_S, CertificateError, Credentials
+from hivewise.links.certs import DAY_S, CertificateError, Credentials, load_key
 from hivewise.links.handshake import HEADER_BYTES, VERSION, Kind, packet
 from hivewise.links.secure import REVIEW_S, SecureWire
 from hivewise.links.tls import Tls
@@ -55,10 +55,17 @@ def test_a_device_cannot_sign_certificates_for_others(network, authority, fog, t
     rogue = Authority.create(tmp_path / "rogue").folder
     (rogue / "authority.key").write_bytes(insider.key)
     (rogue / "authority.pem").write_bytes(insider.certificate)
-    forged = Device(Authority(rogue), "phone").credentials(Authority(rogue), authority)
-    outsider = network.add(forged)
+    forged = Device(Authority(rogue), "phone")
+    outsider = network.add(
+        replace(
+            insider.credentials(),
+            key=load_key(forged.key),
+            certificate=x509.load_pem_x509_certificate(forged.certificate),
+        )
+    )
     outsider.wire._context.add_extra_chain_cert(x509.load_pem_x509_certificate(insider.certificate))
     assert_no_link_either_way(network, fog, outsider)
+    assert fog.wire.counters["untrusted"] == 2
 
 
 def test_a_dialler_with_no_certificate_gets_no_link(network, authority, phone, fog, monkeypatch):
