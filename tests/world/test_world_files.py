@@ -83,7 +83,7 @@ ASKED = "at_s,device,segment,time,weather,actual_s\n"
         ({"questions": ASKED + "1,box,7,08:10,hail,2\n"}, "2: weather .*'hail'"),
         ({"questions": ASKED + "1,box,7\n"}, "questions.csv.* 2"),
         ({"events": "at_s,action,devices\n1,explode,box\n"}, "2: action"),
-        ({"events": "at_s,action,devices\n1,kill,box who\n"}, "2: 'who'"),
+        ({"events": "at_s,action,devices\n1,kill,box who\n"}, "2: devices .*who"),
     ],
 )
 def test_a_mistake_is_named_by_file_line_and_cause(tmp_path, changes, complaint):

@@ -85,15 +85,13 @@ class City:
         minute: Floats,
         rng: Generator,
         *,
-        weather: int | None = None,
+        weather: Ints | None = None,
         at_s: Floats | None = None,
     ) -> Observations:
         """One observation for each leg of these trips, reported at `at_s` or else as history."""
         legs = (route != NO_ROAD).sum(axis=1)
         trip, road = np.repeat(np.arange(len(route)), legs), route[route != NO_ROAD]
-        skies = (
-            self.weather[days_ago] if weather is None else np.full(len(route), weather, np.uint8)
-        )
+        skies = self.weather[days_ago] if weather is None else weather.astype(np.uint8)
         conditions = self.conditions[days_ago] + rng.normal(0, TRIP_SIGMA, len(route))
         seconds = self.traffic.draw_s(
             rng,

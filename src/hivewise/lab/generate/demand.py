@@ -9,12 +9,12 @@ from numpy.random import Generator
 from hivewise.lab.generate.roads import Roads
 from hivewise.lab.world import Ints, Observations
 from hivewise.model.context import WEATHERS
+from hivewise.model.posterior import STEP
 
 ZIPF_EXPONENT: Final = 0.85
 STRAY_SHARE: Final = 0.05
 """The share of questions about any road at all, whoever drives it."""
 
-_ENOUGH_TO_KNOW: Final = 3
 _HOUR_INTEREST: Final = np.array([0.1] * 7 + [0.6, 1.0, 0.6] + [0.1] * 14)
 _STRAY_WEATHER: Final = (0.55, 0.35, 0.05, 0.05)
 
@@ -51,7 +51,7 @@ class Demand:
         self._most = np.zeros(contexts, np.int64)
         np.maximum.at(self._most, pairs % contexts, counts)
 
-        knowers = np.bincount(pairs[counts >= _ENOUGH_TO_KNOW] % contexts)
+        knowers = np.bincount(pairs[counts >= STEP] % contexts)
         known = np.flatnonzero(knowers)
         interest = knowers[known] * _HOUR_INTEREST[Topics.from_keys(known).hour]
         self._ranked = known[np.argsort(-interest * rng.lognormal(0, 0.7, len(known)))]

@@ -15,6 +15,7 @@ from hivewise.lab.generate.draft import STARTING_S, Draft
 from hivewise.lab.generate.habits import Habits
 from hivewise.lab.generate.roads import NO_ROAD
 from hivewise.lab.world import Floats, Ints
+from hivewise.model.posterior import STEP
 
 FOG_QUERIES_PER_QUESTION: Final = 0.9
 """What the fog boxes together carry in `rush-hour`. `weak-hubs` leaves them half of it."""
@@ -23,6 +24,8 @@ GOODBYE_SHARE: Final = 0.2
 OVERLOAD_FACTOR: Final = 6
 """With a base rate of half what the nodes can hold, the surge is three times what they can."""
 STADIUM_ROADS: Final = 5
+
+_DETOUR_SHARE: Final = 0.55
 
 
 def _nearest(draft: Draft, devices: Ints, xy: Floats, count: int) -> Ints:
@@ -106,29 +109,45 @@ def _storm(draft: Draft) -> None:
     turned = (draft.asked_s > wet_s[draft.topics.road]) & (rng.random(len(draft.asked_s)) < 0.9)
     draft.topics.weather[turned] = RAIN
 
-    # A wet season is pressed into minutes: each driver gains about as many observations of a
-    # road as its present expert has, so that the lead changes hands in a city of any size.
+    # Commuters drive their usual way in the rain.
     drivers = rng.permutation(len(city.phones))[: min(len(city.phones), len(city.roads) // 8) // 2]
     routes = city.commutes.route[drivers]
     driver = drivers[np.nonzero(routes != NO_ROAD)[0]]
     road = routes[routes != NO_ROAD].astype(np.int64)
     hour = city.commutes.minute[driver].astype(np.int64) // 60
-    to_beat = draft.demand.most_seen(Topics(road, hour, np.full(len(road), RAIN)))
-    counts = np.clip(to_beat * rng.lognormal(-0.2, 0.5, len(road)), 3, 80).astype(np.int64)
-    at_s = wet_s[road] + rng.uniform(0, 0.3 * draft.seconds, len(road))
-    row = np.repeat(np.arange(len(road)), counts)
+    _challenge(draft, city.phones[driver], Topics(road, hour, np.full(len(road), RAIN)), wet_s)
+
+    # Others take to roads near home that they did not know, before the front and behind it.
+    asked = np.unique(draft.topics.keys())
+    asked = asked[draft.demand.most_seen(Topics.from_keys(asked)) >= STEP]
+    detours = Topics.from_keys(asked[rng.random(len(asked)) < _DETOUR_SHARE])
+    near_xy = city.roads.xy + rng.normal(0, 300, city.roads.xy.shape)
+    _, neighbour = KDTree(city.xy[city.phones]).query(near_xy)
+    _challenge(draft, city.phones[neighbour][detours.road], detours, wet_s)
+    _churn(draft)
+
+
+def _challenge(draft: Draft, phones: Ints, topics: Topics, wet_s: Floats) -> None:
+    """Each phone reports at once about as many trips as its topic's expert has made.
+
+    That presses a season into minutes, and makes the lead change hands in a city of any size.
+    """
+    rng, count = draft.rng, len(phones)
+    trips = np.clip(draft.demand.most_seen(topics) * rng.lognormal(0.2, 0.4, count), STEP + 1, 80)
+    share, front_s = rng.random(count), wet_s[topics.road]
+    at_s = np.where(topics.weather == RAIN, front_s + share * 0.25 * draft.seconds, share * front_s)
+    row = np.repeat(np.arange(count), trips.astype(np.int64))
     draft.live.append(
-        city.drive(
-            city.phones[driver[row]],
-            road[row, None].astype(np.int32),
+        draft.city.drive(
+            phones[row],
+            topics.road[row, None].astype(np.int32),
             np.zeros(len(row), np.int64),
-            hour[row] * 60 + rng.uniform(0, 60, len(row)),
+            topics.hour[row] * 60 + rng.uniform(0, 60, len(row)),
             rng,
-            weather=RAIN,
+            weather=topics.weather[row],
             at_s=at_s[row],
         )
     )
-    _churn(draft)
 
 
 def _crowd(draft: Draft, experts: int) -> Ints:
@@ -208,6 +227,6 @@ SCENARIOS: Final = {
         2000,
         600,
         _churn,
-        segments=lambda devices: max(200, devices // 10),
+        segments=lambda devices: max(200, devices // 20),
     ),
 }
