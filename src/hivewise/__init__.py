@@ -1,1 +1,55 @@
 """Hivewise: questions routed to the device that can answer them most confidently."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from hivewise.api.device import Controls, Shared, Status, Stored
+    from hivewise.api.errors import BadRequest, HivewiseError, NotAllowed, Unavailable
+    from hivewise.api.replies import Leg, Nearby, Reply, Step, Trip
+    from hivewise.blocking import BlockingClient
+    from hivewise.client import Client
+    from hivewise.embedded import embed
+    from hivewise.model.areas import Area
+    from hivewise.model.observation import Observation
+
+__version__ = "0.1.0"
+__all__ = [
+    "Area",
+    "BadRequest",
+    "BlockingClient",
+    "Client",
+    "Controls",
+    "HivewiseError",
+    "Leg",
+    "Nearby",
+    "NotAllowed",
+    "Observation",
+    "Reply",
+    "Shared",
+    "Status",
+    "Step",
+    "Stored",
+    "Trip",
+    "Unavailable",
+    "embed",
+]
+
+# Lightest first, and loaded on use: importing the model or routing must not load a web server.
+_HOMES = (
+    "api.errors",
+    "model.areas",
+    "model.observation",
+    "api.device",
+    "api.replies",
+    "blocking",
+    "embedded",
+)
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> object:
+        for home in _HOMES if name in __all__ else ():
+            if hasattr(module := import_module(f"hivewise.{home}"), name):
+                return getattr(module, name)
+        raise AttributeError(f"module 'hivewise' has no attribute {name!r}")

@@ -1,0 +1,243 @@
+"""The client's end of the stream. It owns the last timer, so each question ends exactly once."""
+
+import asyncio
+import datetime as dt
+import time
+from collections.abc import Callable
+from email.parser import BytesHeaderParser
+from heapq import heappop, heappush
+from math import inf
+from random import Random
+from ssl import SSLContext
+from typing import Final
+from urllib.parse import urlsplit
+
+import msgspec
+
+from hivewise.api import stream
+from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
+from hivewise.api.questions import inside
+from hivewise.api.replies import Reason, Reply
+from hivewise.model.context import Weather
+
+RETURN_S: Final = 0.008
+"""The node gives up this long before the client does, so that its best answer so far counts."""
+STALLED_S: Final = 0.1
+"""A node that owes a reply for this long is sent nothing more until it speaks."""
+CONNECT_S: Final = 5.0
+RECONNECT_S: Final = 0.05
+MAX_PENDING: Final = 50_000
+
+_DECODER: Final = msgspec.msgpack.Decoder(list[Reply])
+
+
+class _Connection(stream.Frames[Reply]):
+    def __init__(self, on_replies: Callable[[list[Reply]], None], on_lost: Callable[[], None]):
+        super().__init__(_DECODER)
+        self.head: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        self.shares_clock = False
+        self._on_replies = on_replies
+        self._on_lost = on_lost
+        self._head_so_far = b""
+
+    def received(self, items: list[Reply]) -> None:
+        self._on_replies(items)
+
+    def data_received(self, data: bytes) -> None:
+        if self.head.done():
+            super().data_received(data)
+            return
+        self._head_so_far += data
+        if b"\r\n\r\n" in self._head_so_far:
+            self.head.set_result(self._head_so_far)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if not self.head.done():
+            self.head.set_result(b"")
+        self._on_lost()
+
+    async def upgrade(self, host: str, token: str) -> None:
+        asked = time.monotonic()
+        self.transport.write(
+            f"GET {stream.PATH} HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n"
+            f"Connection: Upgrade\r\nUpgrade: {stream.UPGRADE}\r\n\r\n".encode()
+        )
+        status, _, headers = (await self.head).partition(b"\r\n")
+        if b" 401 " in status:
+            raise NotAllowed(f"the node at {host} does not accept this token")
+        if b" 101 " not in status or self.transport.is_closing():
+            raise Unavailable(f"no Hivewise node replied at {host}")
+        clock = float(BytesHeaderParser().parsebytes(headers).get(stream.CLOCK_HEADER, inf))
+        self.shares_clock = asked <= clock <= time.monotonic()
+
+
+class Asker:
+    def __init__(self, url: str, token: str, tls: SSLContext | None, margin_s: float) -> None:
+        self.failure: HivewiseError | None = None
+        """Why the latest attempt to connect failed."""
+        self._url = urlsplit(url)
+        self._token = token
+        self._tls = tls
+        self._margin_s = margin_s
+        self._random = Random()
+        self._connection: _Connection | None = None
+        self._connecting: asyncio.Task[None] | None = None
+        self._reconnect_at = 0.0
+        self._unsent: list[stream.Ask] = []
+        self._pending: dict[int, Callable[[Reply], None]] = {}
+        self._endings: list[tuple[float, int]] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = inf
+        self._owed_at = inf
+        """When the node must next have spoken, given what was asked since it last did."""
+
+    def submit(
+        self,
+        segment: int,
+        hour: int,
+        weather: Weather,
+        date: dt.date | None,
+        deadline_ms: float,
+        hop_limit: int,
+        explain: bool,
+        due: float | None,
+        done: Callable[[Reply], None],
+    ) -> None:
+        now = time.monotonic()
+        query_id = self._random.getrandbits(63)
+        ends = (now if due is None else due) + inside(deadline_ms, self._margin_s)
+        reason = self._reason_to_refuse(now, ends)
+        if reason is not None:
+            done(Reply(query_id, "refusal", [], reason))
+            return
+        if not self._unsent:
+            asyncio.get_running_loop().call_soon(self._flush)
+        left_s = inside((ends - now) * 1000, RETURN_S)
+        self._unsent.append(
+            stream.Ask(query_id, segment, hour, weather, date, left_s, hop_limit, explain, now)
+        )
+        self._pending[query_id] = done
+        heappush(self._endings, (ends, query_id))
+        if ends < self._owed_at:
+            self._owed_at = ends
+        if ends < self._timer_at:
+            self._arm(ends, now)
+
+    async def connect(self) -> None:
+        if self._connection is None:
+            await asyncio.wait([self._start_connecting()])
+        if self._connection is None:
+            raise self.failure or Unavailable("the node closed the connection")
+
+    def close(self) -> None:
+        if self._connecting is not None:
+            self._connecting.cancel()
+        if self._connection is not None:
+            self._connection.transport.close()
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = inf
+        self._give_up()
+
+    def _reason_to_refuse(self, now: float, ends: float) -> Reason | None:
+        if ends <= now:
+            return "timeout"
+        if now < self._reconnect_at:
+            return "unavailable"
+        if now > self._owed_at + STALLED_S:
+            if now > self._owed_at + CONNECT_S and self._connection is not None:
+                self._connection.transport.abort()  # the far machine may be gone for good
+            return "busy"
+        return "busy" if len(self._pending) >= MAX_PENDING else None
+
+    def _flush(self) -> None:
+        if not self._unsent:
+            return
+        if self._connection is None:
+            self._start_connecting()
+            return
+        asks, self._unsent = self._unsent, []
+        if not self._connection.shares_clock:
+            now = time.monotonic()
+            for ask in asks:
+                ask.left_s, ask.sent = ask.left_s - (now - (ask.sent or now)), None
+        self._connection.send(asks)
+
+    def _start_connecting(self) -> asyncio.Task[None]:
+        if self._connecting is None:
+            self._connecting = asyncio.create_task(self._connect())
+        return self._connecting
+
+    async def _connect(self) -> None:
+        url = self._url
+        connection = _Connection(self._replied, lambda: self._lost(connection))
+        try:
+            async with asyncio.timeout(CONNECT_S):
+                port = url.port or (443 if self._tls else 80)
+                await asyncio.get_running_loop().create_connection(
+                    lambda: connection, url.hostname or "", port, ssl=self._tls
+                )
+                try:
+                    await connection.upgrade(url.netloc, self._token)
+                except BaseException:
+                    connection.transport.abort()
+                    raise
+        except (OSError, ValueError) as error:
+            self.failure = Unavailable(f"cannot reach a node at {url.geturl()}: {error!r}")
+        except HivewiseError as error:
+            self.failure = error
+        else:
+            self.failure, self._connection = None, connection
+        finally:
+            self._connecting = None
+        if self._connection is None:
+            self._reconnect_at = time.monotonic() + RECONNECT_S
+            self._give_up()
+        self._flush()
+
+    def _lost(self, connection: _Connection) -> None:
+        if connection is self._connection:
+            self._give_up()
+
+    def _give_up(self) -> None:
+        """A question is never sent twice: the node may have passed the first copy on."""
+        self._connection = None
+        self._owed_at = inf
+        self._unsent = []
+        for query_id in list(self._pending):
+            self._end(Reply(query_id, "refusal", [], "unavailable"))
+
+    def _replied(self, replies: list[Reply]) -> None:
+        self._owed_at = inf
+        for reply in replies:
+            self._end(reply)
+
+    def _end(self, reply: Reply) -> None:
+        done = self._pending.pop(reply.id, None)
+        if done is not None:
+            try:
+                done(reply)
+            except Exception as error:  # one app callback must not cost the others their replies
+                asyncio.get_running_loop().call_exception_handler(
+                    {"message": "a reply callback failed", "exception": error}
+                )
+
+    def _arm(self, when: float, now: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = when
+        self._timer = asyncio.get_running_loop().call_later(when - now, self._expire)
+
+    def _expire(self) -> None:
+        self._timer, self._timer_at = None, inf
+        now = time.monotonic()
+        endings = self._endings
+        while endings:
+            ends, query_id = endings[0]
+            waiting = query_id in self._pending
+            if waiting and ends > now + 0.001:  # loop timers are only good to a millisecond
+                self._arm(ends, now)
+                return
+            heappop(endings)
+            if waiting:
+                self._end(Reply(query_id, "refusal", [], "unavailable"))

@@ -1,0 +1,64 @@
+"""A question's parts and limits, checked in the same way wherever it comes in."""
+
+import datetime as dt
+import re
+from functools import lru_cache
+from typing import Final
+
+import msgspec
+
+from hivewise.api.errors import BadRequest
+from hivewise.model.context import WEATHERS, Weather
+from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
+
+DEADLINE_MS: Final = 400
+HOP_LIMIT: Final = 8
+MAX_LEGS: Final = 500
+MARGIN_S: Final = 0.025
+"""The last timer fires this early, since timers run late on a busy machine."""
+
+
+class Question(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One segment at a time of day, as HH:MM in the city. `date` defaults to the city's today."""
+
+    segment: int
+    time: str
+    weather: Weather
+    date: dt.date | None = None
+    deadline_ms: int = DEADLINE_MS
+    hop_limit: int = HOP_LIMIT
+    explain: bool = False
+
+
+class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The segments of a trip in driving order, and the time of departure as HH:MM."""
+
+    segments: list[int]
+    time: str
+    weather: Weather
+    date: dt.date | None = None
+    deadline_ms: int = DEADLINE_MS
+    hop_limit: int = HOP_LIMIT
+
+
+@lru_cache(maxsize=2048)
+def time_of_day(text: str) -> dt.time:
+    match = re.fullmatch(r"([01]?[0-9]|2[0-3]):([0-5][0-9])(?::([0-5][0-9]))?", text)
+    if match is None:
+        raise BadRequest(f"time must be HH:MM from 00:00 to 23:59, not {text!r}")
+    return dt.time(int(match[1]), int(match[2]), int(match[3] or 0))
+
+
+def check_question(weather: str, deadline_ms: float, hop_limit: int) -> None:
+    if weather not in WEATHERS:
+        raise BadRequest(f"weather must be one of {', '.join(WEATHERS)}, not {weather!r}")
+    if not 1 <= deadline_ms <= MAX_DEADLINE_S * 1000:
+        raise BadRequest(f"deadline_ms must be from 1 to {MAX_DEADLINE_S * 1000:.0f}")
+    if not 0 <= hop_limit <= MAX_HOP_LIMIT:
+        raise BadRequest(f"hop_limit must be from 0 to {MAX_HOP_LIMIT}")
+
+
+def inside(deadline_ms: float, margin_s: float = MARGIN_S) -> float:
+    """Seconds from now at which to give up, so that the reply still arrives in time."""
+    deadline_s = deadline_ms / 1000
+    return deadline_s - min(margin_s, deadline_s / 2)

@@ -1,0 +1,124 @@
+"""Replies, exactly as apps see them in Python and in JSON."""
+
+import datetime as dt
+from typing import Final, Literal, Self, TypeAlias
+
+import msgspec
+
+from hivewise.model.context import Days, Weather, describe_slot
+from hivewise.routing import interface as routing
+
+Reason: TypeAlias = Literal[routing.Reason, "invalid"]
+WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
+    ("busy", "timeout", "no_route", "expert_lost", "catching_up", "unavailable")
+)
+
+
+class Nearby(msgspec.Struct, frozen=True, gc=False):
+    """An answer for another context of the same segment."""
+
+    days: Days
+    hour: int
+    weather: Weather
+    seconds: float
+    low_s: float
+    high_s: float
+    node: str
+    model_version: int
+    confidence: float
+
+
+class Step(msgspec.Struct, frozen=True, gc=False):
+    """One node's decision. `chose` is empty where the node replied."""
+
+    node: str
+    chose: str
+    expected: float
+    why: str
+
+
+class Reply(msgspec.Struct, omit_defaults=True, gc=False):
+    """An answer or a refusal. The fields from `seconds` to `entropy` belong to answers alone."""
+
+    id: int
+    outcome: Literal["answer", "refusal"]
+    path: list[str]
+    reason: Reason | None = None
+    seconds: float | None = None
+    low_s: float | None = None
+    high_s: float | None = None
+    node: str | None = None
+    model_version: int | None = None
+    confidence: float | None = None
+    degraded: bool | None = None
+    age_ms: int | None = None
+    count: int | None = None
+    variance: float | None = None
+    entropy: float | None = None
+    nearby: Nearby | None = None
+    steps: list[Step] | None = None
+    detail: str | None = None
+
+    @property
+    def worth_a_retry(self) -> bool:
+        return self.reason in WORTH_A_RETRY
+
+    @classmethod
+    def of(cls, query_id: int, outcome: routing.Outcome) -> Self:
+        answer = outcome.answer
+        if answer is None:
+            reply = cls(query_id, "refusal", outcome.path, outcome.reason)
+            if outcome.nearby is not None:
+                reply.nearby = _nearby(*outcome.nearby)
+        else:
+            estimate = answer.estimate
+            reply = cls(
+                query_id,
+                "answer",
+                outcome.path,
+                outcome.reason,
+                estimate.seconds,
+                estimate.low_s,
+                estimate.high_s,
+                answer.node,
+                answer.version,
+                estimate.confidence,
+                outcome.reason is not None,
+                outcome.age_ms,
+                estimate.count,
+                estimate.variance,
+                estimate.entropy,
+            )
+        if outcome.steps is not None:
+            reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in outcome.steps]
+        return reply
+
+
+def _nearby(slot: int, answer: routing.Answer) -> Nearby:
+    estimate = answer.estimate
+    times_s = estimate.seconds, estimate.low_s, estimate.high_s
+    return Nearby(*describe_slot(slot), *times_s, answer.node, answer.version, estimate.confidence)
+
+
+class Leg(msgspec.Struct, frozen=True):
+    """One segment of a trip. `source` says where the three times came from."""
+
+    segment: int
+    enters: dt.datetime
+    source: Literal["answer", "nearby", "free_flow"]
+    seconds: float
+    low_s: float
+    high_s: float
+    reply: Reply
+
+
+class Trip(msgspec.Struct, frozen=True):
+    """A whole route: its typical time, and the 80% interval for driving it once."""
+
+    seconds: float
+    low_s: float
+    high_s: float
+    from_nearby: int
+    from_free_flow: int
+    degraded: bool
+    legs: list[Leg]

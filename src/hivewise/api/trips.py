@@ -1,0 +1,118 @@
+"""A whole trip, put together from one question for each leg."""
+
+import asyncio
+import datetime as dt
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Final, Literal, TypeAlias
+
+from hivewise.api.replies import Leg, Reply, Trip
+from hivewise.model.citymap import Segment
+from hivewise.model.context import Context, Weather, context_of
+from hivewise.model.observation import slot_at
+
+CORRELATION: Final = 0.15
+"""Between the log times of any two legs of one trip: the same driver meets the same day."""
+SLOW_PACE: Final = 2.5
+"""Legs are also asked for the hour that this multiple of the free-flow time would reach."""
+NEARBY_DEVIATION: Final = 0.2
+"""How far off, in log time, another hour or weather is taken to be."""
+FREE_FLOW_DEVIATION: Final = 0.5
+_Z80: Final = 1.2816
+
+AskAll: TypeAlias = Callable[[Sequence[Context]], "asyncio.Future[dict[Context, Reply]]"]
+"""Asks together, and ends within the trip's one deadline."""
+
+
+async def ask_trip(
+    route: Sequence[Segment], departs: dt.datetime, weather: Weather, ask_all: AskAll
+) -> Trip:
+    """When a leg begins depends on the answers before it, but there is no time to ask in turn.
+
+    So every leg is asked at once for each hour that it is likely to fall in. Only a trip that
+    turns out slower or faster than that needs another round.
+    """
+    wanted = _at_pace(route, departs, weather, 1.0) + _at_pace(route, departs, weather, SLOW_PACE)
+    replies: dict[Context, Reply] = {}
+    while True:
+        replies |= await ask_all(list(dict.fromkeys(wanted)))
+        legs, wanted = _walk(route, departs, weather, replies)
+        if not wanted:
+            return total(legs)
+
+
+def _at_pace(
+    route: Sequence[Segment], clock: dt.datetime, weather: Weather, pace: float
+) -> list[Context]:
+    contexts = []
+    for segment in route:
+        contexts.append(context_of(segment.segment, slot_at(clock, weather)))
+        clock += dt.timedelta(seconds=segment.free_flow_s * pace)
+    return contexts
+
+
+def _walk(
+    route: Sequence[Segment], clock: dt.datetime, weather: Weather, replies: Mapping[Context, Reply]
+) -> tuple[list[Leg], list[Context]]:
+    """The legs that have a reply, and the contexts that the others still need."""
+    legs, missing = [], []
+    for segment in route:
+        context = context_of(segment.segment, slot_at(clock, weather))
+        if context in replies:
+            legs.append(leg_of(segment, clock.replace(microsecond=0), replies[context]))
+            clock += dt.timedelta(seconds=legs[-1].seconds)
+        else:
+            missing.append(context)
+            clock += dt.timedelta(seconds=segment.free_flow_s)
+    return legs, missing
+
+
+def leg_of(segment: Segment, enters: dt.datetime, reply: Reply) -> Leg:
+    if reply.seconds is not None and reply.low_s is not None and reply.high_s is not None:
+        return Leg(
+            segment.segment, enters, "answer", reply.seconds, reply.low_s, reply.high_s, reply
+        )
+    source: Literal["nearby", "free_flow"]
+    if (nearby := reply.nearby) is not None:
+        source, seconds = "nearby", nearby.seconds
+        deviation = math.hypot(_deviation(nearby.low_s, nearby.high_s), NEARBY_DEVIATION)
+    else:
+        source, seconds, deviation = "free_flow", segment.free_flow_s, FREE_FLOW_DEVIATION
+    return Leg(segment.segment, enters, source, seconds, *_interval(seconds, deviation), reply)
+
+
+def total(legs: list[Leg], correlation: float = CORRELATION) -> Trip:
+    """The sum of log-normal legs, taken to be log-normal with the same mean and variance.
+
+    Delays are skewed and a long trip meets some, so its typical time is a little more than the
+    sum of its legs' typical times.
+    """
+    mean_s = spread_s = squares = 0.0
+    for leg in legs:
+        variance = _deviation(leg.low_s, leg.high_s) ** 2
+        leg_mean_s = leg.seconds * math.exp(variance / 2)
+        leg_spread_s = leg_mean_s * math.sqrt(math.expm1(variance))
+        mean_s += leg_mean_s
+        spread_s += leg_spread_s
+        squares += leg_spread_s**2
+    variance_s2 = (1 - correlation) * squares + correlation * spread_s**2
+    variance = math.log1p(variance_s2 / mean_s**2) if mean_s else 0.0
+    seconds = mean_s * math.exp(-variance / 2)
+    sources = [leg.source for leg in legs]
+    return Trip(
+        round(seconds, 1),
+        *_interval(seconds, math.sqrt(variance)),
+        from_nearby=sources.count("nearby"),
+        from_free_flow=sources.count("free_flow"),
+        degraded=any(leg.source != "answer" or leg.reply.degraded for leg in legs),
+        legs=legs,
+    )
+
+
+def _deviation(low_s: float, high_s: float) -> float:
+    return math.log(high_s / low_s) / (2 * _Z80) if low_s > 0 else 0.0
+
+
+def _interval(seconds: float, deviation: float) -> tuple[float, float]:
+    factor = math.exp(_Z80 * deviation)
+    return round(seconds / factor, 1), round(seconds * factor, 1)

@@ -1,0 +1,45 @@
+"""Every command, gathered under one name."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+import hivewise
+from hivewise.cli import ask, ca, observe, rider, status
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        typer.echo(f"hivewise {hivewise.__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def _root(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version.")
+    ] = False,
+) -> None:
+    """Ask how long a road takes, and hear from the device that knows it best."""
+
+
+def node(config: Annotated[Path, typer.Option(help="The node's TOML file.")]) -> None:
+    """Run one device in the foreground. SIGTERM stops it, and SIGHUP reloads its credentials."""
+    from hivewise.cli.node import run_node
+
+    run_node(config)
+
+
+_PANELS: dict[str, list[Callable[..., None]]] = {
+    "Use a node": [ask.ask, ask.trip, observe.observe],
+    "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
+    "Operate": [node, status.status, status.reload],
+}
+for panel, commands in _PANELS.items():
+    for command in commands:
+        app.command(rich_help_panel=panel)(command)
+app.add_typer(ca.app, name="ca", rich_help_panel="Operate")

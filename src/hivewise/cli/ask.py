@@ -1,0 +1,90 @@
+"""`hivewise ask` and `hivewise trip`."""
+
+import datetime as dt
+from typing import Annotated
+
+import typer
+
+from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
+from hivewise.cli.connect import (
+    ApiOption,
+    ConfigOption,
+    JsonOption,
+    TokenOption,
+    TrustOption,
+    connect,
+    print_json,
+)
+from hivewise.cli.show import describe_reply, describe_trip
+from hivewise.files.observations import parse_segment, parse_weather
+
+Time = Annotated[str, typer.Argument(help="HH:MM on the city's clock.")]
+Weather = Annotated[str, typer.Argument(help="clear, rain, snow or fog.")]
+Date = Annotated[
+    dt.datetime | None, typer.Option(formats=["%Y-%m-%d"], help="Default: the city's today.")
+]
+Deadline = Annotated[int, typer.Option(help="The reply comes within this time.")]
+HopLimit = Annotated[int, typer.Option(help="0 asks this device's own model alone.")]
+
+
+def ask(
+    segment: Annotated[int, typer.Argument(help="The road segment's id on the map.")],
+    time: Time,
+    weather: Weather,
+    date: Date = None,
+    deadline_ms: Deadline = DEADLINE_MS,
+    hop_limit: HopLimit = HOP_LIMIT,
+    explain: Annotated[bool, typer.Option("--explain", help="Show each node's choice.")] = False,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+    api: ApiOption = None,
+    token: TokenOption = None,
+    trust: TrustOption = None,
+) -> None:
+    """Ask how long a road segment typically takes."""
+    with connect(config, api, token, trust) as client:
+        reply = client.ask(
+            segment,
+            time,
+            parse_weather(weather),
+            date=date.date() if date else None,
+            deadline_ms=deadline_ms,
+            hop_limit=hop_limit,
+            explain=explain,
+        )
+    if as_json:
+        print_json(reply)
+    else:
+        typer.echo(describe_reply(reply))
+    if reply.reason == "unavailable":
+        typer.echo(f"error: {reply.detail or 'the node is not taking questions'}", err=True)
+        raise typer.Exit(1)
+
+
+def trip(
+    segments: Annotated[str, typer.Argument(help="Segment ids in driving order, as 17,18,42.")],
+    time: Time,
+    weather: Weather,
+    date: Date = None,
+    deadline_ms: Deadline = DEADLINE_MS,
+    hop_limit: HopLimit = HOP_LIMIT,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+    api: ApiOption = None,
+    token: TokenOption = None,
+    trust: TrustOption = None,
+) -> None:
+    """Ask how long a whole route takes, departing at a time."""
+    with connect(config, api, token, trust) as client:
+        result = client.trip(
+            [parse_segment(text, None) for text in segments.replace(",", " ").split()],
+            time,
+            parse_weather(weather),
+            date=date.date() if date else None,
+            deadline_ms=deadline_ms,
+            hop_limit=hop_limit,
+        )
+    if as_json:
+        print_json(result)
+    else:
+        typer.echo(describe_trip(result))

@@ -1,0 +1,260 @@
+"""The client that asyncio apps use. `hivewise.blocking` wraps it for the others."""
+
+import asyncio
+import datetime as dt
+import ssl
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+
+from hivewise.api.asker import RETURN_S, Asker
+from hivewise.api.device import Controls, Erased, Erasure, Failure, Shared, Status, Stored, Switches
+from hivewise.api.errors import BadRequest, HivewiseError, NotAllowed, Unavailable
+from hivewise.api.questions import (
+    DEADLINE_MS,
+    HOP_LIMIT,
+    MARGIN_S,
+    Route,
+    check_question,
+    inside,
+    time_of_day,
+)
+from hivewise.api.replies import Reply, Trip
+from hivewise.model.areas import Area
+from hivewise.model.context import Weather
+from hivewise.model.observation import Observation
+from hivewise.node.config import load_config
+from hivewise.node.folder import Folder
+
+Result = TypeVar("Result")
+_ERRORS: dict[int, type[HivewiseError]] = {
+    400: BadRequest,
+    401: NotAllowed,
+    403: NotAllowed,
+    409: BadRequest,
+    413: BadRequest,
+}
+
+
+class Client:
+    """Talks to one node. It connects on first use, and again whenever the node has been away."""
+
+    def __init__(
+        self, url: str, token: str, *, trust: str | Path | None = None, margin_s: float = MARGIN_S
+    ) -> None:
+        """`trust` is a PEM file to check an https node against, in place of the system's roots.
+
+        The client gives up `margin_s` before each deadline. Raise it if your event loop lags.
+        """
+        parts = urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise BadRequest(f"{url!r} is not a URL like http://127.0.0.1:7401")
+        if not (token.isascii() and token.isprintable()):
+            raise BadRequest("the token must be one line of ASCII")
+        self.url = url.rstrip("/")
+        self._token = token
+        self._tls = ssl.create_default_context(cafile=trust) if parts.scheme == "https" else None
+        self._margin_s = margin_s
+        self._asker = Asker(self.url, token, self._tls, margin_s)
+        self._session: aiohttp.ClientSession | None = None
+
+    @classmethod
+    def from_config(cls, path: str | Path) -> Self:
+        """For the node that runs from this config file."""
+        folder = Folder(load_config(path).data)
+        try:
+            return cls(folder.api_url.read_text().strip(), folder.token())
+        except FileNotFoundError:
+            raise Unavailable(f"start the node first: hivewise node --config {path}") from None
+        except OSError as error:
+            raise NotAllowed(f"cannot read the node's token in {folder.path}: {error}") from None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def connect(self) -> None:
+        """Optional. It spares the first question the wait, and raises if there is no node."""
+        await self._asker.connect()
+
+    async def close(self) -> None:
+        """Questions that are still pending are refused."""
+        self._asker.close()
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    async def ask(
+        self,
+        segment: int,
+        time: str,
+        weather: Weather,
+        *,
+        date: dt.date | None = None,
+        deadline_ms: int = DEADLINE_MS,
+        hop_limit: int = HOP_LIMIT,
+        explain: bool = False,
+    ) -> Reply:
+        """How long the segment typically takes at `time`, which is HH:MM in the city.
+
+        Returns an answer or a refusal inside the deadline, even if the node is dead or paused.
+        It raises only for the app's own mistakes: `BadRequest` and `NotAllowed`.
+        """
+        future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        self.submit(
+            segment,
+            time,
+            weather,
+            lambda reply: None if future.done() else future.set_result(reply),
+            date=date,
+            deadline_ms=deadline_ms,
+            hop_limit=hop_limit,
+            explain=explain,
+        )
+        reply = await future
+        if reply.reason == "invalid":
+            raise BadRequest(reply.detail)
+        if reply.reason == "unavailable" and (failure := self._asker.failure) is not None:
+            if isinstance(failure, NotAllowed):
+                raise NotAllowed(*failure.args)
+            reply.detail = str(failure)
+        return reply
+
+    def submit(
+        self,
+        segment: int,
+        time: str,
+        weather: Weather,
+        done: Callable[[Reply], None],
+        *,
+        date: dt.date | None = None,
+        deadline_ms: int = DEADLINE_MS,
+        hop_limit: int = HOP_LIMIT,
+        explain: bool = False,
+        due: float | None = None,
+    ) -> None:
+        """`ask` without a task. Calls `done` exactly once, perhaps before it returns.
+
+        The deadline counts from `due`, a reading of `time.monotonic()`, or else from now.
+        """
+        check_question(weather, deadline_ms, hop_limit)
+        if type(segment) is not int or not -(1 << 63) <= segment < 1 << 63:
+            raise BadRequest(f"segment must be an int below 2**63, not {segment!r}")
+        if date is not None and type(date) is not dt.date:
+            raise BadRequest(f"date must be a datetime.date, not {date!r}")
+        hour = time_of_day(time).hour
+        self._asker.submit(
+            segment, hour, weather, date, deadline_ms, int(hop_limit), bool(explain), due, done
+        )
+
+    async def trip(
+        self,
+        segments: Sequence[int],
+        time: str,
+        weather: Weather,
+        *,
+        date: dt.date | None = None,
+        deadline_ms: int = DEADLINE_MS,
+        hop_limit: int = HOP_LIMIT,
+    ) -> Trip:
+        """A route that departs at `time`. If the node is silent, raises `Unavailable` in time."""
+        check_question(weather, deadline_ms, hop_limit)
+        # The node keeps a margin of its own, so it is given the deadline less only the way back.
+        node_ms = max(1, round((inside(deadline_ms, self._margin_s + RETURN_S) + MARGIN_S) * 1000))
+        route = Route(list(segments), time, weather, date, min(node_ms, deadline_ms), hop_limit)
+        return await self._call("POST", "trip", Trip, route, inside(deadline_ms, self._margin_s))
+
+    async def observe(self, observations: Iterable[Observation | Mapping[str, Any]]) -> Stored:
+        """Returns once all are on the disk. Give each an `id`, and a retry is harmless."""
+        return await self._call("POST", "observations", Stored, list(observations))
+
+    async def status(self) -> Status:
+        return await self._call("GET", "status", Status, timeout_s=5)
+
+    async def wait_until_ready(self, timeout_s: float = 30) -> Status:
+        """Waits for the node to join its network. Raises `Unavailable` if it does not."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while True:
+                    with suppress(Unavailable):
+                        if (status := await self.status()).ready:
+                            return status
+                    await asyncio.sleep(0.1)
+        raise Unavailable(f"the node at {self.url} was not ready within {timeout_s:g} s")
+
+    async def shared(self) -> list[Shared]:
+        """Everything that other devices can learn from this one."""
+        return await self._call("GET", "shared", list[Shared])
+
+    async def private_areas(self) -> list[Area]:
+        return await self._call("GET", "private-areas", list[Area])
+
+    async def set_private_areas(self, areas: Iterable[Area]) -> list[Area]:
+        """Replaces the list, and withdraws whatever was published inside the new areas."""
+        return await self._call("PUT", "private-areas", list[Area], list(areas))
+
+    async def erase(
+        self,
+        *,
+        ids: Iterable[str] | None = None,
+        segments: Iterable[int] | None = None,
+        area: Area | None = None,
+        since: dt.datetime | None = None,
+        until: dt.datetime | None = None,
+        everything: bool = False,
+    ) -> int:
+        """Removes those that match every filter from the disk and the network. Says how many."""
+        if isinstance(ids, str):
+            raise BadRequest("ids must be a list of ids, not one string")
+        ids = None if ids is None else list(ids)
+        segments = None if segments is None else list(segments)
+        erasure = Erasure(ids, segments, area, since, until, everything)
+        return (await self._call("POST", "erase", Erased, erasure)).erased
+
+    async def control(
+        self, *, share: bool | None = None, relay: bool | None = None, suspended: bool | None = None
+    ) -> Controls:
+        """Changes the switches that are given, and returns all of them."""
+        return await self._call("PATCH", "controls", Controls, Switches(share, relay, suspended))
+
+    async def reload(self) -> Status:
+        """Has the node read its certificates and revocations again, as SIGHUP does."""
+        return await self._call("POST", "reload", Status)
+
+    async def _call(
+        self,
+        method: str,
+        path: str,
+        returns: type[Result],
+        body: Any = None,
+        timeout_s: float = 120,
+    ) -> Result:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                headers={
+                    "Authorization": f"Bearer {self._token}",
+                    "Content-Type": "application/json",
+                }
+            )
+        url, data = f"{self.url}/v1/{path}", None if body is None else msgspec.json.encode(body)
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.request(method, url, data=data, ssl=self._tls or True) as response,
+            ):
+                content = await response.read()
+            if response.status == 200:
+                return msgspec.json.decode(content, type=returns)
+            cause = msgspec.json.decode(content, type=Failure).error
+        except TimeoutError:
+            raise Unavailable(f"the node at {self.url} did not reply in time") from None
+        except (aiohttp.ClientError, msgspec.DecodeError) as error:
+            raise Unavailable(f"cannot reach a node at {self.url}: {error}") from None
+        raise _ERRORS.get(response.status, Unavailable)(cause)

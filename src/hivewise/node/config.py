@@ -1,0 +1,142 @@
+"""A node's settings, read from one TOML file. Paths in it are relative to that file."""
+
+import datetime as dt
+import ipaddress
+import json
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import urlsplit
+from zoneinfo import ZoneInfo
+
+import msgspec
+
+from hivewise.api.errors import HivewiseError
+from hivewise.routing.interface import Kind
+
+
+class ConfigError(HivewiseError, ValueError):
+    """The message names the setting to change."""
+
+
+class PublicApi(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A second listener, for apps that run no node. It takes only questions, and only over TLS."""
+
+    bind: str
+    certificate: Path
+    key: Path
+
+
+class Config(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    map: Path
+    """The public map. Every node of a city should have the same one."""
+    time_zone: str
+    """The city's, such as Europe/Copenhagen. The machine's own zone is never used."""
+    seeds: tuple[str, ...]
+    """Nodes to join through. Required, since a node with none founds a network of its own."""
+    credentials: Path
+    """The folder with this device's key and certificate, which give it its name."""
+    data: Path
+    kind: Kind = "phone"
+    bind: str = "0.0.0.0:0"
+    """The UDP socket for peers. Port 0 is any free one, which suits a node that only dials out."""
+    advertise: str | None = None
+    """Where others can dial this node. It is never guessed. Port 0 stands for the bound one."""
+    api: str = "127.0.0.1:0"
+    capacity: Annotated[int, msgspec.Meta(ge=1, le=1_000_000)] | None = None
+    """Queries a second handled for others. More takes more links, memory and processor."""
+    relay: bool = False
+    """Whether a phone may serve as a hub, at some cost in battery, until its app says otherwise."""
+    lease_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 1000
+    """How long an answer may be repeated. Shorter is fresher, but loads the experts more."""
+    today: dt.date | None = None
+    """Fixes the date, for replaying the past."""
+    public_api: PublicApi | None = None
+
+    def __post_init__(self) -> None:
+        try:
+            ZoneInfo(self.time_zone)
+        except (KeyError, ValueError, OSError):
+            raise ConfigError(
+                f"time_zone: {self.time_zone!r} is not a zone name like Europe/Copenhagen"
+            ) from None
+        for seed in self.seeds:
+            if split_address(seed, "seeds")[1] == 0:
+                raise ConfigError(f"seeds: {seed!r} needs a port other than 0")
+        _numeric(self.bind, "bind")
+        if not _numeric(self.api, "api").is_loopback:
+            raise ConfigError("api: must be on loopback. To serve other machines, set public_api")
+        if self.public_api is not None:
+            _numeric(self.public_api.bind, "public_api.bind")
+        advertised = self.advertised()
+        if advertised is None and (self.kind == "fog" or self.relay):
+            raise ConfigError("advertise: set it to the HOST:PORT where others can dial this hub")
+        if advertised is not None and is_wildcard(split_address(advertised, "advertise")[0]):
+            raise ConfigError(f"advertise: nobody can dial the wildcard address {advertised!r}")
+
+    def city_today(self) -> dt.date:
+        return self.today or dt.datetime.now(ZoneInfo(self.time_zone)).date()
+
+    def advertised(self) -> str | None:
+        """A phone only dials out unless told otherwise. A fog box may use what it binds."""
+        if self.advertise is None and self.kind == "fog":
+            return None if is_wildcard(split_address(self.bind)[0]) else self.bind
+        return self.advertise
+
+
+def split_address(text: str, setting: str = "address") -> tuple[str, int]:
+    try:
+        parts = urlsplit(f"//{text}")
+        if parts.hostname and parts.port is not None and parts.netloc == text and "@" not in text:
+            parts.hostname.encode("idna")
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise ConfigError(f"{setting}: {text!r} is not HOST:PORT (IPv6 goes in brackets)")
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_wildcard(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return False
+
+
+def _numeric(text: str, setting: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    host, _ = split_address(text, setting)
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        raise ConfigError(f"{setting}: {host!r} is not an IP address") from None
+
+
+def load_config(path: str | Path) -> Config:
+    folder = Path(path).absolute().parent
+
+    def beside(_: type, value: Any) -> Path:
+        if not isinstance(value, str):
+            raise TypeError("Expected a path in quotes")
+        return folder / Path(value).expanduser()
+
+    try:
+        return msgspec.convert(tomllib.loads(Path(path).read_text()), Config, dec_hook=beside)
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except ValueError as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def write_config(config: Config, path: Path) -> None:
+    """Only what differs from the defaults is written."""
+    settings = msgspec.to_builtins(config, enc_hook=str)
+    for name, value in settings.pop("public_api", {}).items():
+        settings[f"public_api.{name}"] = value
+    # These strings, numbers, booleans and arrays are spelt alike in JSON and TOML.
+    lines = [f"{name} = {json.dumps(v, ensure_ascii=False)}\n" for name, v in settings.items()]
+    path.write_text("".join(lines))

@@ -1,0 +1,162 @@
+"""Drives a router from a UDP socket and one loop timer.
+
+Work happens in *turns*. A turn sets the router's clock, feeds it everything that has arrived, lets
+it send what it has to say in shared packets, and then arms the timer for whatever is due next.
+Waking a process costs more than handling a message, so a turn does as much as it can.
+"""
+
+import asyncio
+import socket
+import struct
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Final
+
+from hivewise.links.agenda import Agenda
+from hivewise.links.wire import MAX_PACKET, Address
+from hivewise.node.hooks import Carry, Hooks
+from hivewise.routing.interface import Router
+
+BATCH: Final = 128
+"""Packets in one turn. More would keep the timers and the local API waiting."""
+RECEIVE_BUFFER_BYTES: Final = 4 << 20
+_TICK_S: Final = 0.001  # the loop's timers are no finer
+_LATE_S: Final = 0.01
+_SO_TIMESTAMP: Final = 29 if sys.platform == "linux" else 0x400  # the socket module lacks it
+_TIMEVAL: Final = struct.Struct("li")
+
+# Where it can, the clock counts a sleeping device's time too, so that nothing outlives its lease.
+clock: Final[Callable[[], float]] = partial(
+    time.clock_gettime, getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+)
+
+
+def open_socket(address: Address) -> socket.socket:
+    sock = socket.socket(
+        socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM
+    )
+    try:
+        sock.setblocking(False)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+        sock.bind(address)
+    except OSError:
+        sock.close()
+        raise
+    return sock
+
+
+class Driver:
+    """`with driver:` is a turn. Every call into the router belongs inside one."""
+
+    def __init__(self, sock: socket.socket, hooks: Hooks) -> None:
+        self.agenda = Agenda(clock())
+        self.router: Router | None = None
+        self.counters: Counter[str] = Counter(send_errors=0, receive_errors=0)
+        self.after_turn: list[Callable[[], None]] = []
+        """Each is called once, when the current turn ends."""
+        self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
+        self._socket = sock
+        self._loop = asyncio.get_running_loop()
+        self._to_wire: Carry | None = None
+        self._depth = 0
+        self._lag_s: float | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = inf
+        self._loop.add_reader(sock.fileno(), self._read)
+
+    def attach(self, router: Router, agenda: Agenda, to_wire: Carry) -> None:
+        self.router, self.agenda, self._to_wire = router, agenda, to_wire
+        self._arm()
+
+    def detach(self) -> None:
+        self.router = self._to_wire = None
+        self.agenda = Agenda(clock())
+        self._arm()
+
+    def close(self) -> None:
+        self.detach()
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+
+    def behind(self, lag_s: float) -> None:
+        """The rest of this turn's input has waited this long."""
+        self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
+        if lag_s and self.router is not None:
+            self.router.behind(lag_s)
+
+    def __enter__(self) -> None:
+        self._depth += 1
+        if self._depth == 1:
+            self.agenda.now = clock()
+            if self.router is not None:
+                self.router.cork()
+
+    def __exit__(self, *_: object) -> None:
+        self._depth -= 1
+        if self._depth:
+            return
+        try:
+            if self.router is not None:
+                self.router.uncork()
+                if self._lag_s:
+                    self.router.behind(0.0)
+        finally:
+            self._lag_s = None
+            while self.after_turn:
+                self.after_turn.pop()()
+            self._arm()
+
+    def _send(self, data: bytes, address: Address) -> None:
+        try:
+            self._socket.sendto(data, address)
+        except (OSError, OverflowError, ValueError):
+            # No route, no buffer or a bad address: all are one lost packet to the layers above.
+            self.counters["send_errors"] += 1
+
+    def _receive(self, data: bytes, address: Address, arrived: float) -> None:
+        if not self._depth:
+            with self:
+                self._receive(data, address, arrived)
+        elif self._to_wire is not None:
+            if self._lag_s is None:  # a turn's first packet is the one that has waited longest
+                self.behind(time.time() - arrived)
+            self._to_wire(data, address)
+
+    def _read(self) -> None:
+        with self:
+            self._drain()
+
+    def _drain(self) -> None:
+        try:
+            for _ in range(BATCH):
+                data, notes, _, address = self._socket.recvmsg(MAX_PACKET + 1, 64)
+                seconds, microseconds = _TIMEVAL.unpack_from(notes[0][2])
+                self._arrived(data, address[:2], seconds + microseconds / 1e6)
+        except BlockingIOError:
+            pass
+        except OSError:
+            self.counters["receive_errors"] += 1
+
+    def _on_timer(self) -> None:
+        due, self._timer, self._timer_at = self._timer_at, None, inf
+        with self:
+            if self.agenda.now - due > _LATE_S:
+                self._drain()  # what a timer waits for may have come while this process did not run
+            self.agenda.run(self.agenda.now)
+
+    def _arm(self) -> None:
+        due = self.agenda.due()
+        # Moving the timer back is cheaper than being woken by it for nothing.
+        if self._timer_at <= due <= self._timer_at + _TICK_S:
+            return
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = due
+        self._timer = None
+        if due < inf:
+            self._timer = self._loop.call_later(due - clock() + _TICK_S, self._on_timer)

@@ -1,0 +1,49 @@
+"""A node's data folder: its lock, and the small files that lie beside the store."""
+
+import fcntl
+import os
+import secrets
+from pathlib import Path
+from typing import BinaryIO
+
+from hivewise.api.errors import Unavailable
+
+
+class Folder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.api_url = path / "api-url"
+        """Written at each start, since the config may leave the port to the system."""
+
+    def lock(self) -> BinaryIO:
+        """Held until the file is closed, or the process ends in any way."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        file = (self.path / "lock").open("ab")
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            file.close()
+            raise Unavailable(f"another node is using the data folder {self.path}") from None
+        return file
+
+    def token(self, name: str = "token") -> str:
+        """Made on first use. `token` allows everything; `ask-token` allows only questions."""
+        path = self.path / name
+        if path.exists() and (token := path.read_text().strip()):
+            return token
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        token = secrets.token_hex(24)
+        replace(path, f"{token}\n")
+        return token
+
+
+def replace(path: Path, text: str) -> None:
+    """A reader finds the old text or the new, and only this user may read either."""
+    if path.exists() and path.read_text() == text:
+        return  # so that a node can start on a full disk
+    draft = path.with_name(f"{path.name}.{os.getpid()}")
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)

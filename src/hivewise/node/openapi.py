@@ -1,0 +1,72 @@
+"""The OpenAPI document, derived from the types that the server really decodes and encodes."""
+
+from functools import cache
+from typing import Any, Final
+
+import msgspec
+
+import hivewise
+from hivewise.api import stream
+from hivewise.api.device import Failure
+from hivewise.node.calls import CALLS, Call
+
+_PLAIN: Final = {
+    "/healthz": ("The process is alive.", ["200"]),
+    "/readyz": ("200 once the node has joined, and 503 otherwise.", ["200", "503"]),
+    "/metrics": ("Prometheus metrics.", ["200"]),
+    "/openapi.json": ("This document.", ["200"]),
+}
+
+
+@cache
+def document() -> dict[str, Any]:
+    types = [Failure]
+    for call in CALLS:
+        types += [call.documented_as or call.takes, call.returns]
+    (failure, *schemas), components = msgspec.json.schema_components(
+        types, ref_template="#/components/schemas/{name}"
+    )
+    paths: dict[str, dict[str, Any]] = {}
+    for call, takes, returns in zip(CALLS, schemas[::2], schemas[1::2], strict=True):
+        operation = paths.setdefault(call.path, {})[call.method.lower()] = {
+            "operationId": call.handle.__name__,
+            "summary": call.handle.__doc__,
+            "responses": {
+                "200": {"description": "Done.", **_json(returns)},
+                "4XX": {"description": "Wrong or not allowed: do not retry.", **_json(failure)},
+                "5XX": {"description": "Not possible now: worth a retry.", **_json(failure)},
+            },
+        }
+        operation |= _input(call, takes, components)
+    for path, (summary, statuses) in _PLAIN.items():
+        responses = {status: {"description": summary} for status in statuses}
+        paths[path] = {"get": {"summary": summary, "security": [], "responses": responses}}
+    switched = {"101": {"description": f"Upgraded to {stream.UPGRADE}."}}
+    paths[stream.PATH] = {"get": {"summary": "The Python client's stream.", "responses": switched}}
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Hivewise node", "version": hivewise.__version__},
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": {
+            "schemas": components,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }
+
+
+def _input(call: Call, schema: dict[str, Any], components: dict[str, Any]) -> dict[str, Any]:
+    if call.takes is None:
+        return {}
+    if call.method != "GET":
+        return {"requestBody": {"required": True, **_json(schema)}}
+    query = components[call.takes.__name__]
+    parameters = [
+        {"name": name, "in": "query", "required": name in query["required"], "schema": field}
+        for name, field in query["properties"].items()
+    ]
+    return {"parameters": parameters}
+
+
+def _json(schema: dict[str, Any]) -> dict[str, Any]:
+    return {"content": {"application/json": {"schema": schema}}}

@@ -1,0 +1,111 @@
+"""Puts a node together, and takes it apart again."""
+
+import asyncio
+import gc
+import logging
+import signal
+import sys
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from functools import partial
+from typing import NamedTuple
+
+import uvloop
+
+from hivewise.files.maps import read_map
+from hivewise.links.certs import Credentials
+from hivewise.node import openapi
+from hivewise.node.archive import Archive
+from hivewise.node.config import Config, ConfigError, join_address, split_address
+from hivewise.node.device import Device
+from hivewise.node.driver import open_socket
+from hivewise.node.folder import Folder, replace
+from hivewise.node.hooks import Hooks
+from hivewise.node.logs import log_to_stderr
+from hivewise.node.server import Server, load_certificate, tls_context
+from hivewise.routing.interface import RouterFactory
+
+_log = logging.getLogger(__name__)
+
+
+class Node(NamedTuple):
+    device: Device
+    peer: str
+    """The address that the UDP socket is bound to."""
+    api: str
+    token: str
+    public_api: str | None
+
+
+@asynccontextmanager
+async def serve(
+    config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None
+) -> AsyncIterator[Node]:
+    """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
+    if router is None:
+        from hivewise.routing.peer import Peer as router
+    folder = Folder(config.data)
+    async with AsyncExitStack() as closing:
+        city = read_map(config.map)
+        credentials = Credentials.load(config.credentials)
+        with _setting("data", config.data):
+            closing.enter_context(folder.lock())
+            token, ask_token = folder.token(), folder.token("ask-token")
+        archive = await Archive.open(config.data, city, config.city_today())
+        closing.push_async_callback(archive.close)
+        with _setting("bind", config.bind):
+            sock = open_socket(split_address(config.bind))
+        device = Device(config, city, credentials, archive, sock, router, hooks or Hooks())
+        closing.callback(device.driver.close)
+        listeners = await closing.enter_async_context(AsyncExitStack())
+        closing.push_async_callback(device.stop)  # first, so that pending questions get replies
+        await device.start()
+
+        with _setting("api", config.api):
+            api = await Server(device, ask_token, token).listen(config.api, listeners)
+        public_api = None
+        if (public := config.public_api) is not None:
+            tls = tls_context(public)
+            device.on_reload = partial(load_certificate, tls, public)
+            with _setting("public_api.bind", public.bind):
+                public_api = await Server(device, ask_token).listen(public.bind, listeners, tls)
+        with _setting("data", config.data):
+            replace(folder.api_url, f"{api}\n")
+        peer = join_address(*sock.getsockname()[:2])
+        _log.info("%s is up: peers on %s, API on %s", credentials.name, peer, api)
+        yield Node(device, peer, api, token, public_api)
+
+
+def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None) -> None:
+    """Takes over the process until SIGTERM or SIGINT. SIGHUP reloads the credentials."""
+
+    async def main() -> None:
+        loop, stop = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_signal_handler(signal.SIGTERM, stop.set)
+        loop.add_signal_handler(signal.SIGINT, stop.set)
+        loop.add_signal_handler(signal.SIGHUP, lambda: None)  # too early to matter, but not fatal
+        async with serve(config, router=router, hooks=hooks) as node:
+            loop.add_signal_handler(signal.SIGHUP, node.device.try_reload)
+            await stop.wait()
+            _log.info("saying goodbye")
+
+    log_to_stderr()
+    # After each system call the loop waits this long for the store's thread to yield.
+    sys.setswitchinterval(0.0005)
+    # Queries make many short-lived objects, and a full collection stalls a hub.
+    gc.set_threshold(10_000, 10, 20)
+    uvloop.run(main())
+
+
+def preload() -> None:
+    """Does, once in a fork server, the work that each forked node would do in its own memory."""
+    openapi.document()
+    "host".encode("idna")
+
+
+@contextmanager
+def _setting(name: str, value: object) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ConfigError(f"{name}: cannot use {value}: {error.strerror or error}") from None
