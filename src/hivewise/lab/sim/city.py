@@ -3,36 +3,22 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
-from datetime import date
 from functools import partial
 from typing import Final
 
+import msgspec
 import numpy as np
 
 from hivewise.lab.records import Recorder, Tapes
 from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard
-from hivewise.lab.world import Action, Observations, World
-from hivewise.model.context import DAYS, WEATHERS, context_of, slot_of
+from hivewise.lab.world import Action, World
 from hivewise.model.observation import Sample
 from hivewise.model.publishing import Model
 from hivewise.routing.interface import Router, Settings
 
 SEEDS: Final = 4
 _READY_POLL_S: Final = 0.05
-_EPOCH: Final = date(1970, 1, 1)
-_SLOTS: Final = np.array(
-    [[[slot_of(days, hour, sky) for sky in WEATHERS] for hour in range(24)] for days in DAYS]
-)
-
-
-def samples_of(observations: Observations) -> Iterator[Sample]:
-    days, hours = np.divmod(observations.time.astype("datetime64[h]").astype(np.int64), 24)
-    weekend = ((days + _EPOCH.weekday()) % 7 >= 5).astype(int)
-    slots = _SLOTS[weekend, hours, observations.weather]
-    contexts = map(context_of, observations.segment.tolist(), slots.tolist())
-    ordinals = days + _EPOCH.toordinal()
-    return zip(contexts, ordinals.tolist(), observations.seconds.tolist(), strict=True)
 
 
 @dataclass(slots=True)
@@ -45,6 +31,15 @@ class Disk:
     tapes: Tapes = field(default_factory=Tapes.blank)
 
 
+class _Recorder(Recorder):
+    city: "City"
+
+    def sent(self, to: str, message: msgspec.Struct) -> None:
+        super().sent(to, message)
+        if self.city.on_sent is not None:
+            self.city.on_sent(self._device, to, message)
+
+
 class City:
     """One shard's view: it knows of every device, and runs those that have a disk here."""
 
@@ -54,6 +49,8 @@ class City:
         """The network's time at which the world's clock reads 0."""
         self.readied: list[tuple[float, str]] = []
         """When each device that an event started became ready, on the world's clock."""
+        self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
+        """Sees each message's sender, receiver and contents."""
         self._heals: defaultdict[frozenset[str], list[Callable[[], None]]] = defaultdict(list)
         self._recorders: dict[Device, Recorder] = {}
         self.devices = {
@@ -80,8 +77,8 @@ class City:
         for device, rows in zip(self.network.devices, rows_of, strict=True):
             if device.outbox is None:
                 own = observations[rows]
-                model = Model.from_history(samples_of(own[own.is_history]), self.world.today)
-                model.keep_learning({sample[0] for sample in samples_of(own[~own.is_history])})
+                model = Model.from_history(own[own.is_history].samples(), self.world.today)
+                model.keep_learning({sample[0] for sample in own[~own.is_history].samples()})
                 yield device, Disk(model)
 
     def at(self, at_s: float, action: Callable[[], object]) -> None:
@@ -90,7 +87,8 @@ class City:
 
     def start(self, device: Device, founds: bool = False) -> None:
         disk, settings = self.disks[device], device.settings
-        recorder = Recorder.in_memory(disk.tapes, device.name, self._clock)
+        recorder = _Recorder(device.name, self._clock, *(tape.extend for tape in disk.tapes))
+        recorder.city = self
         recorder.published(disk.model)
         self._recorders[device] = recorder
         device.model, device.observer, device.on_packet = disk.model, recorder, recorder.packet

@@ -17,7 +17,7 @@ from hivewise.lab.citylinks import Links
 from hivewise.lab.merge import merge
 from hivewise.lab.records import NodeRow, ReplyLog, RunInfo, RunLog, Tapes
 from hivewise.lab.sim.app import Question, ask
-from hivewise.lab.sim.city import City, samples_of
+from hivewise.lab.sim.city import City
 from hivewise.lab.sim.network import Network
 from hivewise.lab.sim.shards import Shard, in_shards
 from hivewise.lab.world import Floats, Ints, World, read_world
@@ -110,7 +110,7 @@ class _Run:
         for second in range(1, math.ceil(self.end_s) + 1):
             next(feeds)
             shard.run_until(network, city.zero_s + min(second, self.end_s))
-            say(f"played {min(second, self.end_s):.0f} of {self.end_s:.0f} s")
+            say(f"played {second} of {math.ceil(self.end_s)} s")
         city.snapshot()
         replies.close()
         tapes = {device.name: disk.tapes for device, disk in city.disks.items()}
@@ -178,7 +178,7 @@ def _feed_observations(city: City) -> Iterator[None]:
     live = np.flatnonzero(city.runs_here[table.device] & ~table.is_history)
     for rows in _by_second(live, table.at_s):
         due = table[rows]
-        columns = rows.tolist(), due.at_s.tolist(), due.device.tolist(), samples_of(due)
+        columns = rows.tolist(), due.at_s.tolist(), due.device.tolist(), due.samples()
         for row, at_s, device, sample in zip(*columns, strict=True):
             city.at(at_s, partial(city.observe, devices[device], str(row), sample))
         yield
