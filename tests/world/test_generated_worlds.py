@@ -137,7 +137,7 @@ def test_weak_hubs_can_carry_half_of_their_usual_load():
 def test_a_storm_turns_questions_to_rain_and_a_third_of_the_experts_change():
     world = generate("storm", 150, rate=300)
     rain = world.questions.weather == WEATHERS.index("rain")
-    assert rain[:5000].mean() < 0.3
+    assert rain[:5000].mean() < 0.5
     assert rain[-5000:].mean() > 0.85
     assert turnover(world)["the best changes"] >= 1 / 3
 

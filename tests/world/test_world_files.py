@@ -3,6 +3,7 @@ from datetime import date
 import numpy as np
 import pytest
 
+from hivewise.lab import columns
 from hivewise.lab.world import Device, Event, read_world, write_world
 from hivewise.model.context import slot_of
 
@@ -17,6 +18,12 @@ FILES = {
     f"3,box,{BIG},08:59,rain,20\n1,box,7,23:00,fog,\n",
     "events": 'at_s,action,devices\n9,heal,"box a,b"\n4,partition,"box a,b"\n',
 }
+
+
+@pytest.fixture(autouse=True, params=["by row", "in bulk"])
+def reader(request, monkeypatch):
+    if request.param == "in bulk":
+        monkeypatch.setattr(columns, "BULK_BYTES", 0)
 
 
 def folder_with(path, **changes):

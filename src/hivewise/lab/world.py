@@ -10,16 +10,17 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from datetime import date
 from functools import cached_property
-from itertools import chain, islice, repeat
+from itertools import chain, repeat
 from pathlib import Path
 from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias, get_args
 
 import msgspec
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 from hivewise.files.maps import read_map
-from hivewise.files.table import FileError, read_table
+from hivewise.files.table import FileError
+from hivewise.lab.columns import CHUNK_ROWS, Column, Table, choice, read_columns
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import DAYS, WEATHERS, Days, context_of, slot_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation, Sample
@@ -31,7 +32,6 @@ Action: TypeAlias = Literal[
 Floats: TypeAlias = NDArray[np.float64]
 Ints: TypeAlias = NDArray[np.int64]
 
-_CHUNK_ROWS: Final = 2048  # few enough that a chunk's strings stay in the processor's cache
 _CLOCK: Final = [f"{minute // 60:02}:{minute % 60:02}" for minute in range(24 * 60)]
 _SLOTS: Final = np.array(
     [[[slot_of(days, hour, sky) for sky in WEATHERS] for hour in range(24)] for days in DAYS],
@@ -161,18 +161,6 @@ class World:
 # Reading
 
 
-class _Column(NamedTuple):
-    parse: Callable[[str], Any]
-    """Raises ValueError or KeyError for a bad cell."""
-    dtype: DTypeLike
-    expected: str
-    optional: bool = False
-
-
-def _choice(options: Mapping[str, Any], dtype: DTypeLike, expected: str = "") -> _Column:
-    return _Column(options.__getitem__, dtype, expected or "one of " + ", ".join(options))
-
-
 def _finite(text: str) -> float:
     if not math.isfinite(number := float(text)):
         raise ValueError(text)
@@ -207,8 +195,8 @@ def _local_time(text: str) -> str:
     return text
 
 
-_NUMBER: Final = _Column(_finite, np.float64, "a number")
-_WEATHER: Final = _choice({name: index for index, name in enumerate(WEATHERS)}, np.uint8)
+_NUMBER: Final = Column(_finite, np.float64, "a number")
+_WEATHER: Final = choice({name: index for index, name in enumerate(WEATHERS)}, np.uint8)
 _MINUTE_OF: Final = {
     text: minute for minute, clock in enumerate(_CLOCK) for text in (clock, clock.removeprefix("0"))
 }
@@ -224,22 +212,22 @@ def read_world(folder: Path) -> World:
     index_of = {device.name: index for index, device in enumerate(devices)}
     ids = {segment.segment: segment.segment for segment in segments}
     common = {
-        "device": _choice(index_of, np.int32, "a device in devices.csv"),
-        "segment": _Column(lambda text: ids[int(text)], np.int64, "a segment in segments.csv"),
+        "device": choice(index_of, np.int32, "a device in devices.csv"),
+        "segment": Column(lambda text: ids[int(text)], np.int64, "a segment in segments.csv"),
         "weather": _WEATHER,
     }
-    at_s_or_empty = _Column(_finite_or_empty, np.float64, "a number, or empty")
-    observations = _read(
+    at_s_or_empty = Column(_finite_or_empty, np.float64, "a number, or empty")
+    observations = read_columns(
         folder / "observations.csv",
         at_s=at_s_or_empty,
-        time=_Column(_local_time, "datetime64[s]", "a local time like 2027-01-04T08:10:00"),
-        seconds=_Column(_seconds, np.float64, f"from {MIN_SECONDS} to {MAX_SECONDS}"),
+        time=Column(_local_time, "datetime64[s]", "a local time like 2027-01-04T08:10:00"),
+        seconds=Column(_seconds, np.float64, f"from {MIN_SECONDS} to {MAX_SECONDS}"),
         **common,
     )
-    questions = _read(
+    questions = read_columns(
         folder / "questions.csv",
         at_s=_NUMBER,
-        time=_choice(_MINUTE_OF, np.int16, "a time like 08:10"),
+        time=choice(_MINUTE_OF, np.int16, "a time like 08:10"),
         **common,
         actual_s=at_s_or_empty._replace(optional=True),
     )
@@ -249,12 +237,12 @@ def read_world(folder: Path) -> World:
 
 
 def _read_devices(path: Path) -> list[Device]:
-    table = _read(
+    table = read_columns(
         path,
-        device=_Column(_name, object, f"a name of at most {MAX_NAME_BYTES} bytes with no spaces"),
-        kind=_choice({kind: kind for kind in get_args(Kind)}, object),
-        capacity=_Column(_capacity, np.int64, "a whole number above 0", optional=True),
-        dialable=_choice({"": 1, "0": 0, "1": 1}, bool, "0 or 1")._replace(optional=True),
+        device=Column(_name, object, f"a name of at most {MAX_NAME_BYTES} bytes with no spaces"),
+        kind=choice({kind: kind for kind in get_args(Kind)}, object),
+        capacity=Column(_capacity, np.int64, "a whole number above 0", optional=True),
+        dialable=choice({"": 1, "0": 0, "1": 1}, bool, "0 or 1")._replace(optional=True),
     )
     if not len(table["device"]):
         raise WorldError(path, None, "there are no devices")
@@ -274,43 +262,18 @@ def _read_events(path: Path, index_of: Mapping[str, int]) -> list[Event]:
         return text
 
     csv.field_size_limit(1 << 30)  # one event may name every device
-    table = _read(
+    table = read_columns(
         path,
         at_s=_NUMBER,
-        action=_choice({action: action for action in get_args(Action)}, object),
-        devices=_Column(known, object, "names from devices.csv"),
+        action=choice({action: action for action in get_args(Action)}, object),
+        devices=Column(known, object, "names from devices.csv"),
     )
     events = [Event(at_s, action, tuple(names.split())) for at_s, action, names in _rows(table)]
     return sorted(events, key=lambda event: event.at_s)
 
 
-def _rows(table: Mapping[str, NDArray[Any]]) -> Iterator[tuple[Any, ...]]:
+def _rows(table: Table) -> Iterator[tuple[Any, ...]]:
     return zip(*(values.tolist() for values in table.values()), strict=True)
-
-
-def _read(path: Path, **columns: _Column) -> dict[str, NDArray[Any]]:
-    """The optional columns come last."""
-    parts = {name: [np.empty(0, column.dtype)] for name, column in columns.items()}
-    required = [name for name, column in columns.items() if not column.optional]
-    rows = read_table(path, required, list(columns)[len(required) :]) if path.exists() else iter(())
-    while chunk := list(islice(rows, _CHUNK_ROWS)):
-        lines, cells = zip(*chunk, strict=True)
-        for name, texts in zip(columns, zip(*cells, strict=True), strict=True):
-            parts[name].append(_convert(texts, lines, columns[name], path, name))
-    return {name: np.concatenate(arrays) for name, arrays in parts.items()}
-
-
-def _convert(
-    texts: Sequence[str], lines: Sequence[int], column: _Column, path: Path, name: str
-) -> NDArray[Any]:
-    try:
-        return np.array(list(map(column.parse, texts)), column.dtype)
-    except (ValueError, KeyError, OverflowError):
-        if len(texts) > 1:  # Convert cell by cell, to name the one at fault.
-            for text, line in zip(texts, lines, strict=True):
-                _convert([text], [line], column, path, name)
-        cause = f"{name} should be {column.expected}, not {texts[0][:200]!r}"
-        raise WorldError(path, lines[0], cause) from None
 
 
 # Writing
@@ -361,8 +324,8 @@ def write_world(world: World, folder: Path) -> None:
 def _in_chunks(
     table: _Columns, cells: Callable[[Any], Iterable[NDArray[Any]]]
 ) -> Iterator[tuple[object, ...]]:
-    for start in range(0, len(table), _CHUNK_ROWS):
-        columns = cells(table[start : start + _CHUNK_ROWS])
+    for start in range(0, len(table), CHUNK_ROWS):
+        columns = cells(table[start : start + CHUNK_ROWS])
         yield from zip(*(column.tolist() for column in columns), strict=True)
 
 
