@@ -1,0 +1,120 @@
+"""The far table: for a zone, what share of the best confidence each hub is expected to lead to.
+
+An estimate starts from summaries (a hub's own card, or the cards that it passed on), falls back on
+distance along the line, and is corrected by what replies show.
+"""
+
+from collections.abc import Container
+from math import exp, log, log2
+from typing import Final, TypeAlias
+
+from hivewise.model.citymap import LINE
+from hivewise.routing.interface import Host
+from hivewise.routing.line import distance, holds
+from hivewise.routing.messages import Card
+from hivewise.routing.neighbour import FADE_S, Neighbour
+from hivewise.routing.overlay import Overlay
+
+SERVES: Final = 1.0
+_CLAIMS: Final = 0.93
+_LEADS_TO_KEEPER: Final = 0.85
+_UNTRIED: Final = 0.9
+_PER_RELAY: Final = 0.95
+_DEAD_END: Final = 0.3
+_EXPLORE: Final = 0.02
+MAX_ZONES: Final = 512
+
+Way: TypeAlias = tuple[Neighbour, float]
+
+
+class FarTable:
+    def __init__(self, host: Host, overlay: Overlay) -> None:
+        self._agenda, self._city, self._random = host.agenda, host.city, host.random.random
+        self._overlay = overlay
+        self._keepers: dict[int, list[Way]] = {}
+        """By zone, the hubs that serve it, each with its capacity for a unit of the line."""
+        self._changes_seen = -1
+        self._learnt: dict[int, dict[str, tuple[float, float]]] = {}
+
+    def __len__(self) -> int:
+        return len(self._keepers) + len(self._learnt)
+
+    def keeper(self, context: int, zone: int, visited: Container[str]) -> Neighbour | None:
+        """A neighbour that serves the zone.
+
+        All nodes rank a context's keepers alike, so that its questions meet one lease. Each
+        keeper passes traffic down the ranking as it fills up or lets senders down.
+        """
+        ranked = [
+            (-log(((hash((context, hub.salt)) >> 8 & 0xFFFF) + 0.5) / 65536) / weight, n, hub)
+            for n, (hub, weight) in enumerate(self._keepers_of(zone))
+            if hub.suspect_since is None and hub.name not in visited
+        ]
+        if not ranked:
+            return None
+        ranked.sort()
+        now, spurned = self._agenda.now, []
+        for _, _, hub in ranked:
+            appeal = hub.appeal(now)
+            if appeal >= 1.0 or self._random() < appeal:
+                return hub
+            spurned.append((-log(1.0 - self._random()) / (appeal * (hub.capacity + 1)), hub))
+        return min(spurned, key=lambda draw: draw[0])[1]
+
+    def relay(self, zone: int, visited: Container[str]) -> Way | None:
+        """The unvisited hub with the highest estimate, discounted for load and unreliability."""
+        now, learnt = self._agenda.now, self._learnt.get(zone, {})
+        leads = {via for card, via, _ in self._overlay.heard.values() if holds(card.serves, zone)}
+        exploring = self._random() < _EXPLORE
+        best: Way | None = None
+        for hub in self._overlay.hubs.values():
+            if hub.card is None or hub.name in visited or hub.absent(now):
+                continue
+            estimate = self.summary(hub.card, zone, hub.name in leads) or self.guess(hub.card, zone)
+            correction, at = learnt.get(hub.name, (_UNTRIED, now))
+            estimate *= _UNTRIED + (correction - _UNTRIED) * exp((at - now) / (4 * FADE_S))
+            estimate *= 0.05 if hub.suspect_since is not None else hub.appeal(now) ** 0.25
+            if exploring:
+                estimate *= 1 - 0.15 * self._random()
+            if best is None or estimate > best[1]:
+                best = hub, estimate
+        return best
+
+    def summary(self, card: Card, zone: int, leads: bool) -> float:
+        if holds(card.span, zone):
+            return SERVES if holds(card.serves, zone) else _CLAIMS
+        return _LEADS_TO_KEEPER if leads and card.role == "fog" else 0.0
+
+    def guess(self, card: Card, zone: int) -> float:
+        doublings = log2(1 + distance(card.place, self._city.place_of[zone]) * 4096 / LINE)
+        return (0.8 if card.role == "fog" else 0.7) * (1 - 0.035 * doublings)
+
+    def feedback(self, hub: Neighbour, zone: int, relays: int | None) -> None:
+        """The query met a keeper after this many more hubs, or never did."""
+        if relays == 0 and zone not in self._learnt and hub.keeps(zone):
+            return  # just as its summary said
+        if len(self._learnt) >= MAX_ZONES and zone not in self._learnt:
+            del self._learnt[next(iter(self._learnt))]
+        learnt = self._learnt.setdefault(zone, {})
+        seen = _DEAD_END if relays is None else _PER_RELAY**relays
+        old, _ = learnt.pop(hub.name, (seen, 0.0))
+        learnt[hub.name] = (old + seen) / 2, self._agenda.now
+        if len(learnt) > 24:
+            del learnt[next(iter(learnt))]
+
+    def _keepers_of(self, zone: int) -> list[Way]:
+        if self._changes_seen != self._overlay.changes or len(self._keepers) > MAX_ZONES:
+            self._changes_seen = self._overlay.changes
+            self._keepers.clear()
+        ways = self._keepers.get(zone)
+        if ways is None:
+            ways = self._keepers[zone] = [
+                (hub, self._weight(hub.card))
+                for hub in self._overlay.hubs.values()
+                if hub.card and self.summary(hub.card, zone, False) == SERVES
+            ]
+        return ways
+
+    def _weight(self, card: Card) -> float:
+        first, end = (self._city.place_of.get(zone, 0) for zone in card.serves)
+        return (card.capacity + 1) / ((end - first) % LINE or LINE)

@@ -1,0 +1,59 @@
+"""Finding a zone's keepers and bars with no link to them, and without saying who asks."""
+
+from collections.abc import Callable, Iterable
+from typing import Final
+
+from hivewise.model.context import Context
+from hivewise.routing.far import FarTable
+from hivewise.routing.interface import Host
+from hivewise.routing.keeper import Keeper
+from hivewise.routing.messages import Confidences, Find, Found
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.overlay import Overlay
+from hivewise.routing.recent import Recent
+
+_HOPS: Final = 8
+_MAX_WAITING: Final = 50_000
+
+
+class Finder:
+    def __init__(self, host: Host, overlay: Overlay, far: FarTable, keeper: Keeper) -> None:
+        self._city, self._random = host.city, host.random
+        self._overlay, self._far, self._keeper = overlay, far, keeper
+        self.waiting: Recent[Callable[[Found], object]] = Recent()
+
+    def find(self, zone: int, contexts: Iterable[Context], done: Callable[[Found], None]) -> None:
+        """The keepers' cards are heard, then `done` is called. Either message may be lost."""
+        wanted = Confidences.of((context, 0) for context in contexts)
+        self._pass_on(Find(self._random.getrandbits(48), zone, _HOPS, wanted), done, ())
+
+    def on_find(self, neighbour: Neighbour, find: Find) -> None:
+        if self._overlay.card is not None and find.zone in self._city.place_of:
+            self._pass_on(find, neighbour.cast, (neighbour.name,))
+
+    def on_found(self, neighbour: Neighbour, found: Found) -> None:
+        done = self.waiting.get(found.id)
+        if done is not None:
+            self.waiting.discard(found.id)
+            self._overlay.hear(found.keepers, neighbour.name)
+            done(found)
+
+    def _pass_on(self, find: Find, done: Callable[[Found], object], came: tuple[str, ...]) -> None:
+        own, near = self._overlay.card, self._keeper.near
+        if own is not None and find.zone in self._keeper.zones:
+            fellows = [
+                h.card for h in self._overlay.present_hubs() if h.card and h.keeps(find.zone)
+            ]
+            bars = ((context, near.bar(context)) for context, _ in find.contexts.pairs())
+            done(Found(find.id, [own, *fellows], Confidences.of(bar for bar in bars if bar[1])))
+            return
+        if not find.hops_left or self.waiting.get(find.id) or len(self.waiting) > _MAX_WAITING:
+            return
+        hub = self._far.keeper(find.id, find.zone, came)
+        if hub is None and (way := self._far.relay(find.zone, came)) is not None:
+            hub = way[0]
+        if hub is not None:
+            self.waiting.new[find.id] = done
+            hub.cast(Find(find.id, find.zone, find.hops_left - 1, find.contexts))
+            if hub.heard_at < self._overlay.agenda.now - 1.0 and not came:
+                hub.probe()  # so that a dead first hop is noticed, not tried for ever

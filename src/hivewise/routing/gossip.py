@@ -1,0 +1,116 @@
+"""How hubs find each other, watch each other, and tell their phones what they see."""
+
+from math import inf
+from typing import Final
+
+from hivewise.routing import line
+from hivewise.routing.interface import Host
+from hivewise.routing.load import Load
+from hivewise.routing.messages import Card, Cards, Gone, Swap
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.overlay import Overlay
+
+FAR_PER_OCTAVE: Final = 6
+_SLOWEST_SWAP_S: Final = 30.0
+_QUIET_S: Final = 2.0
+_BUSY_QUIET_S: Final = 0.1
+"""How long the next hub on the line may be silent. Under load, each moment costs queries."""
+
+
+class Gossip:
+    def __init__(self, host: Host, overlay: Overlay, load: Load) -> None:
+        self._agenda, self._random = host.agenda, host.random
+        self._overlay, self._load = overlay, load
+        self.wanted: dict[str, Card] = {}
+        self._close: dict[str, Card] = {}
+        self._adjacent: list[Neighbour] = []
+        self._news: dict[str, Card] = {}
+        self._view: object = None
+        self._swap_at, self._swap_s = -inf, 0.5
+        self._mourned: dict[str, float] = {}
+        self._roll_call_at = -inf
+
+    def tick(self) -> None:
+        overlay, now = self._overlay, self._agenda.now
+        card = overlay.card
+        if card is None:
+            self.wanted, self._close, self._adjacent = {}, {}, []
+            return
+        absent = [name for name, hub in overlay.suspects.items() if hub.card and hub.absent(now)]
+        view = overlay.changes, next(reversed(overlay.heard.values()), None), absent
+        if view != self._view:
+            self._view = view
+            self._choose_links(card)
+        if self._news:
+            overlay.broadcast(Cards(list(self._news.values())))
+            self._news = {}
+        if any(name in self._mourned for name in absent) and now >= self._roll_call_at:
+            self._roll_call_at = now + 20.0
+            overlay.probe_all(overlay.neighbours.values())  # it may be this node that is cut off
+        quiet_s = _BUSY_QUIET_S if self._load.demand(now) > 50 else _QUIET_S
+        for hub in self._adjacent:
+            if now - hub.heard_at > max(quiet_s, 3 * hub.rtt_s):
+                hub.probe()
+        if now >= self._swap_at:
+            self._swap()
+
+    def greeted(self, neighbour: Neighbour) -> None:
+        if neighbour.card is None and self._overlay.card is not None:
+            self.on_swap(neighbour, Swap())
+
+    def card_changed(self, hub: Neighbour, old: Card | None) -> None:
+        own, card = self._overlay.card, hub.card
+        if own is None or card is None:
+            return
+        if old is None:
+            self.on_swap(hub, Swap())
+        if (old is None or old.span != card.span) and line.overlap(card.span, own.span):
+            self._news[card.name] = card  # this hub's experts should offer to that one too
+
+    def went_silent(self, hub: Neighbour) -> None:
+        now = self._agenda.now
+        if hub in self._adjacent and now - self._mourned.get(hub.name, -inf) > 5.0:
+            self._mourned = {name: at for name, at in self._mourned.items() if now - at < 10.0}
+            self._mourned[hub.name] = now
+            for neighbour in self._overlay.neighbours.values():
+                neighbour.cast(Gone(hub.name))
+            self._overlay.probe_all(self._overlay.hubs.values())
+
+    def on_swap(self, neighbour: Neighbour, _: Swap) -> None:
+        own, theirs = self._overlay.card, neighbour.card
+        if own is None:
+            return
+        hubs = [hub for hub in self._overlay.present_cards() if hub.name != neighbour.name]
+        chosen = line.close_hubs(theirs, hubs) if theirs else {}
+        chosen |= {hub.name: hub for hub in hubs if line.overlap(hub.span, own.span)}
+        chosen |= {hub.name: hub for hub in self._random.sample(hubs, min(len(hubs), 3))}
+        if chosen:
+            neighbour.send(Cards(list(chosen.values())))
+
+    def _choose_links(self, card: Card) -> None:
+        overlay = self._overlay
+        linked = overlay.present_cards()
+        # Seeds go last, or the hubs that everyone meets first would keep a link to everyone.
+        hubs = sorted(linked, key=lambda hub: hub.address in overlay.seeds)
+        hubs += [heard for heard, _, _ in reversed(overlay.heard.values())]
+        # Hearsay adds to the close hubs but replaces none, since it may speak of the dead.
+        close = line.close_hubs(card, linked)
+        if close.keys() != self._close.keys():
+            self._swap_s, self._swap_at = 0.5, min(self._swap_at, self._agenda.now + 0.5)
+        self._close = close
+        per_octave = FAR_PER_OCTAVE if card.role == "fog" else FAR_PER_OCTAVE // 2
+        self.wanted = line.far_hubs(card, hubs, per_octave) | line.close_hubs(card, hubs) | close
+        overlay.dial_hubs(self.wanted.values())
+        members = (hub for hub in linked if hub.role != "helper")
+        adjacent = line.nearest(card.place, members, 1)
+        adjacent += (hub for hub in close.values() if hub.role == "helper")
+        self._adjacent = [overlay.hubs[hub.name] for hub in adjacent]
+
+    def _swap(self) -> None:
+        hubs = self._overlay.hubs
+        self._swap_at = self._agenda.now + self._swap_s * (0.5 + self._random.random())
+        self._swap_s = min(2 * self._swap_s, _SLOWEST_SWAP_S)
+        self._view = None
+        for names in ([name for name in self._close if name in hubs], list(hubs)):
+            if names:
+                hubs[self._random.choice(names)].send(Swap())

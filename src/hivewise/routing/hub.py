@@ -1,0 +1,182 @@
+"""This node as a hub: taking a place, sizing its stretch, recruiting help and stepping down.
+
+A stretch grows at once but is advertised as served only once experts have had time to send their
+offers. It shrinks late, so that whoever takes over has someone to catch up from.
+"""
+
+from heapq import nlargest
+from math import inf
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.model.citymap import LINE
+from hivewise.routing import line
+from hivewise.routing.interface import Host
+from hivewise.routing.keeper import Keeper
+from hivewise.routing.line import NOTHING, NOWHERE, Reach
+from hivewise.routing.load import Load
+from hivewise.routing.messages import Apply, Card, Recruit, Role
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.overlay import Overlay
+
+SETTLE_S: Final = 1.5
+LINGER_S: Final = 5.0
+_LOOK_AROUND_S: Final = 0.7
+_OVERLOADED: Final = 0.8
+_UNDERUSED: Final = 0.15
+_STEP_DOWN_S: Final = 30.0
+_MAX_KEEPERS: Final = 12
+_WHOLE_VIEW: Final = 64
+"""With more hubs than this in view, there are probably others out of it."""
+
+
+class Hub:
+    def __init__(self, host: Host, overlay: Overlay, keeper: Keeper, load: Load) -> None:
+        self._agenda, self._city, self._settings = host.agenda, host.city, host.settings
+        self._random = host.random
+        self._overlay, self._keeper, self._load = overlay, keeper, load
+        self._target = self._claimed = self._served = NOWHERE
+        self._slice: Reach | None = None
+        self._since = self._changed_at = self._calm_at = self._needed_at = self._recruit_at = -inf
+        self._view: tuple[int, int] | None = None
+        self._given: list[tuple[int, float]] = []
+
+    @property
+    def steady(self) -> bool:
+        return self._view is not None and self._claimed == self._served == self._target
+
+    def begin(self, place: int, width: int = 0) -> None:
+        overlay, settings = self._overlay, self._settings
+        if overlay.card is not None or not overlay.willing or settings.address is None:
+            return
+        role: Role = "fog" if settings.kind == "fog" else "helper" if width else "volunteer"
+        self._slice = Reach(width // 2, width // 2) if role == "helper" else None
+        self._since = self._calm_at = self._needed_at = self._agenda.now
+        self._view = None
+        if overlay.born_at is None:
+            overlay.born_at = self._agenda.now
+        overlay.card = Card(
+            settings.name, settings.address, settings.capacity, role, place % LINE, NOTHING, NOTHING
+        )
+        overlay.announce()
+
+    def step_down(self) -> None:
+        """Leave the line at once, and the zones once the neighbours have taken them over."""
+        card = self._overlay.card
+        if card is not None and card.role != "fog" and self._slice != NOWHERE:
+            self._slice = NOWHERE
+            self._overlay.card = replace(card, role="helper")
+            self._overlay.announce()
+
+    def tick(self, busy_zone: int | None) -> None:
+        overlay, now = self._overlay, self._agenda.now
+        card = overlay.card
+        if card is None or self._looking_around():
+            return
+        absent = sum(hub.absent(now) for hub in overlay.suspects.values() if hub.card)
+        if self._view != (overlay.changes, absent):
+            self._view = overlay.changes, absent
+            self._aim(self._slice or line.fair_reach(card, overlay.present_cards()))
+        if now - self._changed_at > SETTLE_S:
+            self._served = self._target
+        if now - self._changed_at > LINGER_S:
+            self._claimed = self._target
+        self._declare(card)
+        if overlay.card is not None and now >= self._recruit_at:
+            self._recruit_at = now + 0.5
+            self._review(overlay.card, busy_zone)
+
+    def on_apply(self, applicant: Neighbour, _: Apply) -> None:
+        card, now = self._overlay.card, self._agenda.now
+        if card is None:
+            return
+        self._given = [given for given in self._given[-_WHOLE_VIEW:] if now - given[1] < 5.0]
+        places = [hub.place for hub in (card, *self._overlay.present_cards()) if hub.role == "fog"]
+        places += [place for place, _ in self._given if place not in places]
+        if 0 < len(places) < _WHOLE_VIEW:
+            place = self._jitter(line.emptiest_place(places))
+        else:
+            place = self._random.randrange(LINE)
+        self._given.append((place, now))
+        applicant.send(Recruit(place, 0))
+
+    def on_recruit(self, hub: Neighbour, recruit: Recruit) -> None:
+        if hub.card is not None:
+            self.begin(recruit.place, recruit.width)
+
+    def _jitter(self, place: int) -> int:
+        """Two hubs must not share a place, even when both were sent to the same gap."""
+        return (place + self._random.randrange(1 << 20)) % LINE
+
+    def _looking_around(self) -> bool:
+        """A newcomer that has met few hubs would claim far too much."""
+        age_s = self._agenda.now - self._since
+        if self._view is not None or self._slice is not None:
+            return False
+        return age_s < _LOOK_AROUND_S or (age_s < 2.0 and bool(self._overlay.endpoint.dialling))
+
+    def _aim(self, target: Reach) -> None:
+        if target != self._target:
+            self._target, self._changed_at = target, self._agenda.now
+            self._claimed, self._served = self._claimed.union(target), self._served.within(target)
+
+    def _declare(self, card: Card) -> None:
+        span = self._claimed.span(card.place, self._city)
+        serves = self._served.span(card.place, self._city)
+        retired = self._slice == self._claimed == NOWHERE
+        if retired or (span, serves) != (card.span, card.serves):
+            self._keeper.keep(span, serves)
+            self._overlay.card = None if retired else replace(card, span=span, serves=serves)
+            self._overlay.announce()
+
+    def _review(self, card: Card, busy_zone: int | None) -> None:
+        now = self._agenda.now
+        usage = self._load.demand(now) / card.capacity
+        if usage < _OVERLOADED:
+            self._calm_at = now
+        if usage > _UNDERUSED:
+            self._needed_at = now
+        if now - self._calm_at > 0.9:
+            self._recruit_helper(card, usage, busy_zone)
+        elif card.role != "helper" and now - self._changed_at > 0.3:
+            members = [hub for hub in self._overlay.present_cards() if hub.role != "helper"]
+            place = line.place_to_fill(card.place, [hub.place for hub in members])
+            if place is not None and (phone := self._pick_phone()) is not None:
+                phone.send(Recruit(self._jitter(place), 0))
+                self._recruit_at = now + 1.0
+        if card.role != "fog" and now - self._needed_at > _STEP_DOWN_S and self._surplus(card):
+            self.step_down()
+
+    def _recruit_helper(self, card: Card, usage: float, zone: int | None) -> None:
+        """A helper joins the keepers of a slice that it can carry, and displaces nobody."""
+        if zone is None or zone not in self._keeper.zones:
+            return
+        keepers = 1 + sum(hub.keeps(zone) for hub in self._overlay.present_hubs())
+        if keepers < _MAX_KEEPERS and (phone := self._pick_phone()) is not None:
+            share = min(1.0, 1.5 * phone.capacity / (usage * card.capacity))
+            width = max(int(min(self._target.width, line.WIDEST) * share), 2)
+            phone.send(Recruit(self._city.place_of[zone], width))
+            self._recruit_at = self._agenda.now + SETTLE_S + 1.0
+
+    def _pick_phone(self) -> Neighbour | None:
+        """One of the strongest and longest-lived: not always the first, as others recruit too."""
+        able = (
+            n
+            for n in self._overlay.neighbours.values()
+            if n.willing and n.card is None and n.suspect_since is None
+        )
+        strongest = nlargest(3, able, key=lambda n: (n.capacity, -n.opened_at))
+        return self._random.choice(strongest) if strongest else None
+
+    def _surplus(self, card: Card) -> bool:
+        """Only stronger hubs are counted on, so that neighbours never step down for each other."""
+        stronger = [
+            hub.place
+            for hub in self._overlay.present_cards()
+            if hub.role == "fog"
+            or (hub.role == "volunteer" and (hub.capacity, hub.name) > (card.capacity, card.name))
+        ]
+        if card.role == "helper":
+            return not self._overlay.stranded()
+        return line.widest_around(card.place, stronger) < line.WIDEST

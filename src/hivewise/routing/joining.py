@@ -1,0 +1,137 @@
+"""Getting into the network and staying in it: seeds, remembered hubs, and founding anew."""
+
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.model.citymap import LINE
+from hivewise.routing.hub import Hub
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Apply, Card, Cards
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.overlay import MAX_LOST, Memory, Overlay
+from hivewise.routing.society import Society
+
+HOME_HUBS: Final = 2
+MAX_ASKING_LINKS: Final = 96
+_VOLUNTEER_S: Final = 0.6
+_PATIENCE_S: Final = 4.0
+"""How long a stranded node waits for a stronger neighbour to volunteer."""
+
+
+class Joining:
+    def __init__(self, host: Host, overlay: Overlay, hub: Hub, society: Society) -> None:
+        self._agenda, self._settings, self._random = host.agenda, host.settings, host.random
+        self._overlay, self._hub, self._society = overlay, hub, society
+        memory = Memory.load(host.memory)
+        self._place = memory.place
+        society.standbys = memory.standbys
+        overlay.lost = {address: (name, host.agenda.now) for name, address in memory.hubs}
+        self._unmet_seeds: list[Address] = list(overlay.seeds)
+        self._stranded_at: float | None = host.agenda.now
+        self._company_at = inf
+        self._apply_at = -inf
+        self._rescued_at = -inf
+
+    def memory(self) -> bytes:
+        overlay = self._overlay
+        if overlay.born_at is None:
+            return b""
+        hubs = [(card.name, card.address) for card in overlay.present_cards()][:MAX_LOST]
+        hubs += [(name, address) for address, (name, _) in overlay.lost.items()]
+        place = overlay.card.place if overlay.card and overlay.card.role == "fog" else self._place
+        return Memory(1, place, sorted(hubs[:MAX_LOST]), self._society.standbys).dump()
+
+    def tick(self) -> None:
+        overlay, now = self._overlay, self._agenda.now
+        if overlay.stranded():
+            self._seek_company()
+        else:
+            if self._stranded_at is not None:
+                self._stranded_at, self._company_at, self._rescued_at = None, inf, now
+            if overlay.card is None and overlay.willing and self._settings.kind == "fog":
+                self._take_place()
+        if overlay.card is not None:
+            # A partition heals only if someone keeps calling across it.
+            overlay.retry_lost()
+            met = overlay.endpoint.name_at
+            self._unmet_seeds = [seed for seed in self._unmet_seeds if seed not in met]
+            for seed in self._unmet_seeds:
+                overlay.dial(seed, pause_s=6.0)
+
+    def home_hubs(self, others: set[str], asking: bool) -> list[str]:
+        """The hubs to keep beside `others`: two in all, or many for a node that asks often."""
+        overlay = self._overlay
+        hubs = sorted(overlay.present_cards(), key=lambda hub: hub.address in overlay.seeds)
+        heard = [card for card, _, _ in reversed(overlay.heard.values())]
+        if asking:
+            if len(hubs) < MAX_ASKING_LINKS and len(overlay.endpoint.dialling) < 4:
+                overlay.dial_hubs(self._random.sample(heard, min(len(heard), 2)))
+            return [hub.name for hub in hubs[:MAX_ASKING_LINKS]]
+        lacking = max(HOME_HUBS - sum(hub.name in others for hub in hubs), 0)
+        spare = [hub for hub in hubs if hub.name not in others][:lacking]
+        settled = sum(hub.address not in overlay.seeds for hub in spare)
+        overlay.dial_hubs(heard[: lacking - settled])
+        return [hub.name for hub in spare]
+
+    def greeted(self, neighbour: Neighbour) -> None:
+        """Point a phone that may be stranded at a hub."""
+        if neighbour.card is None and self._overlay.card is None:
+            hubs = [h.card for h in self._overlay.hubs.values() if h.card and not h.suspect_since]
+            if hubs:
+                neighbour.send(Cards(self._random.sample(hubs, min(len(hubs), HOME_HUBS))))
+
+    def card_changed(self, hub: Neighbour, old: Card | None) -> None:
+        """Groups that formed apart learn of each other through the phones between them."""
+        overlay, card = self._overlay, hub.card
+        rescued = self._stranded_at is not None or self._agenda.now - self._rescued_at < 10.0
+        if old is None and card is not None and rescued and overlay.card is None:
+            present = [other for other in overlay.present_hubs() if other is not hub]
+            others = present[:1] if card.role != "fog" else []
+            if len(present) < HOME_HUBS:
+                others += (n for n in overlay.neighbours.values() if n.card is None)
+            for other in others:
+                other.send(Cards([card]))
+
+    def _take_place(self) -> None:
+        if self._place is not None:
+            self._hub.begin(self._place)
+        elif self._agenda.now >= self._apply_at:
+            # All ask the same hub if they can, so that one mind spreads the places evenly.
+            first = self._apply_at == -inf
+            self._apply_at = self._agenda.now + (0.2 if first else 1.5)
+            if not first:
+                min(self._overlay.present_hubs(), key=lambda hub: hub.name).send(Apply())
+
+    def _seek_company(self) -> None:
+        overlay, now = self._overlay, self._agenda.now
+        if self._stranded_at is None:
+            self._stranded_at = now
+            overlay.probe_all(overlay.neighbours.values())
+        pause_s = 0.5 if now - self._stranded_at < 120 else 20.0
+        overlay.dial_hubs([card for card, _, _ in reversed(overlay.heard.values())][:8])
+        overlay.retry_lost()
+        for address in overlay.seeds:
+            overlay.dial(address, pause_s=pause_s)
+        if overlay.hubs or now - self._stranded_at > 1.0:  # a restart first tries the hubs
+            for address in self._society.standbys:
+                overlay.dial(address, pause_s=pause_s)
+        if overlay.card is None and overlay.willing:
+            self._consider_founding()
+
+    def _consider_founding(self) -> None:
+        overlay, settings, now = self._overlay, self._settings, self._agenda.now
+        company = [n for n in overlay.neighbours.values() if n.greeted and n.suspect_since is None]
+        is_seed = len(overlay.seeds) < len(settings.seeds) or not settings.seeds
+        if not company and not (is_seed and settings.kind == "fog") and overlay.seeds:
+            self._company_at = inf
+            return
+        self._company_at = min(self._company_at, now)
+        outranked = any(
+            n.willing and (n.capacity, n.name) > (settings.capacity, settings.name) for n in company
+        )
+        wait_s = _VOLUNTEER_S if overlay.seeds or overlay.lost else 0.0
+        if outranked:
+            wait_s = _PATIENCE_S * (1 + self._random.random())
+        if now - self._company_at >= wait_s:
+            self._hub.begin(self._random.randrange(LINE) if self._place is None else self._place)

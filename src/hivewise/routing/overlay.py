@@ -1,0 +1,239 @@
+"""Who this node links to and has heard of. Other parts say whom they want; this one dials."""
+
+from collections.abc import Container, Iterable
+from math import inf
+from typing import Final, Protocol
+
+import msgspec
+
+from hivewise.links.endpoint import Endpoint
+from hivewise.links.wire import DIAL_TIMEOUT_S, Address
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
+from hivewise.routing.neighbour import Neighbour
+
+MAX_HEARD: Final = 192
+MAX_LOST: Final = 32
+HEARD_S: Final = 20.0
+_YOUNG_S: Final = 3.0
+_ANCIENT_S: Final = 1e6
+
+
+class Events(Protocol):
+    def greeted(self, neighbour: Neighbour) -> None: ...
+
+    def card_changed(self, neighbour: Neighbour, old: Card | None) -> None: ...
+
+    def parted(self, neighbour: Neighbour, cleanly: bool) -> None: ...
+
+    def went_silent(self, neighbour: Neighbour) -> None: ...
+
+    def turned_away(self) -> None: ...
+
+    def wake(self) -> None:
+        """Something changed that the next tick should see soon."""
+
+
+class Overlay:
+    def __init__(self, host: Host, events: Events) -> None:
+        self.settings, self.agenda, self.random = host.settings, host.agenda, host.random
+        self._events = events
+        tap = host.observer.sent if host.observer else None
+        self.endpoint = Endpoint(host.settings.name, host.agenda, host.wire, self, Neighbour, tap)
+        self.neighbours = self.endpoint.links
+        self.hubs: dict[str, Neighbour] = {}
+        self.suspects: dict[str, Neighbour] = {}
+        self.heard: dict[str, tuple[Card, str, float]] = {}
+        """Hubs known only by hearsay, with who said so and when. They count for nothing until
+        they answer a dial, so a dead hub's card cannot circulate."""
+        self.lost: dict[Address, tuple[str, float]] = {}
+        """Where hubs were last seen and when, to be retried for ever."""
+        self.seeds = [seed for seed in host.settings.seeds if seed != host.settings.address]
+        self.card: Card | None = None
+        self.relay = host.settings.relay
+        self.born_at = -inf if host.memory else None
+        """When the network began, if known."""
+        self.changes = 0
+        """Counts changes to the linked hubs, so that others can tell when to think again."""
+        self.leaving = False
+        self._dial_after: dict[Address, float] = {}
+        self._link_budget = 1024 + 8 * host.settings.capacity
+
+    @property
+    def willing(self) -> bool:
+        settings = self.settings
+        able = settings.address is not None and settings.capacity > 0
+        return able and (settings.kind == "fog" or self.relay)
+
+    def present_hubs(self) -> list[Neighbour]:
+        now = self.agenda.now
+        return [hub for hub in self.hubs.values() if not hub.absent(now)]
+
+    def present_cards(self) -> list[Card]:
+        return [hub.card for hub in self.present_hubs() if hub.card]
+
+    def stranded(self) -> bool:
+        now = self.agenda.now
+        return all(hub.absent(now) for hub in self.hubs.values())
+
+    def dial(self, address: Address, name: str | None = None, pause_s: float = 0.5) -> None:
+        now = self.agenda.now
+        known_as = name or self.endpoint.name_at.get(address)
+        if known_as in self.neighbours or known_as == self.settings.name or self.leaving:
+            return
+        if self._dial_after.get(address, -inf) <= now and address != self.settings.address:
+            self._dial_after[address] = now + DIAL_TIMEOUT_S + pause_s * self.random.random()
+            self.endpoint.dial(address)
+
+    def dial_hubs(self, cards: Iterable[Card]) -> None:
+        for card in cards:
+            self.dial(card.address, card.name)
+
+    def retry_lost(self) -> None:
+        for address, (name, since) in self.lost.items():
+            self.dial(address, name, 0.5 if self.agenda.now - since < 300 else 12.0)
+
+    def release_unless(self, needed: Container[str]) -> None:
+        old = self.agenda.now - _YOUNG_S
+        for neighbour in self.neighbours.values():
+            if neighbour.owned and neighbour.opened_at < old and neighbour.name not in needed:
+                neighbour.owned = False
+                neighbour.send(Release())
+
+    def part(self, neighbour: Neighbour) -> None:
+        neighbour.send(Goodbye())
+        self._close(neighbour)
+
+    def announce(self) -> None:
+        self.changes += 1
+        self.broadcast(self._hello())
+
+    def broadcast(self, message: Message) -> None:
+        for neighbour in self.neighbours.values():
+            neighbour.send(message)
+
+    def hear(self, cards: Iterable[Card], source: str) -> None:
+        for card in cards:
+            if card.name not in self.hubs and card.name != self.settings.name:
+                self.heard.pop(card.name, None)
+                self.heard[card.name] = card, source, self.agenda.now
+                self._events.wake()
+        while len(self.heard) > MAX_HEARD:
+            del self.heard[next(iter(self.heard))]
+
+    def forget_stale(self) -> None:
+        now = self.agenda.now
+        self.heard = {name: h for name, h in self.heard.items() if now - h[2] < HEARD_S}
+        self._dial_after = {to: at for to, at in self._dial_after.items() if at > now}
+
+    def probe_all(self, neighbours: Iterable[Neighbour]) -> None:
+        for neighbour in neighbours:
+            if self.agenda.now - neighbour.heard_at > 0.5:
+                neighbour.probe()
+
+    # Messages
+
+    def on_hello(self, neighbour: Neighbour, hello: Hello) -> None:
+        card, old = hello.card, neighbour.card
+        if card is not None and card.name != neighbour.name:
+            card = None
+        if hello.network_age_ms is not None:
+            born_at = self.agenda.now - hello.network_age_ms / 1000
+            self.born_at = born_at if self.born_at is None else min(self.born_at, born_at)
+        neighbour.capacity, neighbour.address = hello.capacity, hello.address
+        neighbour.willing, neighbour.card = hello.willing, card
+        if hello.address is not None:
+            self.lost.pop(hello.address, None)
+        self.heard.pop(neighbour.name, None)
+        if card is None:
+            self.hubs.pop(neighbour.name, None)
+        else:
+            self.hubs[neighbour.name] = neighbour
+        if not neighbour.greeted:
+            neighbour.greeted = True
+            self._events.greeted(neighbour)
+        if card != old:
+            self.changes += 1
+            self._events.card_changed(neighbour, old)
+        self._events.wake()
+
+    def on_cards(self, neighbour: Neighbour, message: Cards) -> None:
+        self.hear(message.cards, neighbour.name)
+
+    def on_gone(self, _: Neighbour, gone: Gone) -> None:
+        hub = self.hubs.get(gone.name)
+        if hub is not None and self.agenda.now - hub.heard_at > 0.1:
+            hub.suspect()  # hearsay earns only a probe: a live hub clears itself in a round trip
+
+    def on_release(self, neighbour: Neighbour, _: Release) -> None:
+        neighbour.owned = True
+        if self.card is not None and neighbour.card is None:
+            self.part(neighbour)  # a hub needs a phone only for as long as the phone needs it
+        self._events.wake()
+
+    def on_goodbye(self, neighbour: Neighbour, _: Goodbye) -> None:
+        self._close(neighbour)
+
+    # The endpoint's owner
+
+    def linked(self, link: Neighbour) -> None:
+        if self.leaving:
+            self.part(link)
+        elif len(self.neighbours) > self._link_budget and not link.owned:
+            self._events.turned_away()
+            self.part(link)
+        else:
+            link.send(self._hello())
+
+    def unlinked(self, link: Neighbour) -> None:
+        self._remember(link)
+        self._forget(link, cleanly=False)
+
+    def suspected(self, link: Neighbour) -> None:
+        self.suspects[link.name] = link
+        self._events.went_silent(link)
+
+    def recovered(self, link: Neighbour) -> None:
+        del self.suspects[link.name]
+        if link.card is not None:
+            self._events.wake()
+
+    def _hello(self) -> Hello:
+        age_ms = None
+        if self.born_at is not None:
+            age_ms = int(1000 * min(self.agenda.now - self.born_at, _ANCIENT_S))
+        return Hello(self.settings.capacity, self.settings.address, self.willing, age_ms, self.card)
+
+    def _close(self, neighbour: Neighbour) -> None:
+        self.endpoint.close(neighbour)
+        self._forget(neighbour, cleanly=True)
+
+    def _remember(self, neighbour: Neighbour) -> None:
+        if neighbour.card is not None:
+            self.lost[neighbour.card.address] = neighbour.name, self.agenda.now
+            if len(self.lost) > MAX_LOST:
+                # At random, or a long run of volunteers would push out the other side's hubs.
+                del self.lost[self.random.choice(list(self.lost))]
+
+    def _forget(self, neighbour: Neighbour, cleanly: bool) -> None:
+        self.suspects.pop(neighbour.name, None)
+        if self.hubs.pop(neighbour.name, None) is not None:
+            self.changes += 1
+        self._events.parted(neighbour, cleanly)
+        self._events.wake()
+
+
+class Memory(msgspec.Struct):
+    """What is kept on disk between starts."""
+
+    format: int = 1
+    place: int | None = None
+    hubs: list[tuple[str, Address]] = []
+    standbys: list[Address] = []
+
+    @classmethod
+    def load(cls, stored: bytes) -> "Memory":
+        return msgspec.msgpack.decode(stored, type=cls) if stored else cls()
+
+    def dump(self) -> bytes:
+        return msgspec.msgpack.encode(self)

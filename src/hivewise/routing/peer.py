@@ -1,0 +1,284 @@
+"""One node's routing: the parts, the messages that go to each, and the tick that drives them.
+
+overlay, joining, gossip, society    who is linked to whom
+hub, keeper, near                    keeping zones and vouching for answers
+expert, finder                       getting this node's offers to their keepers
+far, queries, leases                 routing a question
+"""
+
+from collections.abc import Callable, Iterable
+from math import inf
+from typing import Final
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.model.context import Context
+from hivewise.routing import messages as m
+from hivewise.routing.expert import Expert
+from hivewise.routing.far import FarTable
+from hivewise.routing.finder import Finder
+from hivewise.routing.gossip import Gossip
+from hivewise.routing.hub import Hub
+from hivewise.routing.interface import MAX_DEADLINE_S, Host, Outcome, Status
+from hivewise.routing.joining import Joining
+from hivewise.routing.keeper import Keeper
+from hivewise.routing.load import Load
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.overlay import Overlay
+from hivewise.routing.queries import Queries
+from hivewise.routing.society import Society
+
+TICK_S: Final = 0.2
+_SOON_S: Final = 0.05
+_CHORES_S: Final = MAX_DEADLINE_S + 0.5
+"""Replies are remembered for at least this long, which outlasts any caller's resends."""
+_READY_S: Final = 2.5
+_ASKING_S: Final = 60.0
+_OFTEN: Final = 6
+"""A node that asks this many questions between two rounds of chores links to more hubs."""
+
+
+class Peer:
+    def __init__(self, host: Host) -> None:
+        self._agenda = host.agenda
+        self.overlay = overlay = Overlay(host, self)
+        self.load = Load(host.settings.capacity, host.agenda.now)
+        self.keeper = Keeper(host, overlay)
+        self.far = FarTable(host, overlay)
+        self.finder = Finder(host, overlay, self.far, self.keeper)
+        self.expert = Expert(host, overlay, self.finder)
+        self.hub = Hub(host, overlay, self.keeper, self.load)
+        self.gossip = Gossip(host, overlay, self.load)
+        self.society = Society(host, overlay, self.keeper, self.expert)
+        self.joining = Joining(host, overlay, self.hub, self.society)
+        self.queries = Queries(host, overlay, self.far, self.keeper, self.load)
+        overlay.endpoint.handle(
+            {
+                m.Query: self.queries.on_query,
+                m.Ask: self.queries.on_ask,
+                m.Reply: self.queries.on_reply,
+                m.Working: self.queries.on_working,
+                m.Find: self.finder.on_find,
+                m.Found: self._on_found,
+                m.Gone: overlay.on_gone,
+                m.Hello: overlay.on_hello,
+                m.Cards: overlay.on_cards,
+                m.Swap: self.gossip.on_swap,
+                m.Release: overlay.on_release,
+                m.Goodbye: overlay.on_goodbye,
+                m.Offers: self.keeper.on_offers,
+                m.Bars: self.expert.on_bars,
+                m.CatchUp: self.keeper.on_catch_up,
+                m.Handover: self.keeper.on_handover,
+                m.Apply: self.hub.on_apply,
+                m.Recruit: self._on_recruit,
+                m.Meet: self.society.on_meet,
+                m.Introductions: self.society.on_introductions,
+                m.Watch: self.society.on_watch,
+            }
+        )
+        now = host.agenda.now
+        self._timer: Timer = host.agenda.at(now, self._tick)
+        self._stirred = True
+        self._chores_at = now + _CHORES_S * host.random.random()
+        self._expert_at = self._asking_until = self._detour_at = -inf
+        self._joined_at = inf
+        self._asked_before = self._chores = 0
+        self._was_ready = False
+        self._last_memory = b""
+
+    # What the driver calls
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        deadline_s: float,
+        hop_limit: int,
+        done: Callable[[Outcome], None],
+        explain: bool = False,
+    ) -> None:
+        self.queries.ask(query_id, context, deadline_s, hop_limit, done, explain)
+        if self._asking_until < self._agenda.now and self._asks_often():
+            self._asking_until = self._agenda.now + _ASKING_S
+            self.wake()
+
+    def published(self, contexts: Iterable[Context]) -> None:
+        changed = list(contexts)
+        self.keeper.stale.update(changed)
+        self.keeper.offer_own(changed)
+        self.expert.published(changed)
+        self.wake()
+
+    def cork(self) -> None:
+        self.overlay.endpoint.cork()
+
+    def uncork(self) -> None:
+        self.overlay.endpoint.uncork()
+
+    def behind(self, lag_s: float) -> None:
+        self.queries.lag_s = lag_s
+
+    def allow_relay(self, allowed: bool) -> None:
+        if allowed != self.overlay.relay:
+            self.overlay.relay = allowed
+            self.overlay.announce()
+            if not allowed:
+                self.hub.step_down()
+            self.wake()
+
+    def leave(self) -> None:
+        overlay = self.overlay
+        overlay.leaving = True
+        cancel(self._timer)
+        self.queries.end_all()
+        self._last_memory = self.joining.memory()
+        for neighbour in list(overlay.neighbours.values()):
+            overlay.part(neighbour)
+        self.keeper.start_over()
+
+    def memory(self) -> bytes:
+        return self._last_memory if self.overlay.leaving else self.joining.memory()
+
+    def entries(self) -> dict[Context, str]:
+        return {context: row[0][1] for context, row in self.keeper.near.rows.items()}
+
+    def status(self) -> Status:
+        overlay, keeper, now = self.overlay, self.keeper, self._agenda.now
+        card, unsure = overlay.card, len(keeper.unsure_zones())
+        ready = self._was_ready and self._joined() and not overlay.leaving
+        placed = self.hub.steady and not unsure if card else self.society.meetings > 1
+        quiet = self.expert.delivered and all(n.drained for n in overlay.neighbours.values())
+        gauges = {
+            "links": len(overlay.neighbours),
+            "hub_links": len(overlay.hubs),
+            "suspect_links": len(overlay.suspects),
+            "zones_kept": len(keeper.zones),
+            "zones_catching_up": unsure,
+            "near_contexts": len(keeper.near.rows),
+            "far_entries": len(self.far),
+            "doubts": keeper.near.doubt_count,
+            "leases": len(self.queries.leases.held),
+            "replies_remembered": len(self.queries.replied),
+            "pending_queries": len(self.queries.pending),
+            "timers": len(self._agenda),
+            "demand_per_second": self.load.demand(now),
+        }
+        return Status(
+            ready=ready,
+            settled=ready and (not overlay.hubs or placed) and quiet,
+            role=card.role if card else "leaf",
+            neighbours=sorted(overlay.neighbours),
+            gauges=gauges,
+            counters={**self.queries.counts, "malformed": overlay.endpoint.malformed},
+        )
+
+    # What the overlay reports
+
+    def greeted(self, neighbour: Neighbour) -> None:
+        self.gossip.greeted(neighbour)
+        self.joining.greeted(neighbour)
+        self.society.greeted(neighbour)
+
+    def card_changed(self, neighbour: Neighbour, old: m.Card | None) -> None:
+        self.expert.card_changed(neighbour)
+        self.gossip.card_changed(neighbour, old)
+        self.joining.card_changed(neighbour, old)
+
+    def parted(self, neighbour: Neighbour, cleanly: bool) -> None:
+        self.keeper.parted(neighbour, cleanly)
+
+    def went_silent(self, neighbour: Neighbour) -> None:
+        if neighbour.card is not None:
+            self.gossip.went_silent(neighbour)
+            overlay = self.overlay
+            if overlay.card is None and sum(bool(n.card) for n in overlay.suspects.values()) == 2:
+                overlay.probe_all(overlay.hubs.values())  # two at once is rarely only two
+            self.wake()
+
+    def turned_away(self) -> None:
+        self.keeper.start_over()
+
+    def wake(self) -> None:
+        self._stirred = True
+        soon = self._agenda.now + _SOON_S
+        if self._timer[0] > soon + TICK_S * bool(self.overlay.card) and not self.overlay.leaving:
+            cancel(self._timer)
+            self._timer = self._agenda.at(soon, self._tick)
+
+    def _on_found(self, neighbour: Neighbour, found: m.Found) -> None:
+        self.finder.on_found(neighbour, found)
+        self.wake()
+
+    def _on_recruit(self, neighbour: Neighbour, recruit: m.Recruit) -> None:
+        self.hub.on_recruit(neighbour, recruit)
+        self.wake()
+
+    # The tick: five a second on a hub or while anything is unsettled, and rare on an idle phone
+
+    def _tick(self) -> None:
+        overlay, now = self.overlay, self._agenda.now
+        restless = not self._was_ready or any(n.card for n in overlay.suspects.values())
+        if now >= self._chores_at:
+            self._do_chores()
+        self.joining.tick()
+        self.hub.tick(self.queries.busy_zone)
+        self.keeper.tick()
+        self.gossip.tick()
+        self.society.tick()
+        if self._stirred or restless or now >= self._expert_at:
+            self._stirred = False
+            self._expert_at = self.expert.tick()
+            self._tend_links()
+        self._note_readiness()
+        unsettled = restless or overlay.endpoint.dialling or overlay.stranded()
+        due = min(self._chores_at, self._expert_at, self.society.meet_at)
+        if overlay.card is not None or unsettled:
+            self._stirred |= overlay.card is None
+            due = now
+        cancel(self._timer)
+        self._timer = self._agenda.at(max(due, now + TICK_S), self._tick)
+
+    def _tend_links(self) -> None:
+        overlay, queries, now = self.overlay, self.queries, self._agenda.now
+        if overlay.stranded():
+            return
+        asking = now < self._asking_until
+        needed = self.expert.keepers | self.gossip.wanted.keys() | set(self.society.peers())
+        needed.update(self.joining.home_hubs(needed, asking))
+        needed.update(overlay.suspects)
+        if self.expert.delivered or now - self._joined_at > 10.0:
+            overlay.release_unless(needed)
+        if asking and queries.detour_zone is not None and now >= self._detour_at:
+            self.finder.find(queries.detour_zone, (), lambda _: None)
+            self._detour_at, queries.detour_zone = now + 0.5, None
+
+    def _asks_often(self) -> bool:
+        return self.queries.counts["asked"] - self._asked_before >= _OFTEN
+
+    def _do_chores(self) -> None:
+        queries, now = self.queries, self._agenda.now
+        self._chores_at = now + _CHORES_S
+        self._chores += 1
+        self._stirred = True
+        if self._asks_often():
+            self._asking_until = now + _ASKING_S
+        self._asked_before = queries.counts["asked"]
+        queries.replied.turn()
+        queries.leases.held.turn()
+        queries.leases.void_stale()
+        self.finder.waiting.turn()
+        self.overlay.forget_stale()
+        if self._chores % 6 == 0:
+            self.keeper.expire()
+
+    def _joined(self) -> bool:
+        overlay = self.overlay
+        if not overlay.seeds:
+            return True  # a founder is its own network
+        return not overlay.stranded() or overlay.card is not None
+
+    def _note_readiness(self) -> None:
+        now = self._agenda.now
+        if self._joined():
+            self._joined_at = min(self._joined_at, now)
+            self._was_ready |= self.expert.delivered or now - self._joined_at > _READY_S

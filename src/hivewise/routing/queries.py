@@ -1,0 +1,450 @@
+"""A query from arrival to its one reply.
+
+    ask, on_query  ->  _begin  ->  _advance  ->  _forward to a hub, or _consult the zone's experts
+                                      ^                          |
+                                      +-- on_reply, _on_timer <--+
+                                      |
+                                   _finish
+
+A hub is called only while no other call is open, and one that stays silent is never replaced,
+since it may have passed the query on. Experts cannot forward, so several may be asked at once.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+from hivewise.links.agenda import cancel
+from hivewise.model.context import Context
+from hivewise.routing.far import FarTable
+from hivewise.routing.interface import MAX_DEADLINE_S, Answer, Host, Outcome, Reason
+from hivewise.routing.keeper import Keeper, close_enough
+from hivewise.routing.leases import Lease, Leases
+from hivewise.routing.load import Load
+from hivewise.routing.messages import Ask, Query, Reply, Working
+from hivewise.routing.near import Entry
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.overlay import Overlay
+from hivewise.routing.recent import Recent
+from hivewise.routing.search import MAX_TRIES, SUSPECT_AT_TRY, Call, Search
+
+SPREAD: Final = 0.95
+"""Experts within this share of the best take turns."""
+MAX_LAG_S: Final = 0.15
+_RETRIES_PER_QUERY: Final = 0.1
+_RETRY_BURST: Final = 5.0
+_EXPERT_RTT_S: Final = 0.05
+_SLOW_S: Final = 0.13
+_HOPELESS_S: Final = 0.3
+_DISTRUSTED: Final = 0.6
+
+
+class Queries:
+    def __init__(
+        self, host: Host, overlay: Overlay, far: FarTable, keeper: Keeper, load: Load
+    ) -> None:
+        self._agenda, self._model, self._observer = host.agenda, host.model, host.observer
+        self._name, self._zone_of = host.settings.name, host.city.zone_of
+        self._random = host.random.random
+        self._neighbours, self._far, self._keeper = overlay.neighbours, far, keeper
+        self._load = load
+        self.leases = Leases(host.settings.lease_s, keeper.stale)
+        self.pending: dict[int, Search] = {}
+        self.replied: Recent[tuple[Neighbour, bytes]] = Recent()
+        self.counts: Counter[str] = Counter()
+        self.lag_s = 0.0
+        self.busy_zone: int | None = None
+        """The zone of the latest query served: a sample of where the demand is."""
+        self.detour_zone: int | None = None
+        """A zone lately asked about with no link to any of its keepers."""
+        self._leaders: dict[Context, Search] = {}
+        self._retries = _RETRY_BURST
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        deadline_s: float,
+        hop_limit: int,
+        done: Callable[[Outcome], None],
+        explain: bool = False,
+    ) -> None:
+        now = self._agenda.now
+        self.counts["asked"] += 1
+        if self._observer is not None:
+            self._observer.visited(query_id, None)
+        zone, path = self._zone_of[context >> 8], [self._name]
+        search = Search(
+            query_id, context, zone, done, now, now + deadline_s, hop_limit, path, 0, explain
+        )
+        self._begin(search, self.leases.get(context, now) if hop_limit else None)
+
+    def on_query(self, sender: Neighbour, query: Query) -> None:
+        if not self._admit(sender, query.id):
+            return
+        now, context = self._agenda.now, query.segment << 8 | query.slot
+        zone = self.busy_zone = self._zone_of.get(query.segment)
+        lease = self.leases.get(context, now)
+        if lease is not None and not query.explain:
+            self.counts["repeated"] += 1
+            _, born_at, answer, reason, nearby = lease
+            age_ms = int((now - born_at) * 1000) or 1
+            reply = Reply(query.id, self._load.percent, answer, reason, age_ms, nearby=nearby)
+            self._reply(sender, reply)
+        elif zone is None:
+            self._reply(sender, Reply(query.id, self._load.percent, None, "no_route"))
+        else:
+            deadline = now + min(query.left_ms / 1000, MAX_DEADLINE_S) - self.lag_s
+            search = Search(
+                query.id, context, zone, sender, now, deadline,
+                query.hops_left, query.visited, query.have, query.explain,
+            )  # fmt: skip
+            self._begin(search, lease)
+
+    def on_ask(self, sender: Neighbour, ask: Ask) -> None:
+        if self._admit(sender, ask.id):
+            answer = self._own_answer(ask.segment << 8 | ask.slot)
+            self._reply(sender, Reply(ask.id, self._load.percent, answer, None))
+
+    def on_reply(self, sender: Neighbour, reply: Reply) -> None:
+        sender.load = reply.load
+        search = self.pending.get(reply.id)
+        if search is None:
+            return
+        for call in search.calls:
+            if call.to is sender:
+                search.calls.remove(call)
+                if call.promised:
+                    self._heard_expert(search, call, reply)
+                else:
+                    self._heard_hub(search, call, reply)
+                return
+
+    def on_working(self, sender: Neighbour, working: Working) -> None:
+        """The link has already noted the sign of life."""
+
+    def end_all(self) -> None:
+        for search in list(self.pending.values()):
+            search.followers = None
+            self._finish(search, "unavailable" if callable(search.origin) else "no_route")
+
+    def _admit(self, sender: Neighbour, query_id: int) -> bool:
+        """Deal with a repeat or with having no room. True if the query is to be served."""
+        replied = self.replied.new.get(query_id) or self.replied.old.get(query_id)
+        if replied is not None and replied[0] is sender:
+            sender.recast(replied[1])
+            return False
+        search = self.pending.get(query_id)
+        if search is not None and search.origin is sender:
+            sender.cast(Working(query_id))
+            return False
+        served = self.lag_s < MAX_LAG_S and search is None and self._load.admit(self._agenda.now)
+        if self._observer is not None:
+            self._observer.visited(query_id, served)
+        self.counts["served" if served else "busy"] += 1
+        if not served:
+            self._reply(sender, Reply(query_id, max(self._load.percent, 100), None, "busy"))
+        return served
+
+    def _reply(self, to: Neighbour, reply: Reply) -> None:
+        self.replied.new[reply.id] = to, to.cast(reply)
+
+    def _own_answer(self, context: Context) -> Answer | None:
+        estimate = self._model.estimates.get(context)
+        return None if estimate is None else Answer(self._name, self._model.version, estimate)
+
+    def _begin(self, search: Search, lease: Lease | None) -> None:
+        self.pending[search.id] = search
+        if lease is not None:
+            self.counts["repeated"] += 1
+            if lease.answer is not None:
+                now = self._agenda.now
+                search.consider(lease.answer, now, int((now - lease.born_at) * 1000) or 1)
+            search.nearby = lease.nearby
+            search.note(self._name, "", search.confidence / 1000, "repeats a leased answer")
+        if (own := self._own_answer(search.context)) is not None:
+            search.consider(own, search.began_at)
+        if lease is None:
+            self._advance(search)
+        else:
+            self._finish(search, lease.reason, grant=False)
+
+    def _advance(self, search: Search) -> None:
+        zone, far = search.zone, self._far
+        if zone in self._keeper.served or search.target != search.context:
+            self._consult(search)
+        elif not search.hops_left:
+            search.why = search.why if search.ways else "hop_limit"
+            self._consult(search)
+        elif (hub := far.keeper(search.context, zone, search.visited)) is not None:
+            self._forward(search, hub, 1.0, "keeps the zone")
+        elif zone in self._keeper.zones or not (way := far.relay(zone, search.visited)):
+            self._consult(search)
+        else:
+            self.detour_zone = zone
+            self._forward(search, *way, "leads toward the zone's keepers")
+
+    def _forward(self, search: Search, hub: Neighbour, expected: float, why: str) -> None:
+        if search.deadline - self._agenda.now < 0.7 * hub.rtt_s:
+            self._finish(search, search.why if search.ways else "timeout")
+            return
+        if search.steps is not None:
+            search.note(self._name, hub.name, expected, why)
+        search.ways += 1
+        search.why = "timeout"
+        search.visited.append(hub.name)
+        search.hops_left -= 1
+        query = Query(
+            search.id, search.context >> 8, search.context & 255, self._left_ms(search, hub),
+            search.hops_left, search.visited, search.have, search.steps is not None,
+        )  # fmt: skip
+        self._call(search, hub, query, 0, hub.resend_s + max(hub.rtt_s, _EXPERT_RTT_S))
+
+    def _left_ms(self, search: Search, hub: Neighbour) -> int:
+        """The time that a hub may take, leaving enough for its reply to come back."""
+        return max(int((search.deadline - self._agenda.now - 1.25 * hub.rtt_s) * 1000) - 5, 0)
+
+    def _call(
+        self, search: Search, to: Neighbour, message: Query | Ask, promised: int, wait_s: float
+    ) -> None:
+        now = self._agenda.now
+        to.cast(message)
+        search.calls.append(Call(to, message, promised, now, now + wait_s, wait_s))
+        self._arm(search)
+
+    def _arm(self, search: Search) -> None:
+        when = search.deadline
+        for call in search.calls:
+            when = min(when, call.resend_at)
+        cancel(search.timer)
+        search.timer = self._agenda.at(when, partial(self._on_timer, search))
+
+    def _heard_hub(self, search: Search, call: Call, reply: Reply) -> None:
+        hub, reason = call.to, reply.reason
+        self._judge(call, reply.held_ms / 1000, let_down=False)
+        spent = reply.reached + reply.silent
+        search.visited += spent
+        search.silent += reply.silent
+        search.hops_left = max(search.hops_left - len(spent), 0)
+        search.relays, search.nearby = reply.relays + 1, reply.nearby or search.nearby
+        if search.steps is not None and reply.steps:
+            search.steps += reply.steps
+        if reply.answer is not None:
+            search.consider(reply.answer, call.sent_at, reply.age_ms)
+        if reason != "busy":
+            self._far.feedback(hub, search.zone, None if reason == "no_route" else reply.relays)
+        if reason is None and not search.have:
+            hub.feedback(self._agenda.now, 1.0)  # it vouched for nothing
+            reason = "no_route"
+        self._retries = min(self._retries + _RETRIES_PER_QUERY, _RETRY_BURST)
+        handed_back = reason == "no_route" or (reason == "busy" and not spent)
+        if handed_back and search.hops_left and self._retries >= 1 and callable(search.origin):
+            self._retries -= 1
+            self.counts["retried"] += 1
+            search.why = reason or search.why
+            self._advance(search)
+        else:
+            self._finish(search, reason)
+
+    def _consult(self, search: Search) -> None:
+        """Ask the experts in the near table until the best answer to be had is in hand."""
+        rows, now = self._keeper.near.rows, self._agenda.now
+        if search.target not in rows and not search.have and search.hops_left:
+            search.target = self._keeper.near.nearest_known(search.context) or search.context
+            if (own := self._own_answer(search.target)) is not None:
+                search.consider(own, now)
+        have, calls = search.have, search.calls
+        awaited = max([call.promised for call in calls]) if calls else 0
+        untried = self._untried(search, rows.get(search.target, []), have, now)
+        best = max(awaited, untried[0][0] if untried else 0)
+        first = len(search.visited) == search.handed
+        if have >= SPREAD * best or (not first and close_enough(have, best)):
+            self._conclude(search)
+        elif not calls and self._follow(search):
+            self._arm(search)
+        elif untried and search.hops_left and self._should_ask(calls, untried[0][0], best):
+            self._ask_expert(search, untried)
+        elif calls:
+            self._arm(search)
+        else:
+            search.why = "hop_limit"
+            self._conclude(search)
+
+    def _untried(
+        self, search: Search, row: list[Entry], have: int, now: float
+    ) -> list[tuple[int, Neighbour]]:
+        untried, distrusted = [], []
+        for confidence, name in row:
+            expert = self._neighbours.get(name)
+            if confidence <= have or expert is None or name in search.visited:
+                continue
+            if expert.suspect_since is not None:
+                continue
+            if expert.fault > _DISTRUSTED and expert.blame(now) > _DISTRUSTED:
+                distrusted.append((confidence, expert))
+            else:
+                untried.append((confidence, expert))
+        return untried or distrusted[: not have]
+
+    @staticmethod
+    def _should_ask(calls: list[Call], confidence: int, best: int) -> bool:
+        """Hedge with an equal after one resend, and with anyone after two."""
+        if not calls:
+            return True
+        return calls[-1].tries > (1 if close_enough(confidence, best) else 2)
+
+    def _follow(self, search: Search) -> bool:
+        """Merge with an identical question in flight. Only the answer is shared."""
+        leader = self._leaders.setdefault(search.target, search)
+        if leader is search or not search.hops_left or search.leader is not None:
+            return False
+        self.counts["merged"] += 1
+        search.leader, search.why = leader, "timeout"
+        search.note(self._name, "", 0.0, "waits for the same question in flight")
+        if leader.followers is None:
+            leader.followers = []
+        leader.followers.append(search)
+        return True
+
+    def _ask_expert(self, search: Search, untried: list[tuple[int, Neighbour]]) -> None:
+        now = self._agenda.now
+        promised, expert = untried[0]
+        if len(untried) > 1 and untried[1][0] >= SPREAD * promised:
+            floor = SPREAD * promised
+            promised, expert = max(
+                (entry for entry in untried if entry[0] >= floor),
+                key=lambda entry: entry[1].appeal(now) * (0.5 + self._random()),
+            )
+        if search.deadline - now < 0.7 * expert.rtt_s and not search.calls:
+            search.why = "timeout"
+            self._conclude(search)
+            return
+        if search.steps is not None:
+            why = "is a hedge" if search.calls else "offers the best confidence, or nearly"
+            search.note(self._name, expert.name, promised / 1000, why)
+        self.counts["hedged" if search.calls else "consulted"] += 1
+        search.visited.append(expert.name)
+        search.hops_left -= 1
+        ask = Ask(search.id, search.target >> 8, search.target & 255)
+        self._call(search, expert, ask, promised, expert.resend_s)
+
+    def _heard_expert(self, search: Search, call: Call, reply: Reply) -> None:
+        expert, answer = call.to, reply.answer
+        delivered = 0
+        if answer is not None and answer.node == expert.name:
+            delivered = search.consider(answer, call.sent_at)
+        busy = reply.reason == "busy"
+        short = not busy and not close_enough(delivered, call.promised)
+        self._judge(call, 0.0, let_down=short)
+        if busy:
+            search.why = "busy"
+        elif delivered < call.promised:
+            self._keeper.near.lower(expert.name, search.target, call.promised, delivered)
+        self._consult(search)
+
+    def _judge(self, call: Call, held_s: float, let_down: bool) -> None:
+        now, neighbour = self._agenda.now, call.to
+        took_s = max(now - call.sent_at - held_s, 0.001)
+        if call.tries == 1 or took_s < call.first_wait_s:  # else it may answer a resend
+            neighbour.measured(took_s)
+        elif took_s > neighbour.rtt_s:
+            neighbour.measured(1.25 * neighbour.rtt_s)
+        if let_down or took_s > _SLOW_S:
+            slowness = min((took_s - _SLOW_S) / (_HOPELESS_S - _SLOW_S), 1.0)
+            neighbour.feedback(now, 1.0 if let_down else slowness)
+        else:
+            neighbour.feedback(now, 0.0)
+
+    def _on_timer(self, search: Search) -> None:
+        now = self._agenda.now
+        if now >= search.deadline:
+            if search.calls and not search.calls[0].promised:
+                self._finish(search, "timeout")
+            else:
+                search.why = "timeout"
+                self._conclude(search)
+            return
+        for call in search.calls:
+            if call.resend_at <= now:
+                self._resend(search, call)
+        if search.calls and search.calls[0].promised:
+            search.why = "timeout"
+            for call in [call for call in search.calls if call.tries > SUSPECT_AT_TRY + 1]:
+                self._abandon(search, call)
+            self._consult(search)
+        else:
+            self._arm(search)
+
+    def _resend(self, search: Search, call: Call) -> None:
+        now, to = self._agenda.now, call.to
+        call.tries += 1
+        call.resend_at = now + max(to.rtt_s, 0.03)
+        if call.tries >= SUSPECT_AT_TRY and to.heard_at <= call.sent_at and self.lag_s < MAX_LAG_S:
+            to.suspect()
+        if call.tries <= MAX_TRIES and to.open:
+            self.counts["resent"] += 1
+            if isinstance(call.message, Query):
+                call.message.left_ms = self._left_ms(search, to)
+            to.cast(call.message)
+
+    def _abandon(self, search: Search, call: Call) -> None:
+        search.calls.remove(call)
+        search.silent.append(call.to.name)
+        if call.tries > 2:
+            call.to.feedback(self._agenda.now, 1.0)
+
+    def _conclude(self, search: Search) -> None:
+        """End a search that has been through the near table."""
+        if search.zone not in self._keeper.zones:
+            self._finish(search, search.why)
+            return
+        why = "expert_lost" if search.why == "no_route" else search.why
+        have = max(search.given, search.confidence)
+        self._finish(search, self._keeper.label(search.context, search.zone, have, why))
+
+    def _finish(self, search: Search, reason: Reason | None, grant: bool = True) -> None:
+        del self.pending[search.id]
+        cancel(search.timer)
+        while search.calls:
+            self._abandon(search, search.calls[0])
+        if self._leaders.get(search.target) is search:
+            del self._leaders[search.target]
+        if grant and (search.ways or len(search.visited) > search.handed):
+            self.leases.grant(search, reason)
+        if search.steps is not None:
+            verdict = reason or "vouched for"
+            search.note(self._name, "", search.confidence / 1000, f"replies: {verdict}")
+        self._deliver(search, reason)
+        for follower in search.followers or ():
+            if self.pending.get(follower.id) is follower:
+                self._inherit(follower, search)
+
+    def _deliver(self, search: Search, reason: Reason | None) -> None:
+        origin, answer, silent = search.origin, search.answer, search.silent
+        path = [name for name in search.visited if name not in silent] if silent else search.visited
+        nearby = search.nearby if answer is None else None
+        if isinstance(origin, Neighbour):
+            held_ms = int((self._agenda.now - search.began_at) * 1000)
+            reply = Reply(
+                search.id, self._load.percent, answer, reason, search.age_ms, held_ms,
+                min(search.relays, 8), path[search.handed :], silent, nearby, search.steps,
+            )  # fmt: skip
+            self._reply(origin, reply)
+        else:
+            origin(Outcome(path, answer, reason, search.age_ms, nearby, search.steps))
+
+    def _inherit(self, follower: Search, leader: Search) -> None:
+        """Take the leader's answer. Without a good one, the followers elect a new leader."""
+        answer = leader.answer if leader.target == leader.context else None
+        if leader.nearby is not None and leader.target != leader.context:
+            answer = leader.nearby[1]
+        follower.leader = None
+        if answer is not None:
+            age_s = follower.began_at - leader.asked_at if self.leases.lease_s else 0.0
+            follower.consider(answer, follower.began_at, max(int(age_s * 1000), 0))
+            follower.why = leader.why
+            if follower.target == leader.context and not leader.given and leader.hops_left:
+                self._conclude(follower)  # the leader has already tried everyone worth trying
+                return
+        self._consult(follower)
