@@ -46,7 +46,7 @@ def merge(run: Path, zero_s: float, tapes: Mapping[str, Tapes] | None = None) ->
 
 
 def _read_tapes(node: Path) -> Tapes:
-    """A kill may have cut the last record of each start short."""
+    """A kill or a power cut may have left the last record of each start unfinished."""
     tapes = Tapes.blank()
     for start in sorted(visits.parent for visits in node.glob("*/visits")):
         visits, statements, notes = ((start / name).read_bytes() for name in Tapes._fields)
@@ -54,7 +54,7 @@ def _read_tapes(node: Path) -> Tapes:
         tapes.statements.extend(
             statements[: len(statements) - len(statements) % _STATEMENT.itemsize]
         )
-        tapes.notes.extend(notes[: notes.rfind(b"\n") + 1])
+        tapes.notes.extend(_whole_lines(notes))
     return tapes
 
 
@@ -88,13 +88,17 @@ def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
 
 
 def _write_statements(run: Path, statements: pl.DataFrame) -> None:
-    columns = ("at_s", "device", "model_version", *_CONTEXT, *_FIGURES)
-    statements = _spell_slots(statements)
-    mark = pl.col("mark")
-    statements.filter(mark == records.PUBLISHED).select(columns).write_csv(run / "offers.csv")
-    of_answers = pl.when(mark == records.SENT_ANSWER).then(pl.col("model_version", *_FIGURES[1:]))
-    claims = statements.filter(mark != records.PUBLISHED).with_columns(of_answers)
-    claims.select(columns).write_csv(run / "claims.csv")
+    statements, mark = _spell_slots(statements), pl.col("mark")
+    offers = statements.filter(mark == records.PUBLISHED)
+    offers = offers.select("at_s", "device", "model_version", *_CONTEXT, *_FIGURES)
+    offers.write_csv(run / "offers.csv")
+    claims = statements.filter(mark != records.PUBLISHED)
+    answers = claims.filter(mark == records.ANSWER)
+    answers.select("at_s", "device", "model_version", *_FIGURES).write_csv(run / "sent_answers.csv")
+    confidences = claims.filter(mark != records.ANSWER).select(
+        "at_s", "device", *_CONTEXT, "confidence", own=mark == records.OFFER
+    )
+    confidences.write_csv(run / "sent_confidences.csv")
 
 
 def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
@@ -125,6 +129,9 @@ def _write_replies(run: Path, parts: list[Path]) -> None:
     with (run / "replies.csv").open("wb") as merged:
         merged.write(",".join(records.REPLY_COLUMNS).encode() + b"\n")
         for part in parts:
-            with part.open("rb") as rows:
-                rows.readline()
-                shutil.copyfileobj(rows, merged)
+            merged.write(_whole_lines(part.read_bytes()).partition(b"\n")[2])
+
+
+def _whole_lines(text: bytes) -> bytes:
+    written = text.partition(b"\0")[0]
+    return written[: written.rfind(b"\n") + 1]

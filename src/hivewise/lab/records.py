@@ -17,6 +17,7 @@ import msgspec
 
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate, Published
+from hivewise.routing import messages
 from hivewise.routing.interface import Answer, Observer, Outcome, Status
 
 FORMAT: Final = 1
@@ -30,7 +31,7 @@ _MARKS: Final = {None: OWN, True: SERVED, False: BUSY}
 
 STATEMENT: Final = Struct("<dqqBddddIB")
 """Time, version, segment, slot, confidence, seconds, low_s, high_s, count, and a mark below."""
-PUBLISHED, SENT_ANSWER, SENT_CONFIDENCE = 1, 2, 3
+PUBLISHED, ANSWER, OFFER, HEARSAY = 1, 2, 3, 4
 
 REPLY_COLUMNS: Final = (
     *("question", "replied_s", "id", "outcome", "path", "seconds", "low_s", "high_s"),
@@ -38,7 +39,6 @@ REPLY_COLUMNS: Final = (
 )
 
 Write: TypeAlias = Callable[[bytes], object]
-Disclosures: TypeAlias = Iterable[tuple[Context, float | Answer]]
 
 
 class Outage(msgspec.Struct, frozen=True):
@@ -145,8 +145,7 @@ class Recorder(Observer):
     ) -> None:
         self._device, self._clock = device, clock
         self._visit, self._state, self._note = visit, state, note
-        self._disclosed: set[tuple[Context, float | Answer]] = set()
-        self._opaque: set[type] = set()
+        self._disclosed: set[object] = set()
         self._messages = self._packets = self._sent_bytes = 0
 
     @classmethod
@@ -173,26 +172,45 @@ class Recorder(Observer):
         self._visit(VISIT.pack(query_id, self._clock(), _MARKS[served]))
 
     def sent(self, to: str, message: msgspec.Struct) -> None:
-        """Records, once each, what this device says of its own knowledge.
+        """Records, once each, what this device says of its own knowledge and of others'.
 
-        A relayed answer tells nothing new: it was recorded as it left the node that it names.
+        A message of another protocol needs a method `disclosures()`, which yields pairs of a
+        context and either an `Answer` or the sender's own confidence. Any other fails the check.
         """
         self._messages += 1
-        disclosures = _disclosures(message)
-        if disclosures is None:
-            if type(message) not in self._opaque:
-                self._opaque.add(type(message))
-                self._write(Opaque(self._clock(), type(message).__qualname__))
+        kind = type(message)
+        if kind.__module__ == messages.__name__:
+            claims = [self._claim(*told) for told in messages.disclosures(message)]
+        elif hasattr(message, "disclosures"):
+            claims = [
+                self._claim(None, context, what if isinstance(what, Answer) else what * 1000)
+                for context, what in message.disclosures()
+            ]
+        else:
+            if self._is_new(kind):
+                self._write(Opaque(self._clock(), kind.__qualname__))
             return
-        records = b""
-        for pair in disclosures:
-            context, told = pair
-            relayed = isinstance(told, Answer) and told.node != self._device
-            if not relayed and pair not in self._disclosed:
-                self._disclosed.add(pair)
-                records += _claim(self._clock(), context, told)
-        if records:
-            self._state(records)
+        if any(claims):
+            self._state(b"".join(claims))
+
+    def _claim(self, whose: str | None, context: Context, what: Any) -> bytes:
+        if isinstance(what, Answer):
+            # A relayed answer tells nothing new: it was recorded as it left the node that it names.
+            if what.node == self._device and self._is_new(what.estimate):
+                return _statement(self._clock(), what.version, 0, what.estimate, ANSWER)
+        elif whose is None or whose == self._device:
+            if self._is_new((context, what)):
+                return STATEMENT.pack(self._clock(), 0, *split(context), what / 1000, *_BARE, OFFER)
+        elif what and self._is_new(context):
+            return STATEMENT.pack(self._clock(), 0, *split(context), what / 1000, *_BARE, HEARSAY)
+        return b""
+
+    def _is_new(self, told: object) -> bool:
+        size = len(self._disclosed)
+        if size >= _REMEMBERED:
+            self._disclosed.clear()
+        self._disclosed.add(told)
+        return len(self._disclosed) != size
 
     def packet(self, size_bytes: int) -> None:
         """A datagram went to the socket."""
@@ -224,18 +242,9 @@ class Recorder(Observer):
 
 
 _WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
-
-
-def _disclosures(message: msgspec.Struct) -> Disclosures | None:
-    """A message type takes part in the privacy check by having a `disclosures()` method."""
-    method: Callable[[], Disclosures] | None = getattr(message, "disclosures", None)
-    return method() if method else None
-
-
-def _claim(now: float, context: Context, told: float | Answer) -> bytes:
-    if isinstance(told, Answer):
-        return _statement(now, told.version, context, told.estimate, SENT_ANSWER)
-    return STATEMENT.pack(now, 0, *split(context), told, 0, 0, 0, 0, SENT_CONFIDENCE)
+_BARE: Final = 0, 0, 0, 0
+_REMEMBERED: Final = 20_000
+"""Claims that a recorder keeps in mind. Forgetting costs only a repeated record."""
 
 
 def _statement(now: float, version: int, context: Context, said: Estimate, mark: int) -> bytes:
@@ -284,6 +293,9 @@ class ReplyLog:
         tags = answer.node, answer.version, answer.estimate.confidence
         label = "true" if reason else "false"
         self._table.add((*head, "answer", path, *times, *tags, label, outcome.age_ms, reason))
+
+    def flush(self) -> None:
+        self._table.file.flush()
 
     def close(self) -> None:
         self._table.file.close()

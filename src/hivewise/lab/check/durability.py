@@ -1,0 +1,66 @@
+"""Promise 4, that acknowledged observations are kept, and the limits on how soon they count."""
+
+from math import inf
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.findings import Finding, Findings, found, listed
+from hivewise.lab.check.lookup import History, Section, percentile, take
+from hivewise.lab.check.observed import ENOUGH, Observed
+from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.run import Run
+
+OFFER_WITHIN_S: Final = 2.0
+READY_WITHIN_S: Final = 5.0
+
+
+def check(run: Run, observed: Observed) -> Findings:
+    if not (run.needs("acks.csv", "durability") and run.needs("disks.csv", "durability")):
+        return {}
+    disks = run.read("disks.csv", {"device": str, "id": str})
+    disks = disks.with_columns(device=run.devices(disks["device"], "disks.csv"))
+    gone = observed.acks.join(disks, on=["device", "id"], how="anti", maintain_order="left")
+    devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
+    destroyed = [name for outage in run.info.outages for name in outage.devices]
+    excused = run.timeline.next_wipe(devices, at_s) < inf
+    excused |= np.isin(devices, run.devices(pl.Series(destroyed, dtype=pl.String)))
+
+    def describe(row: int) -> str:
+        where = run.describe(devices[row], gone["context"][row], at_s[row])
+        return f"observation {gone['id'][row]}, acknowledged by {where}"
+
+    return {"lost": found(~excused, describe)}
+
+
+def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section, Finding]:
+    """How long each acknowledgement left `ENOUGH` observations waiting to be published."""
+    at_s, devices, contexts, holdings = (
+        observed.acks[name].to_numpy() for name in ("at_s", "device", "context", "holding")
+    )
+    rows = np.flatnonzero(np.isin(offers.holding, holdings))
+    taken_in = observed.acknowledged_with(offers.holding[rows], offers.at_s[rows])
+    stored = observed.at_least(holdings, at_s)
+    first = History(offers.holding[rows], taken_in).following(holdings, stored - ENOUGH)
+    delay_s = take(offers.at_s[rows], first, inf) - at_s
+    limit_s = at_s + OFFER_WITHIN_S
+    undisturbed = (run.timeline.running_since(devices, at_s, limit_s) < inf) & (limit_s < run.end_s)
+    judged = undisturbed & (stored >= ENOUGH)
+    waits_s = delay_s[judged & (delay_s < inf)].clip(min=0)
+    late = found(
+        judged & (delay_s > OFFER_WITHIN_S),
+        lambda row: run.describe(devices[row], contexts[row], at_s[row]),
+    )
+    return {"judged": int(judged.sum()), "max_s": percentile(waits_s, 100)}, late
+
+
+def start_delays(run: Run) -> tuple[Section, Finding]:
+    starts = [start for start in run.timeline.starts if start.from_s >= 0]
+    waits_s = np.array([start.to_s - start.from_s for start in starts if start.ready])
+    late = [
+        f"{run.names[start.device]}, started at {start.from_s:.3f} s"
+        for start in starts
+        if min(start.to_s, run.end_s) - start.from_s > READY_WITHIN_S
+    ]
+    return {"judged": len(starts), "max_s": percentile(waits_s, 100)}, listed(late)

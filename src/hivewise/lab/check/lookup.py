@@ -1,0 +1,85 @@
+"""Array helpers that the checks share."""
+
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hivewise.lab.world import Floats, Ints
+
+Bools: TypeAlias = NDArray[np.bool_]
+Section: TypeAlias = dict[str, Any]
+"""A part of the report, fit for JSON."""
+
+
+class History:
+    """Rows that each have a key and a time, for asking what a key had seen by some time."""
+
+    def __init__(self, keys: Ints, times: NDArray[Any]) -> None:
+        self._keys, key_ranks = np.unique(keys, return_inverse=True)
+        self._times, time_ranks = np.unique(times, return_inverse=True)
+        self._stride = len(self._times) + 1
+        places = key_ranks * self._stride + time_ranks
+        order = np.argsort(places, kind="stable")
+        self._places, self._rows = places[order], np.append(order, -1)
+
+    def count(self, keys: Ints, times: NDArray[Any]) -> Ints:
+        """How many rows of each key come at or before each time."""
+        first, end = self._range(keys, times)
+        return end - first
+
+    def latest(self, keys: Ints, times: NDArray[Any]) -> Ints:
+        """The last of those rows, or -1."""
+        first, end = self._range(keys, times)
+        return np.where(end > first, self._rows[end - 1], -1)
+
+    def following(self, keys: Ints, times: NDArray[Any]) -> Ints:
+        """The key's first row after the time, or -1."""
+        _, end = self._range(keys, times)
+        _, last = self._range(keys, np.full(len(keys), np.inf))
+        return np.where(end < last, self._rows[end], -1)
+
+    def _range(self, keys: Ints, times: NDArray[Any]) -> tuple[Ints, Ints]:
+        ranks = position(self._keys, keys)
+        base = ranks * self._stride  # an unknown key lands before every row
+        passed = np.searchsorted(self._times, times, side="right")
+        return np.searchsorted(self._places, base), np.searchsorted(self._places, base + passed)
+
+
+def position(ordered: NDArray[Any], values: NDArray[Any]) -> Ints:
+    """Where each value stands in a sorted array, or -1."""
+    if not len(ordered):
+        return np.full(len(values), -1)
+    places = np.searchsorted(ordered, values).clip(max=len(ordered) - 1)
+    return np.where(ordered[places] == values, places, -1)
+
+
+def take(values: NDArray[Any], rows: Ints, otherwise: float) -> NDArray[Any]:
+    """The values at the rows, with another for row -1."""
+    return np.append(values, otherwise)[rows]
+
+
+def continues(keys: NDArray[Any]) -> Bools:
+    """Which rows have the same key as the row before."""
+    same = np.zeros(len(keys), bool)
+    same[1:] = keys[1:] == keys[:-1]
+    return same
+
+
+def share(part: float, whole: float) -> float | None:
+    return round(float(part / whole), 6) if whole else None
+
+
+def mean(values: NDArray[Any]) -> float | None:
+    return share(values.sum(), len(values))
+
+
+def percentile(values: Floats | Ints, percent: float) -> float | None:
+    if not len(values):
+        return None
+    return round(float(np.percentile(values, percent, method="inverted_cdf")), 6)
+
+
+def top_share(amounts: Ints) -> float | None:
+    """The share of the total that the highest 1% hold."""
+    return share(np.sort(amounts)[-max(1, round(len(amounts) / 100)) :].sum(), amounts.sum())

@@ -1,0 +1,167 @@
+"""What each node offered, and when: the truth that answers are judged against."""
+
+from collections.abc import Callable, Mapping
+from math import inf
+from typing import Final, NamedTuple
+
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.lookup import Bools, History, continues, position, take
+from hivewise.lab.check.run import CONTEXT_COLUMNS, DEADLINE_S, Run
+from hivewise.lab.world import Floats, Ints
+
+FIGURES: Final = ("confidence", "seconds", "low_s", "high_s")
+_LONG_AGO_S: Final = -1e9
+
+
+class Asked(NamedTuple):
+    due_s: Floats
+    asker: Ints
+    context: Ints
+
+    def only(self, rows: Ints | Bools) -> "Asked":
+        return Asked(self.due_s[rows], self.asker[rows], self.context[rows])
+
+
+class Best(NamedTuple):
+    confidence: Floats
+    """0 where no offer counts."""
+    device: Ints
+    since_s: Floats
+    """Since when that device has been running with at least that offer."""
+
+
+def read_statements(run: Run, file: str, optional: Mapping[str, type]) -> pl.DataFrame:
+    """Rows that give a device's confidence for a context, in order of time."""
+    required = {"at_s": float, "device": str, **CONTEXT_COLUMNS, "confidence": float}
+    frame = run.read(file, required, optional)
+    devices, contexts = run.devices(frame["device"], file), run.contexts_in(frame, file)
+    holdings = run.holdings(devices, contexts, frame["at_s"].to_numpy())
+    frame = frame.drop(*CONTEXT_COLUMNS).with_columns(
+        device=devices, context=contexts, holding=holdings
+    )
+    return frame.sort("at_s", maintain_order=True)
+
+
+class Offers:
+    """The rows of offers.csv, sorted by context, device and time."""
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+        self.names = run.names
+        optional = {"model_version": int, **dict.fromkeys((*FIGURES[1:], "count"), float)}
+        frame = read_statements(run, "offers.csv", optional).with_row_index("turn")
+        frame = frame.sort("holding", maintain_order=True)
+        self.at_s: Floats = frame["at_s"].to_numpy()
+        self.device: Ints = frame["device"].to_numpy()
+        self.context: Ints = frame["context"].to_numpy()
+        self.holding: Ints = frame["holding"].to_numpy()
+        self.version: Ints = frame["model_version"].fill_null(0).to_numpy()
+        self.count: Floats = frame["count"].to_numpy()
+        self.figures: dict[str, Floats] = {name: frame[name].to_numpy() for name in FIGURES}
+        self.confidence = self.figures["confidence"]
+        self.replaces = continues(self.holding)
+        replaced_s = np.where(np.roll(self.replaces, -1), np.roll(self.at_s, -1), inf)
+        self.until_s: Floats = np.minimum(
+            replaced_s, run.timeline.next_wipe(self.device, self.at_s)
+        )
+        self._turn: Ints = frame["turn"].to_numpy().astype(np.int64)
+        self._by_turn = History(self.holding, self._turn)
+        self._versions = np.unique(self.version)
+        self._models = History(self.models(self.device, self.version), self._turn)
+        self._rank()
+
+    def _rank(self) -> None:
+        """Stretches each row over all the time that its device offered at least as much.
+
+        An offer that changes during a question counts at its lower value, so the best is simply
+        the most confident row whose stretch covers the question.
+        """
+        first = self._stretch(-1, self.replaces)
+        last = self._stretch(+1, np.roll(self.replaces, -1))
+        self._from_s = np.where(self.at_s[first] <= 0, _LONG_AGO_S, self.at_s[first])
+        self._to_s = self.until_s[last]
+        live = np.flatnonzero((self.confidence > 0) & (self.until_s > np.maximum(self.at_s, 0)))
+        keys = self._from_s[live], -self.confidence[live], self.context[live]
+        self._ranking = live[np.lexsort(keys)]
+
+    def _stretch(self, step: int, has_neighbour: Bools) -> Ints:
+        edge = np.arange(len(self.at_s))
+        moving = np.flatnonzero(has_neighbour)
+        while len(moving):
+            moving = moving[self.confidence[edge[moving] + step] >= self.confidence[moving]]
+            edge[moving] += step
+            moving = moving[has_neighbour[edge[moving]]]
+        return edge
+
+    def best(self, asked: Asked, among: Bools | None = None) -> Best:
+        """The highest offer, `among` some devices, that is within reach of each question."""
+
+        def reachable(some: Asked, devices: Ints, since_s: Floats) -> Bools:
+            to_s = some.due_s + DEADLINE_S
+            near = self._run.timeline.reachable(some.asker, devices, some.due_s, to_s)
+            return near if among is None else near & among[devices]
+
+        return self._highest(asked, reachable)
+
+    def best_heard_of(self, asked: Asked, grace_s: float) -> Best:
+        """The highest offer that an unlabelled answer has to be near, cut off or not."""
+
+        def heard_of(some: Asked, devices: Ints, since_s: Floats) -> Bools:
+            window = some.due_s, some.due_s + DEADLINE_S
+            return self._run.timeline.heard_of(some.asker, devices, since_s, window, grace_s)
+
+        return self._highest(asked, heard_of)
+
+    def _highest(self, asked: Asked, counts: Callable[[Asked, Ints, Floats], Bools]) -> Best:
+        """Walks all questions down their contexts' rankings at once. Most stop at the top."""
+        size = len(asked.due_s)
+        best = Best(np.zeros(size), np.full(size, -1), np.full(size, inf))
+        place, end = self._places(asked.context)
+        looking = np.flatnonzero(place < end)
+        while len(looking):
+            rows, due_s = self._ranking[place[looking]], asked.due_s[looking]
+            covers = (self._from_s[rows] <= due_s) & (due_s + DEADLINE_S < self._to_s[rows])
+            found, rows, due_s = looking[covers], rows[covers], due_s[covers]
+            devices = self.device[rows]
+            running_s = self._run.timeline.running_since(devices, due_s, due_s + DEADLINE_S)
+            since_s = np.maximum(running_s, self._from_s[rows])
+            fits = (since_s < inf) & counts(asked.only(found), devices, since_s)
+            found = found[fits]
+            best.confidence[found] = self.confidence[rows[fits]]
+            best.device[found], best.since_s[found] = devices[fits], since_s[fits]
+            place[looking] += 1
+            looking = looking[(place[looking] < end[looking]) & (best.device[looking] < 0)]
+        return best
+
+    def _places(self, contexts: Ints) -> tuple[Ints, Ints]:
+        ranked = self.context[self._ranking]
+        return np.searchsorted(ranked, contexts), np.searchsorted(ranked, contexts, side="right")
+
+    def standing(self, asked: Asked) -> tuple[Ints, Ints]:
+        """Each pair of a question and a row that stood, on a running device, when it was due."""
+        first, end = self._places(asked.context)
+        sizes = end - first
+        questions = np.arange(len(first)).repeat(sizes)
+        rows = self._ranking[np.arange(len(questions)) + (end - sizes.cumsum()).repeat(sizes)]
+        due_s = asked.due_s[questions]
+        stood = (self.at_s[rows] <= due_s) & (due_s < self.until_s[rows])
+        stood &= self._run.timeline.running_since(self.device[rows], due_s, due_s) < inf
+        return questions[stood], rows[stood]
+
+    def models(self, devices: Ints, versions: Ints) -> Ints:
+        """One number for each (node, version). Negative if nobody published that version."""
+        return position(self._versions, versions) * len(self._run.names) + devices
+
+    def named_by(self, devices: Ints, contexts: Ints, said: pl.DataFrame) -> Ints:
+        """The row behind each answer: -1 unless that version of that node has those figures."""
+        models = self.models(devices, said["model_version"].fill_null(-1).to_numpy())
+        newest = self._models.latest(np.where(devices < 0, -1, models), np.full(len(models), inf))
+        holdings = self._run.holdings(devices, contexts, take(self.at_s, newest, inf))
+        rows = self._by_turn.latest(holdings, take(self._turn, newest, -1))
+        for name in FIGURES:
+            offered = take(self.figures[name], rows, np.nan)
+            same = np.isclose(offered, said[name].to_numpy()) | np.isnan(offered)
+            rows = np.where(same, rows, -1)
+        return np.where(take(self.confidence, rows, 0) > 0, rows, -1)

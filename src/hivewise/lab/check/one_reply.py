@@ -1,0 +1,64 @@
+"""Promise 1: exactly one reply, in time, whose tags tell the truth."""
+
+from math import inf
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.findings import Finding, Findings, found, listed
+from hivewise.lab.check.lookup import Bools, take
+from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.run import DEADLINE_S, Run
+from hivewise.lab.check.scoring import Scores
+
+_CLOCK_ERROR_S: Final = 0.05
+"""How far apart the clocks of a run's machines may be."""
+
+
+def check(run: Run, offers: Offers, scores: Scores) -> Findings:
+    replied = scores.reply_count > 0
+    faults = {
+        "missing": ~replied,
+        "duplicate": scores.reply_count > 1,
+        "late": replied & ~scores.in_time,
+        "malformed": replied & ~_well_formed(scores),
+        "false_tags": scores.answered & ~_truly_tagged(run, offers, scores),
+    }
+    findings = {name: found(rows, scores.describe) for name, rows in faults.items()}
+    return findings | {"reused_version": _reused_versions(run, offers)}
+
+
+def _well_formed(scores: Scores) -> Bools:
+    explained = scores.replies["reason"].fill_null("").ne("").to_numpy()
+    answer = scores.answered & (scores.says("degraded", "false") | scores.labelled & explained)
+    refusal = scores.says("outcome", "refusal") & explained
+    return np.asarray((answer | refusal) & (scores.wait_s >= -_CLOCK_ERROR_S))
+
+
+def _truly_tagged(run: Run, offers: Offers, scores: Scores) -> Bools:
+    """The node really made that offer, and it still stood when the answer says it was given."""
+    nodes = run.devices(scores.replies["node"])
+    rows = offers.named_by(nodes, scores.asked.context, scores.replies)
+    given_after_s = scores.asked.due_s - np.nan_to_num(scores.column("age_ms")) / 1000 - DEADLINE_S
+    return take(offers.until_s, rows, -inf) >= given_after_s
+
+
+def _reused_versions(run: Run, offers: Offers) -> Finding:
+    """A (node, version) must never name two models, even after a restart or a wipe."""
+    rows = pl.DataFrame(
+        {
+            "device": offers.device,
+            "version": offers.version,
+            "disk": offers.holding % run.timeline.most_disks,
+            "context": offers.context,
+            "confidence": offers.confidence,
+        }
+    )
+    contexts = pl.col("context").n_unique()
+    offered = pl.struct("context", "confidence").n_unique()
+    models = rows.group_by("device", "version").agg(
+        reused=(offered > contexts) | (pl.col("disk").n_unique() > 1)
+    )
+    reused = models.filter("reused").sort("device", "version").rows()
+    return listed([f"{run.names[device]}, version {version}" for device, version, _ in reused])

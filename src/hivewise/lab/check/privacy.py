@@ -1,0 +1,105 @@
+"""Promise 3: nothing that a device sends gives away one observation.
+
+Anyone may ask for any offer, so every published version is judged as if it had been sent. Every
+message is then held to saying nothing but what was published.
+"""
+
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.findings import Finding, Findings, found, listed
+from hivewise.lab.check.lookup import Bools, History, continues
+from hivewise.lab.check.observed import ENOUGH, Observed
+from hivewise.lab.check.offers import Offers, read_statements
+from hivewise.lab.check.run import Run
+from hivewise.lab.world import Floats, Ints
+
+
+def check(run: Run, offers: Offers, observed: Observed) -> Findings:
+    rows = _distinct_versions(offers)
+    held = observed.at_most(offers.holding[rows], offers.at_s[rows])
+    if len(rows) and np.isnan(offers.count).all():
+        run.unchecked.append("privacy of small steps after a large one: no count in offers.csv")
+
+    def describe(place: int) -> str:
+        row = rows[place]
+        where = run.describe(offers.device[row], offers.context[row], offers.at_s[row])
+        return f"{where}, holding at most {held[place]} observations"
+
+    small = _small_steps(offers.holding[rows], held, offers.count[rows])
+    findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
+    if run.needs("sent_answers.csv", "privacy of the messages sent"):
+        opaque = run.read("opaque.csv", {"device": str, "message": str}).rows()
+        findings |= {
+            "unpublished_answer": _unpublished_answers(run, offers),
+            "unpublished_confidence": _unpublished_confidences(run, offers),
+            "opaque_message": listed([f"{device} sent a {kind}" for device, kind in opaque]),
+        }
+    return findings
+
+
+def _distinct_versions(offers: Offers) -> Ints:
+    """The rows that say something new. A restart repeats old ones."""
+    rows = np.flatnonzero(offers.confidence > 0)
+    same = continues(offers.holding[rows])
+    for values in (*offers.figures.values(), offers.count):
+        same &= continues(np.nan_to_num(values[rows]))
+    return rows[~same]
+
+
+def _small_steps(holdings: Ints, held: Ints, declared: Floats) -> Bools:
+    """Versions that cannot have had `ENOUGH` new observations since the version before.
+
+    Each is credited with the fewest observations that the rules and its own count allow, which
+    leaves the most for the next. A change with no new observation at all is mere fading.
+    """
+    follows = continues(holdings)
+    fading = follows & continues(held)
+    used = np.minimum(np.fmax(declared, ENOUGH), held)
+    small = np.zeros(len(held), bool)
+    has_next = np.roll(follows, -1)
+    rows = np.flatnonzero(~follows & has_next) + 1
+    while len(rows):
+        needed = used[rows - 1] + np.where(fading[rows], 0, ENOUGH)
+        small[rows] = needed > held[rows]
+        used[rows] = np.minimum(np.maximum(used[rows], needed), held[rows])
+        rows = rows[has_next[rows]] + 1
+    return small
+
+
+def _unpublished_answers(run: Run, offers: Offers) -> Finding:
+    """An answer names no context, so it is looked for by its figures."""
+    file, figures = "sent_answers.csv", {**offers.figures, "count": offers.count}
+    sent = run.read(file, {"at_s": float, "device": str, **dict.fromkeys(figures, float)})
+    published = pl.DataFrame({"device": offers.device, "published_s": offers.at_s, **figures})
+    backed = (
+        sent.with_columns(device=run.devices(sent["device"], file))
+        .with_row_index()
+        .join(published, on=["device", *figures])
+        .filter(pl.col("published_s") <= pl.col("at_s"))
+    )
+    unbacked = ~np.isin(np.arange(len(sent)), backed["index"].to_numpy())
+    return found(unbacked, lambda row: "{1} at {0:.3f} s, said {3} s".format(*sent.row(row)))
+
+
+def _unpublished_confidences(run: Run, offers: Offers) -> Finding:
+    """A device's own must be one that it published. Any other must be of a published context."""
+    sent = read_statements(run, "sent_confidences.csv", {"own": str})
+    at_s, devices, contexts, holdings, confidence = (
+        sent[name].to_numpy() for name in ("at_s", "device", "context", "holding", "confidence")
+    )
+    published = History(_graded(offers.holding, offers.confidence), offers.at_s)
+    own = published.count(_graded(holdings, confidence), at_s)
+    withdrawn = History(offers.holding, offers.at_s).count(holdings, at_s)
+    hearsay = History(offers.context, offers.at_s).count(contexts, at_s)
+    is_own = sent["own"].eq_missing("true").to_numpy()
+    backing = np.where(is_own, np.where(confidence > 0, own, withdrawn), hearsay)
+
+    def describe(row: int) -> str:
+        return f"{run.describe(devices[row], contexts[row], at_s[row])}, said {confidence[row]}"
+
+    return found(backing == 0, describe)
+
+
+def _graded(holdings: Ints, confidence: Floats) -> Ints:
+    return holdings * 1001 + np.rint(confidence * 1000).astype(np.int64)

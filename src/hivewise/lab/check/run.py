@@ -1,0 +1,147 @@
+"""A run's files, read into columns. Devices and contexts become small integers."""
+
+from collections.abc import Mapping
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.lookup import position
+from hivewise.lab.check.timeline import Happening, Timeline
+from hivewise.lab.records import FORMAT, RunInfo
+from hivewise.lab.world import Floats, Ints, World, read_world
+from hivewise.model.context import DAYS, SLOTS, WEATHERS, describe_slot
+
+DEADLINE_S: Final = 0.4
+HOP_LIMIT: Final = 8
+TICK_S: Final = 1e-6
+"""The files round times to this."""
+
+CONTEXT_COLUMNS: Final = {"segment": int, "hour": int, "weather": str, "days": str}
+
+
+class CheckError(ValueError):
+    """The run cannot be checked. The message names the file and the cause."""
+
+
+class Run:
+    def __init__(self, folder: Path, world: World | Path | None = None) -> None:
+        self.folder = folder
+        for name in ("offers.csv", "visits.csv", "events.csv"):
+            if not self.has(name):
+                raise CheckError(f"{folder} is not a finished run: it has no {name}")
+        self.info = self._read_info()
+        if world is None:
+            world = folder / self.info.world
+        self.world = world if isinstance(world, World) else read_world(world)
+        self.names = [device.name for device in self.world.devices]
+        self.is_fog = np.array([device.kind == "fog" for device in self.world.devices])
+        self.unchecked: list[str] = []
+        """Each check that could not be made, and why."""
+        self._segments = np.sort([segment.segment for segment in self.world.segments])
+        self._name_type = pl.Enum(self.names)
+
+    def _read_info(self) -> RunInfo:
+        path = self.folder / "run.json"
+        if not path.exists():
+            return RunInfo(world="world")
+        try:
+            info = msgspec.json.decode(path.read_bytes(), type=RunInfo)
+        except msgspec.DecodeError as error:
+            raise CheckError(f"{path}: {error}") from None
+        if info.format != FORMAT:
+            raise CheckError(f"{path} has format {info.format}; this checker reads {FORMAT}")
+        return info
+
+    def has(self, name: str) -> bool:
+        return (self.folder / name).is_file()
+
+    def needs(self, name: str, check: str) -> bool:
+        """Whether a file is there. If not, the report will say that the check was not made."""
+        if not self.has(name):
+            self.unchecked.append(f"{check}: no {name}")
+        return self.has(name)
+
+    def read(
+        self, name: str, columns: Mapping[str, type], optional: Mapping[str, type] | None = None
+    ) -> pl.DataFrame:
+        """A missing file has no rows. An optional column may be absent or have empty cells."""
+        path, types = self.folder / name, {**columns, **(optional or {})}
+        if not self.has(name):
+            return pl.DataFrame(schema=types)
+        try:
+            text = pl.scan_csv(path, infer_schema=False, glob=False)
+            present = text.collect_schema()
+            if absent := [column for column in columns if column not in present]:
+                raise CheckError(f"{path} has no column {absent[0]}")
+            cells = [
+                (pl.col(column) if column in present else pl.lit(None)).cast(kind).alias(column)
+                for column, kind in types.items()
+            ]
+            frame = text.select(cells).collect()
+        except pl.exceptions.PolarsError as error:
+            raise CheckError(f"{path}: {str(error).splitlines()[0]}") from None
+        if gaps := [column for column in columns if frame[column].has_nulls()]:
+            raise CheckError(f"{path} has a row with no {gaps[0]}")
+        return frame
+
+    def devices(self, names: pl.Series, file: str | None = None) -> Ints:
+        """Each name's row in devices.csv. An unknown one is -1, or an error if a file is named."""
+        numbers = names.cast(self._name_type, strict=False).to_physical()
+        if file and numbers.has_nulls():
+            unknown = names.filter(numbers.is_null())[0]
+            raise CheckError(f"{self.folder / file}: {unknown!r} is not a device of the world")
+        return numbers.cast(pl.Int64).fill_null(-1).to_numpy()
+
+    def contexts(self, segments: Ints, slots: Any) -> Ints:
+        """Segment ids may use all 64 bits, so a context here holds the segment's rank instead."""
+        contexts: Ints = position(self._segments, segments) * SLOTS + slots
+        return contexts
+
+    def contexts_in(self, frame: pl.DataFrame, file: str) -> Ints:
+        days, weather = (
+            frame[column].cast(pl.Enum(words), strict=False).to_physical().cast(pl.Int64)
+            for column, words in (("days", DAYS), ("weather", WEATHERS))
+        )
+        slots = (days * 24 + frame["hour"]) * len(WEATHERS) + weather
+        contexts = self.contexts(frame["segment"].to_numpy(), slots.fill_null(0).to_numpy())
+        wrong = slots.is_null() | ~frame["hour"].is_between(0, 23) | pl.Series(contexts < 0)
+        if wrong.any():
+            raise CheckError(
+                f"{self.folder / file}, row {wrong.arg_true()[0] + 2}: no such context"
+            )
+        return contexts
+
+    def holdings(self, devices: Ints, contexts: Ints, at_s: Floats) -> Ints:
+        """One number for a context on a device's disk. After a wipe it is another disk."""
+        pairs = contexts * len(self.names) + devices
+        return pairs * self.timeline.most_disks + self.timeline.disk(devices, at_s)
+
+    def describe(self, device: int, context: int, at_s: float) -> str:
+        days, hour, weather = describe_slot(context % SLOTS)
+        segment = self._segments[context // SLOTS]
+        return (
+            f"{self.names[device]} at {at_s:.3f} s, segment {segment} {hour:02}h {weather} {days}"
+        )
+
+    @cached_property
+    def timeline(self) -> Timeline:
+        rows = self.read("events.csv", {"at_s": float, "action": str}, {"devices": str}).rows()
+        index_of = self.world.index_of
+        try:
+            events = [
+                Happening(at_s, action, [index_of[name] for name in (names or "").split()])
+                for at_s, action, names in rows
+            ]
+        except KeyError as name:
+            path = self.folder / "events.csv"
+            raise CheckError(f"{path}: {name} is not a device of the world") from None
+        return Timeline(events, len(self.names))
+
+    @cached_property
+    def end_s(self) -> float:
+        known = self.info.end_s
+        return self.world.duration_s + DEADLINE_S if known is None else known

@@ -1,0 +1,157 @@
+"""What riders got: the good share, the wait, why answers were missed, and how both recover."""
+
+from itertools import groupby
+from typing import Final
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from hivewise.lab.check.lookup import Bools, Section, mean, percentile, share
+from hivewise.lab.check.run import Run
+from hivewise.lab.check.scoring import Scores
+from hivewise.lab.world import Floats, Ints
+
+RECOVERED_SHARE: Final = 0.98
+_RECOVERED_FOR_S: Final = 5
+_LISTED_EVENTS: Final = 40
+_LISTED_MISSES: Final = 100_000
+
+
+class Service:
+    def __init__(self, run: Run, scores: Scores) -> None:
+        self._run, self._scores = run, scores
+        self._due_s = scores.asked.due_s
+        self._last_s = float(self._due_s.max(initial=0))
+        self._good_before = np.append(0, scores.good.cumsum())
+        self._answerable_before = np.append(0, scores.answerable.cumsum())
+        self._missed = scores.answerable & ~scores.good
+        self._causes = _causes(scores, self._missed)
+
+    def headline(self) -> Section:
+        scores = self._scores
+        _, context = np.unique(scores.asked.context[scores.answerable], return_inverse=True)
+        by_context = np.bincount(context, scores.good[scores.answerable]) / np.bincount(context)
+        starts_s = np.arange(0, max(self._last_s - 5, 0) + 0.1, 0.1)
+        windows = self._good_shares(starts_s, 5)
+        worst = np.nanargmin(windows) if np.isfinite(windows).any() else None
+        return {
+            "asked": len(self._due_s),
+            "answerable": int(scores.answerable.sum()),
+            "answered": int(scores.answered.sum()),
+            "good": int(scores.good.sum()),
+            "good_share": share(scores.good.sum(), scores.answerable.sum()),
+            "good_share_worst_5s": None if worst is None else round(float(windows[worst]), 6),
+            "worst_5s_from_s": None if worst is None else round(float(starts_s[worst]), 1),
+            "good_share_by_context": mean(by_context),
+            "answered_share": mean(scores.answered),
+            "repeated_share": mean(scores.column("age_ms")[scores.answered] > 0),
+            "p50_ms": self._wait_ms(slice(None), 50),
+            "p99_ms": self._wait_ms(slice(None), 99),
+            "max_ms": self._wait_ms(slice(None), 100),
+            "answer_p50_ms": self._wait_ms(scores.answered, 50),
+            "answer_p99_ms": self._wait_ms(scores.answered, 99),
+            "misses": dict(
+                self._causes.value_counts().sort("count", "cause", descending=True).rows()
+            ),
+        }
+
+    def per_second(self) -> Section:
+        scores = self._scores
+        second = self._due_s.clip(min=0).astype(np.int64)
+        size = int(second.max(initial=-1)) + 1
+
+        def tally(rows: Bools | Ints) -> list[int]:
+            counts: list[int] = np.bincount(second[rows], minlength=size).tolist()
+            return counts
+
+        missed = np.flatnonzero(self._missed)
+        good, answerable = tally(scores.good), tally(scores.answerable)
+        answered = tally(scores.answered)
+        return {
+            "asked": np.bincount(second).tolist(),
+            "answerable": answerable,
+            "good": good,
+            "degraded": tally(scores.labelled),
+            "good_share": list(map(share, good, answerable)),
+            "low_answer_share": list(map(share, tally(scores.low), answered)),
+            "p50_ms": [self._wait_ms(self._between(s, s + 1), 50) for s in range(size)],
+            "p99_ms": [self._wait_ms(self._between(s, s + 1), 99) for s in range(size)],
+            "misses": {
+                cause: tally(missed[(self._causes == cause).to_numpy()])
+                for cause in self._causes.unique().sort()
+            },
+        }
+
+    def recoveries(self) -> list[Section]:
+        """The aftermath of the largest events. Like events within one second count as one."""
+        events = [event for event in self._run.timeline.disturbances if event.action != "ready"]
+        events.sort(key=lambda event: event.action)
+        found: list[Section] = []
+        for (action, _), group in groupby(events, lambda event: (event.action, int(event.at_s))):
+            alike = list(group)
+            devices = [device for event in alike for device in event.devices]
+            fog = int(self._run.is_fog[devices].sum())
+            found.append(
+                {"at_s": alike[0].at_s, "action": action, "devices": len(devices), "fog": fog}
+            )
+        found.sort(key=lambda event: (-event["fog"], -event["devices"]))
+        largest = sorted(found[:_LISTED_EVENTS], key=lambda event: event["at_s"])
+        return [event | self._aftermath(event["at_s"]) for event in largest]
+
+    def _aftermath(self, at_s: float) -> Section:
+        shares = self._good_shares(np.arange(at_s, self._last_s, 1.0), 1)
+        poor = shares < RECOVERED_SHARE
+        calm = (s for s in range(len(poor)) if not poor[s : s + _RECOVERED_FOR_S].any())
+        rows = self._between(at_s, at_s + 10)
+        return {
+            "recovery_s": next(calm, None),
+            "good_share_next_10s": mean(self._scores.good[rows][self._scores.answerable[rows]]),
+            "p99_ms_next_10s": self._wait_ms(rows, 99),
+        }
+
+    def write_misses(self) -> None:
+        """An even sample of the answerable questions that got no good answer, for debugging."""
+        scores, names = self._scores, pl.Series(self._run.names)
+        rows = np.flatnonzero(self._missed)
+        misses = scores.replies[rows].select(
+            "question",
+            due_s=self._due_s[rows],
+            asker=names.gather(scores.asked.asker[rows]),
+            cause=self._causes,
+            wait_ms=(scores.wait_s[rows] * 1000).round(1),
+            best_node=names.gather(scores.best.device[rows]),
+            best=scores.best.confidence[rows],
+            **{name: pl.col(name) for name in ("node", "confidence", "age_ms", "id", "path")},
+        )
+        sample = misses.gather_every(len(rows) // _LISTED_MISSES + 1)
+        sample.write_csv(self._run.folder / "misses.csv")
+
+    def _good_shares(self, starts_s: NDArray[np.floating], length_s: float) -> Floats:
+        """NaN where nothing was answerable."""
+        first, end = np.searchsorted(self._due_s, [starts_s, starts_s + length_s])
+        answerable = self._answerable_before[end] - self._answerable_before[first]
+        good = self._good_before[end] - self._good_before[first]
+        shares: Floats = good / np.where(answerable, answerable, np.nan)
+        return shares
+
+    def _between(self, from_s: float, to_s: float) -> slice:
+        return slice(*np.searchsorted(self._due_s, [from_s, to_s]))
+
+    def _wait_ms(self, rows: slice | Bools, percent: float) -> float | None:
+        waits_s = self._scores.wait_s[rows]
+        return percentile((waits_s[~np.isnan(waits_s)] * 1000).round(3), percent)
+
+
+def _causes(scores: Scores, missed: Bools) -> pl.Series:
+    reason = pl.col("reason").fill_null("unlabelled")
+    cause = (
+        pl.when(pl.col("replied_s").is_null())
+        .then(pl.lit("no reply"))
+        .when(pl.Series(~scores.in_time[missed]))
+        .then(pl.lit("late"))
+        .when(pl.col("outcome") == "answer")
+        .then("low answer, " + reason)
+        .otherwise("refused, " + reason)
+    )
+    return scores.replies.filter(missed).select(cause=cause).to_series()

@@ -1,0 +1,107 @@
+"""Small runs, written row by row with the real recorders."""
+
+from types import SimpleNamespace
+
+import numpy as np
+
+from hivewise.lab.check import check_run
+from hivewise.lab.merge import merge
+from hivewise.lab.records import Recorder, ReplyLog, RunInfo, RunLog, Tapes
+from hivewise.lab.world import Device, Observations, Questions, World
+from hivewise.model.citymap import Segment
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.estimate import Estimate
+from hivewise.routing.interface import Answer, Outcome
+
+SEGMENTS = [2**63 - 1, 8812, 0, 77]
+DEVICES = [Device("fog", "fog", 10)] + [Device(name, "phone", 2) for name in "abcdefghij"]
+NAMES = [device.name for device in DEVICES]
+MORNING = slot_of("weekday", 8, "clear")
+HISTORY = float("nan")
+
+
+def context(road=0):
+    return context_of(SEGMENTS[road], MORNING)
+
+
+class Script:
+    """Says what happened, then has it checked. Roads are indices into SEGMENTS."""
+
+    def __init__(self, folder):
+        self.folder, self.now = folder, 0.0
+        self.log, self.replies = RunLog(folder), ReplyLog(folder)
+        self.tapes = {name: Tapes.blank() for name in NAMES}
+        self.questions, self.observations, self.held = [], [], []
+        self.version = 0
+        self._recorders = {
+            name: Recorder.in_memory(self.tapes[name], name, lambda: self.now) for name in NAMES
+        }
+
+    def node(self, name, at_s):
+        self.now = at_s
+        return self._recorders[name]
+
+    def event(self, at_s, action, names):
+        self.log.event(at_s, action, names.split())
+
+    def observe(self, name, count, at_s=HISTORY, road=0, kept=True):
+        for _ in range(count):
+            id_ = str(len(self.observations))
+            self.observations.append((at_s, NAMES.index(name), SEGMENTS[road]))
+            if at_s is not HISTORY:
+                self.node(name, at_s).acknowledged([(id_, context(road))])
+                self.held += [(name, id_)] * kept
+
+    def publish(self, name, confidence, at_s=-20.0, road=0, count=3, seconds=60.0):
+        self.version += 1
+        estimate = Estimate(seconds, seconds - 10, seconds + 10, confidence, count, 0.1, 0.1)
+        model = SimpleNamespace(version=self.version, estimates={context(road): estimate})
+        self.node(name, at_s).published(model)
+        return Answer(name, self.version, estimate)
+
+    def offer(self, name, confidence, road=0, **figures):
+        """An offer from before the start, with the history behind it."""
+        self.observe(name, 3, road=road)
+        return self.publish(name, confidence, road=road, **figures)
+
+    def ask(self, at_s, answer=None, reason=None, *, asker="a", road=0, waits=(0.1,), **options):
+        row, path = len(self.questions), options.get("path", asker).split()
+        self.questions.append((at_s, NAMES.index(asker), SEGMENTS[road]))
+        for name in options.get("visits", " ".join(path)).split():
+            self.node(name, at_s).visited(1000 + row, None if name == asker else True)
+        outcome = Outcome(path, answer, reason, options.get("age_ms", 0))
+        for wait_s in waits:
+            self.replies.outcome(row, at_s + wait_s, 1000 + row, outcome)
+
+    def finish(self, **info):
+        self.log.info(RunInfo(world="world", **{"end_s": 1000.0, **info}))
+        self.log.disks(self.held)
+        self.log.close()
+        self.replies.close()
+        merge(self.folder, 0.0, self.tapes)
+        roads = [Segment(id_, 0, 1, 0.0, 0.0, 100.0, 10.0) for id_ in SEGMENTS]
+        observed, asked = len(self.observations), len(self.questions)
+        when = np.full(observed, np.datetime64("2027-01-04T08:10:00"))
+        observations = Observations(*_columns(self.observations), when, np.full(observed, 60.0))
+        minute = np.full(asked, 8 * 60 + 59, np.int16)
+        questions = Questions(*_columns(self.questions), minute, np.full(asked, 50.0))
+        return World(roads, DEVICES, observations, questions)
+
+    def check(self, **info):
+        return check_run(self.folder, self.finish(**info))
+
+
+def _columns(rows):
+    types = float, np.int32, np.int64
+    columns = [np.array([row[index] for row in rows], kind) for index, kind in enumerate(types)]
+    return *columns, np.zeros(len(rows), np.uint8)
+
+
+def faults(report):
+    """Each kind of violation found, and how often."""
+    return {
+        name: finding["count"]
+        for findings in report["promises"].values()
+        for name, finding in findings.items()
+        if finding["count"]
+    }

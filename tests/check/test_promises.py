@@ -1,0 +1,170 @@
+"""Each way of breaking a promise is found, and what only resembles one is not."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from hivewise.lab.check import broken, render
+from hivewise.lab.records import Outage
+from hivewise.routing import messages
+from tests.check.runs import context, faults
+
+
+def test_a_clean_run_keeps_every_promise(run):
+    run.ask(1, run.offer("b", 0.8), path="a fog b")
+    run.ask(2, None, "unknown", road=1)
+    report = run.check()
+    assert broken(report) == [] and report["unchecked"] == []
+    assert render(report).count("kept") == 5
+
+
+def test_missing_late_repeated_and_unexplained_replies_are_found(run):
+    answer = run.offer("b", 0.8)
+    run.ask(1, answer, waits=[0.4])
+    run.ask(2, answer, waits=[0.401])
+    run.ask(3, answer, waits=[])
+    run.ask(4, answer, waits=[0.5, 0.1])
+    run.ask(5, None, None)
+    report = run.check()
+    assert faults(report) == {"late": 1, "missing": 1, "duplicate": 1, "malformed": 1}
+    assert broken(report) == ["one_reply"]
+    assert "question 2 from a at 3.000 s" in render(report)
+
+
+def test_questions_that_nobody_was_there_to_ask_need_no_reply(run):
+    for at_s, asker in ((5, "a"), (5, "b"), (20, "a"), (50, "a")):
+        run.ask(at_s, asker=asker, waits=[])
+    report = run.check(end_s=30, outages=[Outage(["a"], 4, 10)])
+    assert faults(report) == {"missing": 2}
+
+
+def test_an_answer_must_bear_the_tags_of_a_real_offer(run):
+    answer = run.offer("b", 0.8)
+    later = run.offer("b", 0.5, road=1)
+    run.ask(1, replace(answer, version=later.version))  # still true of the newer model
+    run.ask(1, replace(later, version=answer.version), road=1)
+    run.ask(1, replace(answer, node="c"))
+    run.ask(1, replace(answer, node="nobody"))
+    run.ask(1, replace(answer, version=99))
+    run.ask(1, replace(answer, estimate=replace(answer.estimate, confidence=0.9)))
+    run.ask(1, replace(answer, estimate=replace(answer.estimate, seconds=61)))
+    assert faults(run.check()) == {"false_tags": 6}
+
+
+def test_a_replaced_answer_must_show_its_age(run):
+    old = run.offer("b", 0.8)
+    run.observe("b", 3, at_s=5)
+    run.publish("b", 0.81, at_s=5, count=6)
+    run.ask(5.9, old, age_ms=950)
+    run.ask(5.9, old)
+    assert faults(run.check()) == {"false_tags": 1}
+
+
+def test_a_version_may_not_return_after_a_wipe(run):
+    run.offer("b", 0.8)
+    run.event(2, "wipe", "b")
+    run.observe("b", 3, at_s=5, road=1)
+    run.version = 0
+    run.publish("b", 0.5, at_s=5, road=1)
+    assert faults(run.check()) == {"reused_version": 1}
+
+
+@pytest.mark.parametrize(
+    ("path", "visits", "expected"),
+    [
+        ("a b c d e f g h i", "a b c d e f g h i", {}),
+        ("a b", "a b c b", {"revisit": 1}),
+        ("a b a", "a b", {"revisit": 1}),
+        ("a b", "a b c d e f g h i j", {"over_hop_limit": 1}),
+        ("a b c d e", "f g h i j", {"over_hop_limit": 1}),
+    ],
+)
+def test_loops_are_judged_by_visits_and_path_together(run, path, visits, expected):
+    run.ask(1, None, "unknown", path=path, visits=visits)
+    assert faults(run.check()) == expected
+
+
+def test_a_query_with_no_reply_is_still_held_to_no_loops(run):
+    for name in "aba":
+        run.node(name, 1).visited(5, True)
+    assert faults(run.check()) == {"revisit": 1}
+
+
+def test_publishing_needs_three_observations_on_the_present_disk(run):
+    run.observe("b", 2)
+    run.publish("b", 0.3)
+    run.offer("c", 0.5)
+    run.event(1, "wipe", "c")
+    run.observe("c", 1, at_s=3)
+    run.publish("c", 0.3, at_s=3)
+    assert faults(run.check()) == {"too_few": 2}
+
+
+@pytest.mark.parametrize(("new", "expected"), [(0, {}), (1, 1), (2, 1), (3, {})])
+def test_a_version_may_not_move_by_one_or_two_observations(run, new, expected):
+    run.observe("b", 10)
+    run.publish("b", 0.7, count=10)
+    run.observe("b", new, at_s=4)
+    run.publish("b", 0.7, at_s=5, count=10)  # a restart
+    run.publish("b", 0.7, at_s=6, count=13, seconds=61)
+    run.publish("b", 0.7, at_s=7, count=13, seconds=61)
+    assert faults(run.check()) == (expected and {"small_step": 1})
+
+
+def test_messages_may_tell_only_what_was_published(run):
+    class Gossip(msgspec.Struct):
+        confidence: float
+
+        def disclosures(self):
+            yield context(0), self.confidence
+
+    class Trips(messages.Message):
+        seconds: list[float]
+
+    def offers(road, value):
+        return messages.Offers(messages.Confidences.of([(context(road), value)]))
+
+    def bars(road):
+        return messages.Bars(messages.Confidences.of([(context(road), 400)]))
+
+    answer, node = run.offer("b", 0.8), run.node("b", 1)
+    raw = replace(answer, estimate=replace(answer.estimate, seconds=59.3))
+    honest = offers(0, 800), offers(0, 0), bars(0), Gossip(0.8), messages.Reply(1, 0, answer, None)
+    leaky = offers(0, 801), offers(1, 0), bars(1), Gossip(0.7), messages.Reply(1, 0, raw, None)
+    for message in (*honest, *leaky, *leaky, Trips([59.3])):
+        node.sent("fog", message)
+    expected = {"unpublished_confidence": 4, "unpublished_answer": 1, "opaque_message": 1}
+    assert faults(run.check()) == expected
+
+
+def test_only_a_later_wipe_excuses_a_lost_observation(run):
+    run.observe("b", 1, at_s=1, kept=False)
+    run.event(2, "wipe", "b")
+    run.observe("b", 1, at_s=3, kept=False)
+    run.observe("c", 1, at_s=1, kept=False)
+    run.event(2, "kill", "c")
+    run.observe("d", 1, at_s=1)
+    assert faults(run.check()) == {"lost": 2}
+
+
+def test_a_cut_off_expert_calls_for_a_label_for_two_minutes(run):
+    run.offer("b", 0.9)
+    worse = run.offer("c", 0.5)
+    run.event(10, "partition", "b")
+    run.ask(20, worse, "expert_lost")
+    run.ask(129, worse)
+    run.ask(131, worse)
+    report = run.check()
+    assert faults(report) == {"missing_label": 1}
+    assert report["good_share"] == 1 and report["labels"]["needless"] == 1
+
+
+def test_labels_do_not_excuse_poor_answers_in_a_stable_period(run):
+    best, worse = run.offer("b", 0.9), run.offer("c", 0.5)
+    run.event(50, "kill", "j")
+    for step in range(1000):
+        run.ask(step / 100, best)
+        run.ask(51 + step / 100, worse, "busy")
+    for step in range(100):
+        run.ask(70 + step / 100, *((worse, "busy") if step < 11 else (best,)))
+    assert faults(run.check()) == {"poor_stable_period": 1}
