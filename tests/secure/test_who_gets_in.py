@@ -65,7 +65,8 @@ def test_a_device_cannot_sign_certificates_for_others(network, authority, fog, t
     )
     outsider.wire._context.add_extra_chain_cert(x509.load_pem_x509_certificate(insider.certificate))
     assert_no_link_either_way(network, fog, outsider)
-    assert fog.wire.counters["untrusted"] == 2
+    # As an answerer it gets less far: its flight with the chain is larger than a packet.
+    assert outsider.wire.counters["refused_by_peer"] == fog.wire.counters["untrusted"] == 1
 
 
 def test_a_dialler_with_no_certificate_gets_no_link(network, authority, phone, fog, monkeypatch):
