@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 import hivewise
-from hivewise.cli import ask, ca, observe, rider, status
+from hivewise.cli import ask, ca, demo, lab, observe, rider, status
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
@@ -35,6 +35,7 @@ def node(config: Annotated[Path, typer.Option(help="The node's TOML file.")]) ->
 
 
 _PANELS: dict[str, list[Callable[..., None]]] = {
+    "Try it": [demo.demo],
     "Use a node": [ask.ask, ask.trip, observe.observe],
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
     "Operate": [node, status.status, status.reload],
@@ -43,3 +44,4 @@ for panel, commands in _PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)
 app.add_typer(ca.app, name="ca", rich_help_panel="Operate")
+app.add_typer(lab.app, name="lab", rich_help_panel="Try it")

@@ -1,0 +1,58 @@
+"""`hivewise demo`: a small city of real processes, and one question put to it."""
+
+import asyncio
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Annotated, Final
+
+import typer
+
+from hivewise.cli.lab import errors_reported, progress, run_until_signalled
+from hivewise.lab.cluster.options import Options
+
+QUESTION: Final = (8812, "08:10", "rain")
+
+
+def demo(
+    devices: Annotated[int, typer.Option(help="Phones and fog boxes, a process each.")] = 40,
+    seconds: Annotated[
+        float | None, typer.Option(min=0, help="How long to stay up. By default, until Ctrl-C.")
+    ] = None,
+) -> None:
+    """Start a small city, ask it a question, and serve its console. Nothing is left behind."""
+    from hivewise.lab.cluster.processes import raise_open_file_limit
+
+    with errors_reported(), TemporaryDirectory(prefix="hivewise-demo-") as folder:
+        raise_open_file_limit()
+        run_until_signalled(_show(Path(folder), devices, seconds))
+
+
+async def _show(folder: Path, devices: int, seconds: float | None) -> None:
+    from hivewise.cli.local import announce
+    from hivewise.cli.show import describe_reply
+    from hivewise.client import Client
+    from hivewise.lab import console
+    from hivewise.lab.cluster.cluster import Cluster
+    from hivewise.lab.generate import generate
+    from hivewise.lab.world import write_world
+
+    progress(f"inventing a city of {devices} devices")
+    write_world(generate("rush-hour", devices), folder / "world")
+    async with (
+        Cluster(folder / "world", folder / "run", Options(progress=progress)) as cluster,
+        console.serve(cluster) as url,
+    ):
+        rider = cluster.a_rider()
+        async with Client(rider.api, rider.token) as client:
+            reply = await client.ask(*QUESTION)
+        typer.echo("\n{} asks: segment {}, {}, {}?".format(rider.name, *QUESTION))
+        typer.echo(describe_reply(reply))
+        with announce(rider.config):
+            typer.echo(f"\nThe console is at {url}")
+            typer.echo(
+                "Ask from another terminal: hivewise ask {} {} {} --explain".format(*QUESTION)
+            )
+            typer.echo(
+                "Ctrl-C stops the city." if seconds is None else f"Stopping in {seconds:g} s."
+            )
+            await (asyncio.Event().wait() if seconds is None else asyncio.sleep(seconds))

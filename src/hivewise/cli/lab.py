@@ -1,0 +1,247 @@
+"""`hivewise lab`: make worlds, play them and judge the runs.
+
+Each command imports what it needs itself, so that `hivewise node` never loads numpy.
+"""
+
+import asyncio
+import json
+import signal
+import time
+from collections.abc import Coroutine, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Final, Literal
+
+import typer
+
+from hivewise.lab.cluster.options import ClusterError, Options
+
+app = typer.Typer(help="Make worlds, play them on processes or in virtual time, judge the runs.")
+
+World = Annotated[Path, typer.Argument(help="A world's folder.")]
+Out = Annotated[Path, typer.Option(help="A new folder for the run's records.")]
+PlanFolder = Annotated[Path, typer.Option("--plan", help="The folder that `lab plan` wrote.")]
+Links = Annotated[Literal["city", "none"], typer.Option(help="Delay and loss to add to packets.")]
+LeaseMs = Annotated[int, typer.Option(min=0, max=1000, help="How long a relay may repeat answers.")]
+Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
+
+_BEGAN: Final = time.monotonic()
+
+
+def progress(message: str) -> None:
+    typer.echo(f"[{time.monotonic() - _BEGAN:5.1f} s] {message}", err=True)
+
+
+@contextmanager
+def errors_reported() -> Iterator[None]:
+    """Exits with status 2, which leaves 1 to mean that a promise broke."""
+    try:
+        yield
+    except (ClusterError, ValueError, OSError) as error:
+        typer.echo(f"error: {error}", err=True)
+        raise typer.Exit(2) from None
+
+
+def run_until_signalled(work: Coroutine[None, None, None]) -> bool:
+    """SIGTERM or Ctrl-C cancels the work, once. Returns whether it ran to its end."""
+
+    async def main() -> bool:
+        task = asyncio.create_task(work)
+        for signum in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(
+                signum, lambda: task.cancelling() or task.cancel()
+            )
+        try:
+            await task
+        except asyncio.CancelledError:
+            return False
+        return True
+
+    with errors_reported():
+        return asyncio.run(main())
+
+
+def _run_to_the_end(work: Coroutine[None, None, None]) -> None:
+    if not run_until_signalled(work):
+        typer.echo("stopped before the end of the world", err=True)
+        raise typer.Exit(130)
+
+
+@app.command()
+def generate(
+    scenario: Annotated[str, typer.Argument(help="Such as rush-hour, blackout, storm, stadium.")],
+    world: Annotated[Path, typer.Argument(help="The folder to write.")],
+    devices: Annotated[int, typer.Option(help="Phones and fog boxes together.")] = 1000,
+    rate: Annotated[float | None, typer.Option(help="Questions a second.")] = None,
+    seconds: Annotated[float | None, typer.Option(help="How long the world lasts.")] = None,
+    seed: Seed = 1,
+    map: Annotated[Path | None, typer.Option(help="A segments.csv to use as the map.")] = None,
+    fog: Annotated[int | None, typer.Option(help="How many devices are fog boxes.")] = None,
+    segments: Annotated[int | None, typer.Option(help="The size of an invented map.")] = None,
+) -> None:
+    """Invent a city. What is left out comes from the scenario."""
+    from hivewise.lab import generate as generator
+    from hivewise.lab.world import write_world
+
+    with errors_reported():
+        if (world / "run.json").exists():
+            raise ClusterError(f"{world} holds a run: choose another folder")
+        progress(f"generating {scenario}")
+        made = generator.generate(
+            scenario, devices, rate, seconds, seed, map, fog=fog, segments=segments
+        )
+        progress(f"writing {world}")
+        write_world(made, world)
+    typer.echo(
+        f"{world}: {len(made.devices):,} devices, {len(made.segments):,} segments, "
+        f"{len(made.observations):,} observations, {len(made.questions):,} questions "
+        f"and {len(made.events):,} events over {made.duration_s:.0f} s"
+    )
+
+
+@app.command()
+def up(
+    world: World,
+    out: Out,
+    links: Links = "city",
+    lease_ms: LeaseMs = 1000,
+    console_port: Annotated[int, typer.Option(min=0, max=65535, help="0 is any free one.")] = 0,
+) -> None:
+    """Start a process for each device, with its history, and keep them up until SIGTERM."""
+    from hivewise.cli.local import announce
+    from hivewise.lab import console
+    from hivewise.lab.cluster.cluster import Cluster
+
+    async def stay_up() -> None:
+        async with (
+            Cluster(world, out, Options(links, lease_ms, progress=progress)) as cluster,
+            console.serve(cluster, port=console_port) as url,
+        ):
+            await cluster.until(0)
+            with announce(cluster.a_rider().config):
+                nodes = f"{len(cluster.running)} nodes in {cluster.out / 'nodes.csv'}"
+                typer.echo(f"ready: {nodes}, console at {url}")
+                await asyncio.Event().wait()
+
+    run_until_signalled(stay_up())
+
+
+@app.command()
+def replay(world: World, out: Out, links: Links = "city", lease_ms: LeaseMs = 1000) -> None:
+    """Start a process for each device, play the world in real time, and stop."""
+    from hivewise.lab.cluster.cluster import Cluster
+    from hivewise.lab.cluster.replay import play
+
+    async def play_through() -> None:
+        async with Cluster(world, out, Options(links, lease_ms, progress=progress)) as cluster:
+            await play(cluster)
+
+    _run_to_the_end(play_through())
+    typer.echo(f"Judge it with: hivewise lab check {out}")
+
+
+@app.command()
+def simulate(
+    world: World,
+    out: Out,
+    seed: Seed = 1,
+    links: Links = "city",
+    lease_ms: LeaseMs = 1000,
+    processes: Annotated[int, typer.Option(min=1, help="More is faster, with the same run.")] = 1,
+) -> None:
+    """Play the world in virtual time, on the same routing code."""
+    from hivewise.lab.sim.simulate import simulate
+
+    with errors_reported():
+        simulate(
+            world,
+            out,
+            seed=seed,
+            links=links,
+            lease_ms=lease_ms,
+            processes=processes,
+            progress=progress,
+        )
+    typer.echo(f"Judge it with: hivewise lab check {out}")
+
+
+@app.command()
+def check(
+    run: Annotated[Path, typer.Argument(help="A run's folder.")],
+    as_json: Annotated[bool, typer.Option("--json", help="Print report.json.")] = False,
+    world: Annotated[Path | None, typer.Option(help="Its world, if that has moved.")] = None,
+) -> None:
+    """Print the verdicts and measures. Exit with status 1 if a promise broke."""
+    from hivewise.lab.check import broken, check_run, render
+
+    with errors_reported():
+        report = check_run(run, world)
+    typer.echo(json.dumps(report) if as_json else render(report))
+    raise typer.Exit(1 if broken(report) else 0)
+
+
+@app.command()
+def plan(
+    world: World,
+    out: Annotated[Path, typer.Option(help="A new folder, to copy to every machine.")],
+    hosts: Annotated[str, typer.Option(help="The machines' addresses, separated by commas.")],
+    first_port: Annotated[int, typer.Option(help="Each device takes one, from here up.")] = 20_000,
+    links: Links = "city",
+    lease_ms: LeaseMs = 1000,
+) -> None:
+    """Share a world's devices among several machines."""
+    from hivewise.lab.cluster.plan import write_plan
+
+    with errors_reported():
+        listed = hosts.replace(",", " ").split()
+        made = write_plan(world, out, listed, first_port=first_port, links=links, lease_ms=lease_ms)
+    for machine, host in enumerate(made.hosts):
+        typer.echo(f"machine {machine}: {len(made.devices_of(machine))} devices on {host}")
+
+
+@app.command()
+def part(
+    world: World,
+    plan_dir: PlanFolder,
+    machine: Annotated[int, typer.Option(help="This machine's place among the hosts, from 0.")],
+    start: Annotated[float, typer.Option(help="When all machines start nodes, in Unix seconds.")],
+    out: Annotated[Path, typer.Option(help="A folder for this machine's records.")],
+    disks: Annotated[Path, typer.Option(help="Another, for its devices' disks.")],
+    settle: Annotated[float, typer.Option(min=16, help="Seconds from the start to play.")] = 40,
+) -> None:
+    """Play one machine's share of a plan. After a crash, the same command rejoins the run."""
+    from hivewise.lab.cluster.part import Part
+
+    with errors_reported():
+        share = Part(
+            world,
+            plan_dir,
+            machine,
+            start_unix_s=start,
+            settle_s=settle,
+            out=out,
+            disks=disks,
+            options=Options(progress=progress),
+        )
+    _run_to_the_end(share.run())
+
+
+@app.command()
+def merge(
+    world: World,
+    parts: Annotated[list[Path], typer.Argument(help="Folders that hold the machines' records.")],
+    plan_dir: PlanFolder,
+    out: Out,
+    faults: Annotated[Path | None, typer.Option(help="A CSV of faults made from outside.")] = None,
+) -> None:
+    """Join the machines' records into one run, for `lab check`."""
+    from hivewise.lab.cluster.gather import gather
+
+    with errors_reported():
+        outages = gather(world, plan_dir, parts, out, faults)
+    for outage in outages:
+        devices = f"{outage.devices[0]} and {len(outage.devices) - 1} more"
+        typer.echo(
+            f"The machine of {devices} was out from {outage.from_s:.1f} to {outage.to_s:.1f} s."
+        )
+    typer.echo(f"Judge it with: hivewise lab check {out}")

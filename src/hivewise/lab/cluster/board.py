@@ -1,0 +1,63 @@
+"""Memory shared by a launcher and its children, so that a change reaches all of them at once."""
+
+import mmap
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Final
+
+_COLUMNS: Final = 5
+
+
+class Board:
+    """Columns with a cell for each device. Pickling one gives another view of the same cells."""
+
+    def __init__(self, path: Path, devices: int) -> None:
+        self._path, self._devices = path, devices
+        with path.open("a+b") as file:
+            file.truncate(8 * (_COLUMNS * devices + 1))
+            self._cells = cells = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        columns = (cells[n * devices : (n + 1) * devices] for n in range(_COLUMNS))
+        self.side = next(columns)
+        """Two devices can reach each other if they are on the same side."""
+        self.unshimmed = next(columns)
+        """The lab's process has ended. One started by hand in its place holds no packets."""
+        self.extra_delay_s = next(columns)
+        self.extra_loss = next(columns)
+        self.app_ready = next(columns)
+        """The device's load generator is waiting for play to start."""
+
+    def __reduce__(self) -> tuple[type, tuple[Path, int]]:
+        return Board, (self._path, self._devices)
+
+    @property
+    def zero(self) -> float:
+        """The wall clock at the world's time 0. It reads 0 until play is about to start."""
+        return self._cells[-1]
+
+    @zero.setter
+    def zero(self, unix_s: float) -> None:
+        self._cells[-1] = unix_s
+
+
+class Cuts:
+    """Partitions, which may overlap. A side is the devices that lie in just the same cuts."""
+
+    def __init__(self, board: Board) -> None:
+        self._board = board
+        self._cuts: list[frozenset[int]] = []
+        self._sides: dict[frozenset[frozenset[int]], int] = {frozenset(): 0}
+
+    def partition(self, devices: Iterable[int]) -> None:
+        self._cuts.append(frozenset(devices))
+        self._assign(self._cuts[-1])
+
+    def heal(self, devices: Iterable[int]) -> None:
+        """Undoes one partition of just these devices, if there is one."""
+        if (cut := frozenset(devices)) in self._cuts:
+            self._cuts.remove(cut)
+            self._assign(cut)
+
+    def _assign(self, devices: frozenset[int]) -> None:
+        for device in devices:
+            inside = frozenset(cut for cut in self._cuts if device in cut)
+            self._board.side[device] = self._sides.setdefault(inside, len(self._sides))

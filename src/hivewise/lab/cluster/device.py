@@ -1,0 +1,104 @@
+"""What runs in a node's process: the shipped node, with a shim and a recorder attached."""
+
+import asyncio
+import os
+import signal
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from importlib import import_module
+from pathlib import Path
+from typing import Final
+
+from hivewise.files.maps import read_map
+from hivewise.lab.citylinks import Links
+from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.samples import write_sample
+from hivewise.lab.cluster.shim import Shim, Station
+from hivewise.lab.records import Recorder
+from hivewise.links.wire import Address
+from hivewise.model.context import Context
+from hivewise.model.estimate import Published
+from hivewise.model.observation import Observation
+from hivewise.node import runtime
+from hivewise.node.config import load_config
+from hivewise.node.hooks import Arrive, Carry, Hooks
+from hivewise.routing.interface import Router, RouterFactory
+
+SNAPSHOT: Final = signal.SIGUSR1
+PROBE: Final = signal.SIGUSR2
+
+
+@dataclass(frozen=True)
+class Stage:
+    """What all the nodes of a machine have in common."""
+
+    run: Path
+    map: Path
+    stations: dict[Address, Station]
+    board: Board
+    links: Links
+    router: RouterFactory | None
+    probe: Callable[[Router], object] | None
+
+
+_stage: Stage
+"""Set in the fork server, so that a thousand nodes share one copy."""
+
+
+def preload(stage: Stage) -> None:
+    global _stage
+    _stage = stage
+    runtime.preload()
+    read_map(stage.map)
+    if stage.router is None:
+        import_module("hivewise.routing.peer")
+    for signum in (SNAPSHOT, PROBE):
+        signal.signal(signum, signal.SIG_IGN)
+
+
+def run_device(name: str, address: Address, config: Path, log: Path) -> None:
+    with log.open("ab") as file:
+        os.dup2(file.fileno(), 1)
+        os.dup2(file.fileno(), 2)
+    hooks = _LabHooks(name, _stage.stations[address], _stage)
+    runtime.run(load_config(config), router=_stage.router, hooks=hooks)
+
+
+class _LabHooks(Hooks):
+    def __init__(self, name: str, station: Station, stage: Stage) -> None:
+        self._name, self._station, self._stage = name, station, stage
+        self.observer = self._recorder = Recorder.on_disk(stage.run, name, time.time)
+
+    def wrap(
+        self, send: Carry, receive: Arrive, turn: AbstractContextManager[object]
+    ) -> tuple[Carry, Arrive]:
+        stage = self._stage
+        shim = Shim(self._station, stage.stations, stage.board, stage.links, send, receive, turn)
+        count, shim_send = self._recorder.packet, shim.send
+
+        def counted_send(data: bytes, address: Address) -> None:
+            count(len(data))
+            shim_send(data, address)
+
+        return counted_send, shim.receive
+
+    def started(self, router: Router) -> None:
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(SNAPSHOT, self._snapshot, router)
+        loop.add_signal_handler(PROBE, self._probe, router)
+
+    def published(self, model: Published, contexts: Iterable[Context]) -> None:
+        self._recorder.published(model, contexts)
+
+    def acknowledged(self, observations: Sequence[Observation]) -> None:
+        self._recorder.acknowledged((o.id, o.context) for o in observations if o.id is not None)
+
+    def _snapshot(self, router: Router) -> None:
+        self._recorder.snapshot(router.status(), len(router.entries()))
+
+    def _probe(self, router: Router) -> None:
+        stage = self._stage
+        if stage.probe is not None:
+            write_sample(stage.run, time.time() - stage.board.zero, self._name, stage.probe(router))
