@@ -23,6 +23,7 @@ from hivewise.lab.sim.shards import Shard, in_shards
 from hivewise.lab.world import Floats, Ints, World, read_world
 from hivewise.model.context import context_of
 from hivewise.routing.interface import NEW_NETWORK_S, Kind, Outcome, RouterFactory
+from hivewise.routing.peer import Peer
 
 JOINS_PER_S: Final[dict[Kind, float]] = {"fog": 500, "phone": 2500}
 SETTLE_LIMIT_S: Final = 120
@@ -48,7 +49,7 @@ def simulate(
     seed: int = 1,
     links: Links = "city",
     lease_ms: int = 1000,
-    router: RouterFactory | None = None,
+    router: RouterFactory = Peer,
     processes: int = 1,
     script: Callable[[City], object] | None = None,
     progress: Callable[[str], None] | None = None,
@@ -58,10 +59,6 @@ def simulate(
     `script` is called in each process at the world's time 0, to schedule further faults or
     measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
     """
-    if router is None:
-        from hivewise.routing.peer import Peer
-
-        router = Peer
     if processes < 1 or lease_ms < 0:
         raise ValueError("processes must be at least 1, and the lease at least 0")
     if processes > 1 and links != "city":

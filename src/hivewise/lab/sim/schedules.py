@@ -1,0 +1,254 @@
+"""Random fault schedules: each seed is a small city and what goes wrong in it.
+
+The checker judges the run. It knows only the faults that `events.csv` can express, so each other
+fault is written there as one that excuses no less: see `Fault.excuse`.
+"""
+
+import csv
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+from random import Random
+from typing import Final
+
+import numpy as np
+
+from hivewise.lab.check import check_run
+from hivewise.lab.sim.city import City
+from hivewise.lab.sim.medium import Conditions
+from hivewise.lab.sim.simulate import simulate
+from hivewise.lab.sim.story import grid_city
+from hivewise.lab.world import (
+    Action,
+    Device,
+    Event,
+    Ints,
+    Observations,
+    Questions,
+    World,
+    write_world,
+)
+from hivewise.links.endpoint import IDLE_S, SWEEP_S
+from hivewise.routing.interface import RouterFactory
+from hivewise.routing.peer import Peer
+
+FAULTS_S: Final = 40.0
+"""Faults begin within this long of the start."""
+CALM_S: Final = 30.0
+"""Questions go on for this long after the last fault ends, so that a stable period is judged."""
+RECOVERED_SHARE: Final = 0.97
+"""The least good share in the second half of the calm. Refusals count against it."""
+RATE: Final = 25.0
+_TODAY: Final = np.datetime64("2027-01-08T08:10:00")
+
+_WEIGHTS: Final = {
+    "crash": 5,
+    "leave": 2,
+    "wipe": 3,
+    "old_disk": 1,  # a crash, after which it remembers the peers that it had long before
+    "new_address": 1,  # a crash, after which it has another address
+    "pause": 4,
+    "partition": 5,
+    "deaf": 1,  # a one-way cut: they hear nobody else
+    "mute": 1,  # a one-way cut: nobody else hears them
+    "burst": 2,  # most packets lost, and many of the rest late or repeated
+    "roam": 1,  # a running phone changes address
+    "clock_step": 1,
+}
+_EVENTS: Final[dict[str, tuple[Action, Action]]] = {
+    "crash": ("kill", "start"),
+    "leave": ("leave", "start"),
+    "wipe": ("kill", "wipe"),
+    "old_disk": ("kill", "start"),
+    "new_address": ("kill", "start"),
+    "pause": ("pause", "resume"),
+    "partition": ("partition", "heal"),
+}
+_UNSTABLE_S: Final = 14.0
+
+
+@dataclass(frozen=True, slots=True)
+class Fault:
+    kind: str
+    at_s: float
+    for_s: float
+    names: tuple[str, ...]
+
+    def __str__(self) -> str:
+        return f"{self.at_s:6.2f} s +{self.for_s:6.2f} s  {self.kind}: {' '.join(self.names)}"
+
+    @property
+    def end_s(self) -> float:
+        return self.at_s + self.for_s
+
+    def clashes(self, other: "Fault") -> bool:
+        """Whether one device cannot suffer both. Partitions go with anything."""
+        overlap = self.at_s < other.end_s + 1 and other.at_s < self.end_s + 1
+        return overlap and "partition" not in (self.kind, other.kind)
+
+    def events(self) -> Iterator[Event]:
+        if self.kind in _EVENTS:
+            begin, end = _EVENTS[self.kind]
+            yield from (Event(self.at_s, begin, self.names), Event(self.end_s, end, self.names))
+
+    def excuse(self) -> Iterator[Event]:
+        """A device whose uplink or clock misbehaves counts as cut off, alone, for that long.
+
+        That asks no more than the promises do: its new offers need not be known yet, its old ones
+        still call for labels, and replies and loops are judged as ever.
+        """
+        if self.kind not in _EVENTS:
+            for name in self.names:
+                yield Event(self.at_s, "partition", (name,))
+                yield Event(self.end_s, "heal", (name,))
+
+    def inject(self, city: City, usual: Conditions | None) -> None:
+        """Schedule the part of this fault that is not among the world's events."""
+        network, devices = city.network, [city.devices[name] for name in self.names]
+        others = [device for device in network.devices if device not in devices]
+        if self.kind in ("deaf", "mute"):
+            ends = (others, devices) if self.kind == "deaf" else (devices, others)
+            city.at(self.at_s, lambda: city.at(self.end_s, network.cut(*ends)))
+        for device in devices:
+            if self.kind == "burst":
+                burst = Conditions(loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
+                city.at(self.at_s, partial(setattr, device, "conditions", burst))
+                city.at(self.end_s, partial(setattr, device, "conditions", usual))
+            elif self.kind in ("roam", "new_address"):
+                city.at(self.at_s, partial(network.move, device))
+            elif self.kind == "old_disk" and device.state == "running":
+                city.at(self.at_s, partial(setattr, device, "memory", device.router.memory()))
+            elif self.kind == "clock_step":
+                city.at(self.at_s, partial(network.step_clock, device, self.for_s))
+
+
+@dataclass(frozen=True, slots=True)
+class Schedule:
+    seed: int
+    devices: list[Device]
+    faults: list[Fault]
+    usual: Conditions | None
+    """Every uplink's conditions throughout. They are mild, and excuse nothing."""
+
+    @classmethod
+    def draw(cls, seed: int) -> "Schedule":
+        random = Random(f"schedule {seed}")
+        fog, phones = random.choice([0, 1, 2, 3, 4, 6, 10]), random.randint(6, 24)
+        devices = [Device(f"f{n}", "fog", 5000) for n in range(fog)]
+        devices += [Device(f"p{n}", "phone", 200, n % 3 != 2) for n in range(phones)]
+        faults: list[Fault] = []
+        for _ in range(random.randint(1, 6)):
+            fault = _draw_fault(random, devices)
+            taken = {name for other in faults if fault.clashes(other) for name in other.names}
+            if names := tuple(name for name in fault.names if name not in taken):
+                faults.append(replace(fault, names=names))
+        usual = Conditions(duplication=0.1, reordering=0.1, straggle_s=0.03)
+        faults.sort(key=lambda fault: fault.at_s)
+        return cls(seed, devices, faults, random.choice([None, usual]))
+
+    def __str__(self) -> str:
+        fog = sum(device.kind == "fog" for device in self.devices)
+        head = f"schedule {self.seed}: {fog} fog boxes, {len(self.devices) - fog} phones"
+        return "\n".join([head + ", untidy links" * bool(self.usual), *map(str, self.faults)])
+
+    def play(
+        self,
+        folder: Path,
+        router: RouterFactory = Peer,
+        watch: Callable[[City], object] | None = None,
+    ) -> Path:
+        """Writes a world and its run into `folder`. Returns the run, ready for the checker."""
+
+        def script(city: City) -> None:
+            for device in city.network.devices:
+                device.conditions = self.usual
+            for fault in self.faults:
+                fault.inject(city, self.usual)
+            if watch is not None:
+                watch(city)
+
+        write_world(self.world(), folder / "world")
+        simulate(folder / "world", folder / "run", seed=self.seed, router=router, script=script)
+        _add_events(folder / "run", [event for fault in self.faults for event in fault.excuse()])
+        return folder / "run"
+
+    def world(self) -> World:
+        """Forty contexts, each known to a few devices, whose best changes as more trips come in."""
+        random = np.random.default_rng(self.seed)
+        segments = list(grid_city(12).segments.values())
+        roads = random.choice(len(segments), 40, replace=False)
+        seconds = max((fault.end_s for fault in self.faults), default=0.0) + CALM_S
+        asked = round(RATE * seconds)
+        questions = Questions(
+            at_s=np.arange(asked) / RATE,
+            device=random.integers(len(self.devices), size=asked, dtype=np.int32),
+            segment=random.choice(roads, asked),
+            weather=(random.random(asked) < 0.05).astype(np.uint8),
+            minute=np.full(asked, 8 * 60 + 10, np.int16),
+            actual_s=30 * random.lognormal(0, 0.2, asked),
+        )
+        starts = [*[np.nan] * 120, *random.uniform(0, seconds, 20)]
+        batches = [self._trips(random, roads, at_s) for at_s in starts]
+        events = sorted((e for fault in self.faults for e in fault.events()), key=lambda e: e.at_s)
+        return World(segments, self.devices, Observations.join(batches), questions, events)
+
+    def _trips(self, random: np.random.Generator, roads: Ints, at_s: float) -> Observations:
+        count = int(random.choice([2, 3, 5, 8, 12, 20, 40]))
+        return Observations(
+            at_s=at_s + np.arange(count) / 100,
+            device=np.full(count, random.integers(len(self.devices)), np.int32),
+            segment=np.full(count, random.choice(roads)),
+            weather=np.zeros(count, np.uint8),
+            time=np.full(count, _TODAY),
+            seconds=(30 * random.lognormal(0, 0.2, count)).round(2),
+        )
+
+
+def judge(run: Path) -> list[str]:
+    """All that is wrong with a schedule's run: broken promises, and failures to join or recover."""
+    report = check_run(run)
+    findings = {**report["warnings"]}
+    for promise in report["promises"].values():
+        findings |= promise
+    wrong = [
+        f"{name}: {finding['count']}, such as {finding['examples'][0]}"
+        for name, finding in findings.items()
+        if finding["count"]
+    ]
+    if unsettled := report["run"]["extra"]["unsettled"]:
+        wrong.append(f"unsettled: {unsettled} devices, before any fault")
+    last = slice(-round(CALM_S / 2), None)
+    good, answerable = (sum(report["per_second"][count][last]) for count in ("good", "answerable"))
+    if good < RECOVERED_SHARE * answerable:
+        wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
+    return wrong
+
+
+def _draw_fault(random: Random, devices: Sequence[Device]) -> Fault:
+    (kind,) = random.choices(list(_WEIGHTS), list(_WEIGHTS.values()))
+    # Half of all faults strike the first few devices, which are the seeds and the likely hubs.
+    pool = random.choice([devices, devices[: max(4, sum(d.kind == "fog" for d in devices))]])
+    for_s = random.choice([0.05, 0.5, 2, 6, 12, 30]) * random.uniform(0.7, 1.3)
+    if kind == "roam":  # a phone behind a NAT is found again when it next probes its links
+        pool, for_s = [d for d in devices if not d.dialable], IDLE_S + SWEEP_S
+    elif kind == "new_address":  # seeds keep theirs: with all of them moved, nobody could join
+        pool = devices[4:]
+    elif kind == "clock_step":
+        for_s = min(for_s, 2.0)
+    elif kind not in _EVENTS:  # too short for the checker to call the period stable
+        for_s = min(for_s, _UNSTABLE_S)
+    elif kind == "partition" and random.random() < 0.1:  # longer than a doubt lasts
+        for_s += 125
+    struck = random.sample(pool, random.choice([1, random.randint(1, max(1, len(pool) * 2 // 3))]))
+    at_s = round(random.uniform(1, FAULTS_S), 2)
+    return Fault(kind, at_s, round(for_s, 2), tuple(device.name for device in struck))
+
+
+def _add_events(run: Path, events: Sequence[Event]) -> None:
+    with (run / "events.csv").open(newline="", encoding="utf-8") as file:
+        header, *rows = csv.reader(file)
+    rows += [[f"{at_s:.6f}", action, " ".join(names)] for at_s, action, names in events]
+    rows.sort(key=lambda row: float(row[0]))
+    with (run / "events.csv").open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file, lineterminator="\n").writerows([header, *rows])

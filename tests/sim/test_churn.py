@@ -1,0 +1,16 @@
+"""The short form of `bench.churn`: 40 minutes, at five times the churn."""
+
+from bench.churn import GROWTH_ALLOWED, bytes_held, growth, sizes
+from tests.sim.town import town
+
+
+def test_a_node_s_state_levels_off_under_churn():
+    ratios = growth(list(sizes(minutes=40, phones=20, share_a_minute=0.25)))
+    assert max(ratios.values()) <= GROWTH_ALLOWED
+
+
+def test_the_measure_sees_a_leak_in_a_timer():
+    device = town(fog=1, phones=2).devices["f0"]
+    before, hoard = bytes_held(device.router), bytes(100_000)
+    device.agenda.at(device.agenda.now + 1e6, lambda: hoard)
+    assert 100_000 < bytes_held(device.router) - before < 101_000

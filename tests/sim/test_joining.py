@@ -1,0 +1,91 @@
+"""Nodes find each other, and find each other again, with no help."""
+
+import pytest
+from hivewise.routing.peer import Peer
+
+from hivewise.lab.sim.medium import NAT_EXPIRY_S
+from hivewise.lab.sim.story import Story
+from tests.sim.town import SPARE, named, road, survey, town
+
+
+def test_a_node_started_before_its_seed_is_not_ready_and_then_joins_unaided():
+    story = Story(Peer)
+    story.fog("seed", {SPARE: 0.8}, start=False)
+    story.phone("early", dialable=False)
+    story.run(60)
+    assert not story.status("early").ready
+    assert story.ask("early", SPARE).outcome.reason == "no_route"
+    story.start("seed")
+    story.run_until(lambda: story.status("early").ready, within_s=15)
+    assert story.ask("early", SPARE).node == "seed"
+
+
+def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved():
+    story = town(fog=6)
+    story.kill("f0", "f1", "f2")
+    story.run(20)
+    story.start("p5")
+    story.run_until(lambda: story.status("p5").ready, within_s=5)
+    assert survey(story, askers=["p5"]) >= 0.98
+    assert survey(story, experts=["p5"]) >= 0.98
+
+
+@pytest.mark.parametrize(
+    "inside",
+    [
+        pytest.param("f0 f3 p0 p1 p2 p3 p4 p5 p6 p7", id="halves"),
+        pytest.param("p5", id="one phone"),
+        pytest.param("f3", id="one fog box"),
+        pytest.param("f3 p0 p1 p2 p3 p4 p5 p6 p7 p8", id="no seed"),
+        pytest.param("p0 p1 p2 p3 p4 p5 p6 p7", id="no seed and no fog box"),
+    ],
+)
+def test_sides_merge_within_15_s_of_a_partition_ten_times_as_long_as_any_expiry(inside):
+    story, inside = town(), inside.split()
+    heal = story.partition(*inside)
+    story.run(1200)
+    heal()
+    story.run(15)
+    within = [name for name in inside if name[0] == "p"]
+    without = [name for name in named(story, "p") if name not in inside]
+    assert survey(story, askers=inside, experts=without) >= 0.98
+    assert survey(story, askers=without, experts=within) >= 0.98
+
+
+def test_a_newcomer_at_an_old_address_is_not_taken_for_the_node_that_moved():
+    story = town()
+    old_address = story.devices["f3"].address
+    story.kill("f3")
+    story.move("f3")
+    story.start("f3")
+    story.fog("newcomer", start=False)
+    story.move("newcomer", old_address)
+    story.start("newcomer")
+    story.run(15)
+    for name in named(story, "f")[:3]:
+        neighbours = story.status(name).neighbours
+        assert neighbours.count("f3") == neighbours.count("newcomer") == 1
+    assert survey(story) >= 0.98
+
+
+def test_a_newcomer_at_an_expert_s_old_address_inherits_none_of_its_offers():
+    story = town()
+    old_address = story.devices["p3"].address
+    story.move("p3")
+    story.phone("newcomer", start=False)
+    story.move("newcomer", old_address)
+    story.start("newcomer")
+    story.run(25)
+    asked = story.load(["p0", "p1", "p2"], [road("p3")], 20, 3)
+    assert {one.node for one in asked} == {"p3"}
+    assert not any("newcomer" in one.visits for one in asked)
+    assert not any("newcomer" in story.devices[f].router.entries().values() for f in story.devices)
+
+
+def test_an_expert_behind_a_nat_is_reached_after_any_idle_time():
+    story = town()
+    assert story.devices["p2"].nat is not None
+    for idle_s in (NAT_EXPIRY_S - 1, NAT_EXPIRY_S + 1, 10 * NAT_EXPIRY_S):
+        story.run(idle_s)
+        asked = story.ask("f0", road("p2"))
+        assert asked.node == "p2" and not asked.degraded

@@ -1,0 +1,205 @@
+"""Queries end once and in time, and tables learn the right lessons from what goes wrong."""
+
+import time
+from itertools import count
+
+import pytest
+from hivewise.routing.peer import Peer
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.routing.interface import MAX_HOP_LIMIT, MAX_NAME_BYTES
+from tests.sim.town import SPARE, named, road, shares, survey, town, visit_share
+
+PLAIN = {"lease_s": 0, "relay": False}
+"""Every question then goes from its asker through a fog box to an expert."""
+
+
+def favourite_hub(story, asker, context):
+    asked = story.load([asker], [context], 20, 2)
+    hub = max(named(story, "f"), key=lambda hub: visit_share(asked, hub))
+    assert visit_share(asked, hub) > 0.5
+    return hub
+
+
+@pytest.mark.parametrize("hop", [0, 1, -1], ids=["asker", "hub", "expert"])
+def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped(hop):
+    story = town(**PLAIN)
+    frozen = story.ask("p0", road("p4")).visits[hop]
+    asked = story.send("p0", road("p4"))
+    story.run_until(lambda: frozen in asked.visits, within_s=0.4, step_s=0.0005)
+    story.pause(frozen)
+    story.run(0.4)
+    assert asked.wait_s < 0.4
+    reply = asked.outcome
+    story.resume(frozen)
+    story.run(5)  # a second reply, or a second visit, would raise here
+    assert asked.outcome is reply
+    assert story.ask("p0", road("p4")).node == "p4"
+
+
+@pytest.mark.parametrize("lost", range(4))
+def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbour(lost):
+    story = town(links="none", **PLAIN)
+    story.run(30)
+    way = set(story.ask("p0", road("p4")).visits)
+    before = {name: set(story.status(name).neighbours) for name in way}
+    packets = count()
+    story.network.drops = lambda by, to, _: {by.name, to.name} <= way and next(packets) == lost
+    assert story.ask("p0", road("p4")).node == "p4"
+    assert next(packets) > lost
+    story.run(10)
+    assert all(before[name] <= set(story.status(name).neighbours) for name in way)
+
+
+def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back():
+    story = town(**PLAIN)
+    hub = favourite_hub(story, "p0", road("p4"))
+    story.pause(hub)
+    asked = story.load(["p0"], [road("p4")], 5, 4)
+    assert shares(asked[3:])["p4"] == 1
+    story.resume(hub)
+    story.load(["p0"], [road("p4")], 20, 20)
+    assert visit_share(story.load(["p0"], [road("p4")], 20, 5), hub) > 0.5
+
+
+@pytest.mark.parametrize("trouble", [{"delay_s": 0.13}, {"loss": 0.3}], ids=["slow", "lossy"])
+def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(trouble):
+    story = town(**PLAIN)
+    hub = favourite_hub(story, "p0", road("p4"))
+    story.impair(hub, **trouble)
+    story.load(["p0"], [road("p4")], 20, 5)
+    asked = story.load(["p0"], [road("p4")], 20, 10)
+    assert visit_share(asked, hub) < 0.2
+    assert shares(asked)["p4"] >= 0.95
+    story.impair(hub)
+    story.load(["p0"], [road("p4")], 20, 30)
+    assert visit_share(story.load(["p0"], [road("p4")], 20, 5), hub) > 0.5
+
+
+@pytest.mark.parametrize("trouble", [{"delay_s": 0.2}, {"loss": 0.4}], ids=["slow", "lossy"])
+def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(trouble):
+    story = town(**PLAIN)
+    story.publish("p3", {SPARE: 0.8})
+    story.publish("p4", {SPARE: 0.74})
+    story.run(3)
+    story.impair("p3", **trouble)
+    story.load(["p0", "p1"], [SPARE], 20, 5)
+    asked = story.load(["p0", "p1"], [SPARE], 20, 10)
+    assert shares(asked)[None] <= 0.02
+    assert visit_share(asked, "p3") < 0.3
+    story.impair("p3")
+    story.load(["p0", "p1"], [SPARE], 20, 30)
+    assert shares(story.load(["p0", "p1"], [SPARE], 20, 5))["p3"] > 0.8
+
+
+def test_tables_turn_to_rain_within_2_s():
+    story = town()
+    wet = story.context(100, weather="rain")
+    assert story.ask("p0", wet).node is None
+    story.publish("p5", {wet: 0.7})
+    story.run(2)
+    assert shares(story.load(named(story, "p"), [wet], 50, 1))["p5"] == 1
+
+
+def test_questions_that_nobody_can_answer_teach_the_tables_nothing():
+    story = town(**PLAIN)
+    phones = named(story, "p")
+    roads = [road(phone) for phone in phones]
+    before = story.load(phones, roads, 100, 5)
+    hopeless = story.load(phones, [SPARE], 1000, 10)
+    assert len(hopeless) == 10_000
+    assert all(one.outcome.answer is None and one.wait_s < 0.4 for one in hopeless)
+    after = story.load(phones, roads, 100, 5)
+    assert shares(after)[None] <= 0.01
+    assert sum(len(a.visits) for a in after) <= 1.05 * sum(len(a.visits) for a in before)
+
+
+def test_a_dead_end_is_left_by_another_neighbour_and_no_node_is_visited_twice():
+    story = town(**PLAIN)
+    hub = favourite_hub(story, "p0", road("p4"))
+    story.cut([hub], ["p4"])
+    story.cut(["p4"], [hub])
+    story.load(["p0"], [road("p4")], 10, 2)
+    asked = story.load(named(story, "p"), [road("p4")], 50, 4)
+    assert shares(asked)["p4"] >= 0.95
+    assert all(len(set(one.visits)) == len(one.visits) for one in asked)
+
+
+@pytest.mark.parametrize("hop_limit", range(4))
+def test_the_hop_limit_counts_every_attempt(hop_limit):
+    story = town(**PLAIN)
+    for expert in ("p3", "p4", "p5", "p6"):
+        story.publish(expert, {SPARE: 0.8})
+    story.run(3)
+    for expert in ("p3", "p4", "p5", "p6"):
+        story.models[expert].estimates.pop(SPARE)
+    asked = [story.send(name, SPARE, hop_limit=hop_limit) for name in ("p0", "p1", "p2", "f0")]
+    story.run(1)
+    assert max(len(one.visits) for one in asked) == hop_limit + 1
+    assert all(one.node is None for one in asked)
+
+
+def test_one_hot_question_is_spread_over_five_near_equal_experts():
+    story = town(**PLAIN)
+    experts = {"p3": 0.80, "p4": 0.79, "p5": 0.78, "p6": 0.77, "p7": 0.74}
+    for name, confidence in experts.items():
+        story.publish(name, {SPARE: confidence})
+    story.run(3)
+    story.served.clear()
+    askers = [name for name in named(story, "p") if name not in experts]
+    asked = story.load(askers, [SPARE], 600, 5)
+    assert shares(asked)[None] <= 0.01
+    assert max(shares(asked).values()) <= 0.4
+    assert max(story.served[name] for name in experts) <= 5 * 200
+
+
+def test_a_device_that_advertises_and_does_not_deliver_stops_attracting_queries():
+    story = town(**PLAIN)
+    story.publish("p3", {SPARE: 0.7})
+    askers = ["p0", "p1", "p2"]
+
+    def boast():
+        """Offer 0.95 afresh, and hold only 0.2 by the time that anyone asks."""
+        story.publish("p4", {SPARE: 0.95 + story.random.randrange(10) / 1000})
+        story.run(0.01)
+        story.models["p4"].publish({SPARE: 0.2})
+        return story.load(askers, [SPARE], 20, 2)
+
+    asked = [one for _ in range(15) for one in boast()]
+    assert visit_share(asked[:40], "p4") > 0
+    assert visit_share(asked[200:], "p4") < 0.1
+    assert shares(asked[200:])["p3"] >= 0.98
+
+
+def test_wall_clocks_that_are_wrong_or_step_back_change_nothing(monkeypatch):
+    def transcript():
+        story, said = town(), []
+        story.on_sent = lambda *sent: said.append(repr((story.now, sent)))
+        assert len({round(device.agenda.now) for device in story.devices.values()}) > 15
+        assert survey(story) >= 0.98
+        return said
+
+    usual = transcript()
+    true_time, steps = time.time, count()
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: true_time() + 3600 * (-1) ** next(steps))
+        patch.setattr(time, "time_ns", lambda: int(time.time() * 1e9))
+        stepped = transcript()
+    assert stepped == usual
+
+
+def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes():
+    """The simulated wire raises on any payload that would not fit."""
+    story = Story(Peer, city=grid_city(32))
+    known = [story.context(segment, hour) for segment in range(1024) for hour in range(24)]
+    names = [f"{n}".ljust(MAX_NAME_BYTES, "x") for n in range(6)]
+    story.fog(names[0], dict.fromkeys(known, 0.8))
+    for name in names[1:5]:
+        story.run(0.5)
+        story.fog(name)
+    story.phone(names[5])
+    story.settle()
+    story.run(5)
+    for context in story.random.sample(known, 50):
+        asked = story.ask(names[5], context, hop_limit=MAX_HOP_LIMIT, explain=True)
+        assert asked.node == names[0]

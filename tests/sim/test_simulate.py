@@ -1,0 +1,72 @@
+"""A simulated run is a complete run, and its seed decides all of it."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from hivewise.lab.check import check_run
+from hivewise.lab.generate import generate
+from hivewise.lab.sim.simulate import simulate
+from hivewise.lab.world import write_world
+
+SIMULATE = """
+import sys
+from pathlib import Path
+from hivewise.lab.sim.simulate import simulate
+simulate(Path(sys.argv[1]), Path(sys.argv[2]), seed=7, processes=int(sys.argv[3]))
+"""
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("world")
+    write_world(generate("blackout", devices=30, rate=40, seconds=20, fog=5, segments=200), folder)
+    return folder
+
+
+@pytest.fixture(scope="module")
+def run(world, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("run")
+    simulate(world, folder, seed=7)
+    return folder
+
+
+def rows(run):
+    records = (path for path in run.iterdir() if path.name not in ("report.json", "misses.csv"))
+    return {path.name: sorted(path.read_text().splitlines()) for path in records}
+
+
+def test_the_checker_finds_every_record_and_no_broken_promise(run):
+    report = check_run(run)
+    assert report["answered"] > 0 and report["unchecked"] == []
+    assert not any(report["violations"].values())
+
+
+@pytest.mark.parametrize("processes", [1, 2])
+def test_a_seed_gives_the_same_run_with_any_hash_seed_and_processes(
+    world, run, processes, tmp_path
+):
+    command = [sys.executable, "-c", SIMULATE, world, tmp_path, str(processes)]
+    subprocess.run(command, check=True, env=os.environ | {"PYTHONHASHSEED": str(processes)})
+    assert rows(tmp_path) == rows(run)
+
+
+def test_another_seed_gives_another_run(world, run, tmp_path):
+    simulate(world, tmp_path, seed=8)
+    assert rows(tmp_path)["replies.csv"] != rows(run)["replies.csv"]
+
+
+def test_a_failure_in_one_shard_stops_them_all_and_is_reported(world, tmp_path):
+    def script(city):
+        if city.seeds[0] in city.disks:
+            city.at(0.5, lambda: 1 / 0)
+
+    with pytest.raises(RuntimeError, match="ZeroDivisionError"):
+        simulate(world, tmp_path, processes=2, script=script)
+
+
+def test_an_earlier_run_is_never_overwritten(world, run):
+    with pytest.raises(ValueError, match="not empty"):
+        simulate(world, run)
