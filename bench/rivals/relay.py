@@ -274,7 +274,8 @@ class Relay(ABC, Generic[L]):
 
     def dial_a_seed(self) -> None:
         settings = self.host.settings
-        if seeds := [seed for seed in settings.seeds if seed != settings.address]:
+        linked = {link.session.address for link in self.endpoint.links.values()}
+        if seeds := [s for s in settings.seeds if s != settings.address and s not in linked]:
             self.endpoint.dial(self.host.random.choice(seeds))
 
     def drained(self) -> bool:

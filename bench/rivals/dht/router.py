@@ -38,7 +38,7 @@ for _package in ("kademlia", "rpcudp"):
 
 @dataclass(frozen=True)
 class Tuning:
-    replicas: int = 3
+    replicas: int = 20
     """Kademlia's k."""
     alpha: int = 1
     timeout_s: float = 0.1

@@ -1,7 +1,8 @@
 """Growth by popularity and similarity: each newcomer draws the nodes that it attaches to.
 
 The chance of a node is capacity x degree ** `preference` / distance between the two nodes'
-knowledge. Hubs, the nodes of much capacity, also attach to each other, as Gnutella's do.
+knowledge. Fog boxes are hubs, and also attach to each other, as Gnutella's ultrapeers do.
+A phone's first link goes to a hub.
 """
 
 from collections.abc import Callable
@@ -19,11 +20,11 @@ from hivewise.links.wire import Address, Session
 from hivewise.model.citymap import ZONE_M
 from hivewise.routing.interface import Host
 
-HUB_CAPACITY: Final = 500
 HUB_LINKS: Final = 32
 SIMILAR_CARDS: Final = 8
 ROUND_S: Final = 0.5
-HUB_GOSSIP_ROUNDS: Final = 4
+GOSSIP_ROUNDS: Final = 4
+JOIN_ROUNDS: Final = 20
 
 
 class Card(msgspec.Struct, frozen=True, array_like=True):
@@ -32,10 +33,7 @@ class Card(msgspec.Struct, frozen=True, array_like=True):
     capacity: int
     degree: int
     centre: tuple[float, float]
-
-    @property
-    def hub(self) -> bool:
-        return self.capacity >= HUB_CAPACITY
+    hub: bool
 
 
 class Meet(Message, tag=10):
@@ -81,7 +79,8 @@ class Overlay:
         attached: Callable[[Neighbour], None],
     ) -> None:
         settings = relay.host.settings
-        self.card = Card(settings.name, settings.address, settings.capacity, 0, _centre(relay.host))
+        centre, hub = _centre(relay.host), settings.kind == "fog"
+        self.card = Card(settings.name, settings.address, settings.capacity, 0, centre, hub)
         self.neighbours: dict[str, Neighbour] = {}
         self._relay, self._random = relay, relay.host.random
         self._degree, self._preference, self._attached = degree, preference, attached
@@ -94,9 +93,14 @@ class Overlay:
     def complete(self) -> bool:
         return not self._candidates or not self._vacancies()
 
+    def _hubs(self) -> list[Neighbour]:
+        return [link for link in self.neighbours.values() if link.card and link.card.hub]
+
     def _vacancies(self) -> int:
         wanted = HUB_LINKS if self.card.hub else self._degree
-        return max(0, wanted - sum(link.chosen for link in self.neighbours.values()))
+        vacancies = wanted - sum(link.chosen for link in self.neighbours.values())
+        lacks_hub = not self._hubs() and any(card.hub for card in self._candidates.values())
+        return max(int(lacks_hub), vacancies)
 
     def _round(self) -> None:
         relay = self._relay
@@ -111,21 +115,21 @@ class Overlay:
 
     def _attach_more(self) -> None:
         hub, vacancies = self.card.hub, self._vacancies()
-        links = [
-            link for link in self._relay.endpoint.links.values() if not hub or link.session.dialled
-        ]
-        if not links and not self._candidates:
+        gossips = self._rounds % GOSSIP_ROUNDS == 1
+        # Nodes that start together may have met only each other, so each looks again for a hub.
+        adrift = not self.neighbours or (not self._hubs() and self._rounds < JOIN_ROUNDS)
+        if adrift and gossips:
             self._relay.dial_a_seed()
-        if not vacancies:
-            return
-        for _ in range(min(vacancies if hub else 1, len(self._candidates))):
+        for _ in range(min(vacancies if hub else min(vacancies, 1), len(self._candidates))):
             self._draw()
-        informants = [n for n in self.neighbours.values() if not hub or (n.card and n.card.hub)]
-        if informants and not (hub and self._rounds % HUB_GOSSIP_ROUNDS):
+        informants = self._hubs() if hub else list(self.neighbours.values())
+        if informants and (vacancies or adrift) and (gossips or not hub):
             self._random.choice(informants).send(Meet(self.card.centre))
 
     def _draw(self) -> None:
         cards = list(self._candidates.values())
+        if not self._hubs():
+            cards = [card for card in cards if card.hub] or cards
         [card] = self._random.choices(cards, [self._attraction(card) for card in cards])
         del self._candidates[card.name]
         if link := self._relay.endpoint.links.get(card.name):

@@ -25,7 +25,7 @@ FORGET_S: Final = 10.0
 class Tuning:
     degree: int = 3
     """The links that a phone makes."""
-    preference: float = 1.0
+    preference: float = 0.5
     """The power of a node's degree in its chance of being attached to."""
     grain: Grain = "context"
     """Of summaries between hubs."""
@@ -175,5 +175,14 @@ class Textbook(Relay[Neighbour]):
         return Status(ready, settled, "hub" if self._hub else "leaf", neighbours)
 
     def entries(self) -> dict[Context, str]:
-        offered = self._offers.by_context
-        return {context: max(offers, key=offers.__getitem__) for context, offers in offered.items()}
+        """The contexts for which it would ask a neighbour directly, and whom."""
+        entries = {}
+        for context, offers in self._offers.by_context.items():
+            cell = cell_of(context, self._grain, self.host.city)
+            promise = max([link.reach.get(cell, 0) for link in self._guides], default=0)
+            name = max(offers, key=offers.__getitem__)
+            estimate = self.host.model.estimates.get(context)
+            own = 1000 * estimate.confidence if estimate else 0
+            if offers[name] >= max(promise * self._tuning.discount, own):
+                entries[context] = name
+        return entries

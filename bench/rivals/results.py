@@ -1,0 +1,68 @@
+"""One line of JSON for each run of a comparison: enough for its tables and plots, and no more."""
+
+from collections.abc import Iterable
+from itertools import takewhile
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+RESULTS: Final = Path(__file__).parents[1] / "results" / "compare.jsonl"
+FORMAT: Final = 1
+PROBE_EVERY_S: Final = 10
+HOLDS: Final = 0.95
+"""The good share at which a design counts as carrying a rate."""
+
+
+class Result(msgspec.Struct, omit_defaults=True):
+    format: int
+    design: str
+    scenario: str
+    rate: int
+    devices: int
+    seconds: int
+    seed: int
+    cpus: int
+    good: float
+    worst_5s: float
+    p50_ms: int
+    p99_ms: int
+    load_ratio: float
+    """The most that a node served in one second, over its capacity."""
+    busiest: int
+    """The most that a node served in one second."""
+    top1: float
+    """The busiest 1% of the nodes' share of all queries served."""
+    cores: float
+    """Used by the nodes and the load generators."""
+    broken: list[str] = []
+    step_s: int = 0
+    shares: list[int] = []
+    """The good share in each `step_s`, in thousandths."""
+    wrong: list[int] = []
+    """The share of wrong entries in use, in thousandths, every `PROBE_EVERY_S`."""
+    frozen: list[int] = []
+    """The same for tables frozen at the start."""
+    degrees: list[tuple[int, int, int, int]] = []
+    """For each band of degree: its least degree, its nodes, their mean and highest mean load."""
+
+    @property
+    def key(self) -> tuple[int, str, str, int]:
+        return self.devices, self.scenario, self.design, self.rate
+
+
+def read_results(path: Path) -> list[Result]:
+    return msgspec.json.Decoder(Result).decode_lines(path.read_bytes()) if path.exists() else []
+
+
+def store(result: Result, path: Path) -> None:
+    """Replaces the earlier result of the same run, and keeps all others."""
+    results = {old.key: old for old in read_results(path)} | {result.key: result}
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(msgspec.json.Encoder().encode_lines([results[k] for k in sorted(results)]))
+
+
+def highest_rate(ladder: Iterable[Result]) -> int | None:
+    """The highest rate that holds, as do all that were measured below it."""
+    held = takewhile(lambda result: result.good >= HOLDS, sorted(ladder, key=lambda r: r.rate))
+    return max((result.rate for result in held), default=None)
