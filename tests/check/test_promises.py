@@ -168,3 +168,11 @@ def test_labels_do_not_excuse_poor_answers_in_a_stable_period(run):
     for step in range(100):
         run.ask(70 + step / 100, *((worse, "busy") if step < 11 else (best,)))
     assert faults(run.check()) == {"poor_stable_period": 1}
+
+
+def test_a_power_cut_excuses_no_loss_unless_the_machine_never_returns(run):
+    for name in "bc":
+        run.observe(name, 1, at_s=1, kept=False)
+    report = run.check(end_s=30, outages=[Outage(["b"], 4, 10), Outage(["c"], 4, 30)])
+    assert faults(report) == {"lost": 1}
+    assert "acknowledged by b" in render(report)

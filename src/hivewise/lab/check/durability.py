@@ -23,7 +23,7 @@ def check(run: Run, observed: Observed) -> Findings:
     disks = disks.with_columns(device=run.devices(disks["device"], "disks.csv"))
     gone = observed.acks.join(disks, on=["device", "id"], how="anti", maintain_order="left")
     devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
-    destroyed = [name for outage in run.info.outages for name in outage.devices]
+    destroyed = [name for o in run.info.outages if o.to_s >= run.end_s for name in o.devices]
     excused = run.timeline.next_wipe(devices, at_s) < inf
     excused |= np.isin(devices, run.devices(pl.Series(destroyed, dtype=pl.String)))
 
@@ -46,7 +46,7 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
     delay_s = take(offers.at_s[rows], first, inf) - at_s
     limit_s = at_s + OFFER_WITHIN_S
     undisturbed = (run.timeline.running_since(devices, at_s, limit_s) < inf) & (limit_s < run.end_s)
-    judged = undisturbed & (stored >= ENOUGH)
+    judged = undisturbed & (stored >= ENOUGH) & ~observed.has_absurd(holdings)
     waits_s = delay_s[judged & (delay_s < inf)].clip(min=0)
     late = found(
         judged & (delay_s > OFFER_WITHIN_S),

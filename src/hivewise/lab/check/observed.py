@@ -3,13 +3,15 @@
 from typing import Final
 
 import numpy as np
+import polars as pl
 
-from hivewise.lab.check.lookup import History
+from hivewise.lab.check.lookup import Bools, History
 from hivewise.lab.check.run import CONTEXT_COLUMNS, Run
 from hivewise.lab.world import Floats, Ints
 
 ENOUGH: Final = 3
 """Observations that it takes to publish a context, or to move it."""
+_ABSURD_RATIO: Final = 5
 _SAME_COMMIT_S: Final = 0.25
 """A publication may be recorded this long before the acknowledgement of what went into it."""
 
@@ -22,6 +24,7 @@ class Observed:
             rows.device.astype(np.int64), run.contexts(rows.segment, rows.slots()), due_s
         )
         self._due = History(holdings, due_s)
+        self._trips = pl.DataFrame({"holding": holdings, "seconds": rows.seconds})
 
         acks = run.read("acks.csv", {"at_s": float, "device": str, "id": str, **CONTEXT_COLUMNS})
         devices, contexts = (
@@ -36,6 +39,12 @@ class Observed:
         )
         """Without the repeats that a retry brings."""
         self._acked = History(self.acks["holding"].to_numpy(), self.acks["at_s"].to_numpy())
+
+    def has_absurd(self, holdings: Ints) -> Bools:
+        """Where trips differ so much that some may not count toward publishing."""
+        ratio = pl.col("seconds").max() / pl.col("seconds").min()
+        spreads = self._trips.group_by("holding").agg(absurd=ratio > _ABSURD_RATIO)
+        return np.isin(holdings, spreads.filter("absurd")["holding"].to_numpy())
 
     def at_least(self, holdings: Ints, at_s: Floats) -> Ints:
         """The history, and what had been acknowledged."""
