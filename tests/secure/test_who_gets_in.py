@@ -98,6 +98,7 @@ def test_revoking_ends_that_devices_sessions_and_no_others(network, authority, p
         session.send(b"still here")
     network.run(1)
     assert [(each.losses, each.payloads) for each in fog.inboxes] == [(1, []), (0, [b"still here"])]
+    assert [node.inboxes[0].losses for node in (phone, bystander)] == [1, 0]
 
 
 @pytest.mark.parametrize("after_s", [0.1, 0.14, 0.16])
@@ -191,8 +192,8 @@ def test_replacing_the_authority_loses_no_payload(network, authority, tmp_path):
             sessions[-1].send(b"query")
             sessions.append(network.link(phone, fog)[0])
     assert [inbox.payloads for inbox in fog.inboxes] == [[b"query"]] * 6 + [[]]
-    # Only the sessions in which the phone showed its old certificate have ended.
-    assert [inbox.losses for inbox in fog.inboxes] == [1, 1, 1, 0, 0, 0, 0]
+    # Only the sessions in which one end showed its old certificate have ended.
+    assert [inbox.losses for inbox in fog.inboxes] == [1, 1, 1, 1, 0, 0, 0]
 
 
 def conversation(network, phone, fog):

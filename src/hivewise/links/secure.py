@@ -13,7 +13,7 @@ from cryptography.exceptions import InvalidTag
 from hivewise.links.agenda import Agenda
 from hivewise.links.certs import CertificateError, Credentials, Fault, Identity
 from hivewise.links.handshake import HEADER_BYTES, MAGIC, VERSION, Answerer, Dial, Kind
-from hivewise.links.session import HEADER, MAX_SENT, NONCE_END, SecureSession, Send
+from hivewise.links.session import FAREWELL, HEADER, MAX_SENT, NONCE_END, SecureSession, Send
 from hivewise.links.tls import Secrets, Tls, make_context
 from hivewise.links.wire import MAX_PACKET, Address, Listener
 
@@ -86,6 +86,8 @@ class SecureWire:
         if number == session.newest + 1:
             session.newest = number
             session.address = address
+        elif number == FAREWELL:
+            return session.end(tell_peer=False)
         elif not session.admit_out_of_order(number, address):
             return self.count("replayed", address)
         receiver = session.receiver
@@ -189,12 +191,9 @@ class SecureWire:
             # A certificate that was valid once is "not yet" so only if our clock has fallen back.
             if fault is not None and fault is not Fault.NOT_YET_VALID:
                 self.count(fault.name.lower(), session.address, session.name)
-            elif session.sent < MAX_SENT:
-                continue
-            receiver = session.receiver
-            session.close()
-            if receiver is not None:
-                receiver.lost()
+                session.end(tell_peer=True)
+            elif session.sent >= MAX_SENT:
+                session.end(tell_peer=True)
 
     def _may_log(self, topic: str) -> bool:
         if self.agenda.now - self._logged_at.get(topic, -inf) < LOG_EVERY_S:

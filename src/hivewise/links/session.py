@@ -19,6 +19,8 @@ WINDOW: Final = 1024
 """A packet may be overtaken by this many, less one, and still be delivered."""
 MAX_SENT: Final = 1 << 31
 """Half of the packet numbers: the wire retires a session long before they could run out."""
+FAREWELL: Final = 0
+"""The number of the packet that says that the wire has ended the session."""
 
 _pack = HEADER.pack
 
@@ -82,6 +84,16 @@ class SecureSession:
             del self._sessions[self.id]
         self._send = _send_nothing
         self.receiver = None
+
+    def end(self, *, tell_peer: bool) -> None:
+        """Close on the wire's own decision. A peer that is told can dial again at once."""
+        if tell_peer:
+            header = _pack(self._far_id, FAREWELL)
+            self._send(header + self.cipher.encrypt(header + NONCE_END, b"", None), self.address)
+        receiver = self.receiver
+        self.close()
+        if receiver is not None:
+            receiver.lost()
 
     def admit_out_of_order(self, number: int, address: Address) -> bool:
         """Whether an authentic packet that is not the next in turn is here for the first time."""

@@ -1,0 +1,186 @@
+"""Runs the commands of docs/operating.md, with a folder and a loopback address for each machine."""
+
+import json
+import re
+import shlex
+import shutil
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+GUIDE = Path(__file__).parents[2] / "docs" / "operating.md"
+PROGRAMS = Path(sys.executable).parent
+ADDRESSES = {"admin": "127.0.0.5", "fog-a": "127.0.0.2", "fog-b": "127.0.0.3", "van-1": "127.0.0.4"}
+NODES = ("fog-a", "fog-b", "van-1")
+STAND_INS = """
+scp() { cp "$@"; }
+chown() { test -e "${@: -1}"; }
+hostname() { echo "$MACHINE"; }
+"""
+
+pytestmark = pytest.mark.skipif(
+    sys.platform != "linux" or not all(map(shutil.which, ["bash", "curl", "openssl"])),
+    reason="the guide is for Linux, with curl and openssl",
+)
+
+
+def free_port(kind):
+    with socket.socket(type=kind) as probe:
+        probe.bind(("127.0.0.2", 0))
+        return str(probe.getsockname()[1])
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 60
+    while not (result := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    return result
+
+
+class Machines:
+    def __init__(self, root):
+        self.root, self.services = root, {}
+        self.ports = {
+            "7400": free_port(socket.SOCK_DGRAM),
+            "7401": free_port(socket.SOCK_STREAM),
+            "7443": free_port(socket.SOCK_STREAM),
+        }
+        for name in ADDRESSES:
+            (root / name / "etc/systemd/system").mkdir(parents=True)
+        sections = re.split(r"^## (.*)\n", GUIDE.read_text(), flags=re.M)[1:]
+        self.unread = dict(zip(sections[::2], sections[1::2], strict=True))
+
+    def follow(self, heading):
+        """Returns what the section's last block printed."""
+        blocks = re.findall(r"```sh\n# on (.*?)\n(.*?)```", self.unread.pop(heading), flags=re.S)
+        outputs = [self.run(name, text) for names, text in blocks for name in names.split(", ")]
+        return outputs[-1]
+
+    def run(self, name, script):
+        output = ""
+        for part in re.split(r"^(systemctl .*)\n", self.localise(name, script), flags=re.M):
+            if part.startswith("systemctl"):
+                self.restart(name)
+                continue
+            command = ["bash", "-euc", STAND_INS + part]
+            done = subprocess.run(command, capture_output=True, text=True, **self.shell(name))
+            assert done.returncode == 0, f"{name}: {part}\n{done.stdout}{done.stderr}"
+            output += done.stdout
+        return output
+
+    def localise(self, name, script):
+        script = re.sub(r":(7400|7401|7443)\b", lambda port: f":{self.ports[port[1]]}", script)
+        script = re.sub(r"127\.0\.0\.1|0\.0\.0\.0", ADDRESSES[name], script)
+        script = script.replace("192.0.2.1", ADDRESSES["fog-a"])
+        script = script.replace("192.0.2.2", ADDRESSES["fog-b"])
+        script = re.sub(
+            r"(?:([$\w-]+):)?/(etc|var)/",
+            lambda path: f"{self.root}/{path[1] or name}/{path[2]}/",
+            script,
+        )
+        return script.replace("/opt/hivewise/bin", str(PROGRAMS))
+
+    def shell(self, name):
+        home = self.root / name
+        variables = {
+            "PATH": f"{PROGRAMS}:/usr/local/bin:/usr/bin:/bin",
+            "HOME": str(home),
+            "MACHINE": name,
+            "HIVEWISE_CONFIG": str(home / "etc/hivewise/hivewise.toml"),
+        }
+        return {"cwd": home, "env": variables}
+
+    def restart(self, name):
+        if name in self.services:
+            self.services[name].terminate()
+            assert self.services[name].wait(60) == 0
+        unit = (self.root / name / "etc/systemd/system/hivewise.service").read_text()
+        command = shlex.split(re.search(r"ExecStart=(.*)", unit)[1])
+        with (self.root / name / "journal").open("a") as log:
+            self.services[name] = subprocess.Popen(command, stderr=log, **self.shell(name))
+
+    def log(self, name):
+        return (self.root / name / "journal").read_text()
+
+    def get(self, name, path):
+        token = (self.root / name / "var/lib/hivewise/token").read_text().strip()
+        url = f"http://{ADDRESSES[name]}:{self.ports['7401']}{path}"
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            return reply.read().decode()
+
+    def ask(self, name, segment=8812):
+        return json.loads(self.get(name, f"/v1/ask?segment={segment}&time=08:10&weather=rain"))
+
+    def neighbours(self, name):
+        return set(json.loads(self.get(name, "/v1/status"))["neighbours"])
+
+    def expiry(self, name):
+        gauge = r"^hivewise_certificate_expiry_timestamp_seconds (.*)"
+        return float(re.search(gauge, self.get(name, "/metrics"), flags=re.M)[1])
+
+    def hear_from_the_van(self, segment=8812):
+        eventually(lambda: all(self.ask(name, segment).get("node") == "van-1" for name in NODES))
+
+
+@pytest.fixture
+def machines(tmp_path):
+    machines = Machines(tmp_path)
+    yield machines
+    for name, service in machines.services.items():
+        service.kill()
+        service.wait()
+        print(f"{name}:\n{machines.log(name)}")
+
+
+def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(machines):
+    del machines.unread["Install"]
+    for heading in ("Create the authority", "Enrol the devices", "Configure", "Run under systemd"):
+        machines.follow(heading)
+    assert not list((machines.root / "admin").rglob("device.key"))
+    example = re.search(r"```python\n(.*?)```", GUIDE.read_text(), flags=re.S)[1]
+    assert "d-81f3" in machines.run(
+        "admin", f"python -c {shlex.quote(example)}; hivewise ca show ca"
+    )
+
+    assert "van-1" in machines.follow("Get an answer")
+    assert machines.ask("fog-b")["seconds"] == pytest.approx(62, abs=2)
+
+    before = machines.expiry("van-1")
+    machines.follow("Renew a certificate")
+    assert machines.expiry("van-1") > before + 360 * 86_400
+
+    machines.follow("Restart or upgrade, one node at a time")
+    machines.hear_from_the_van()
+
+    machines.follow("Update the map")
+    machines.run("van-1", "sed s/^8812/8814/ trips.csv > new.csv; hivewise observe new.csv")
+    machines.hear_from_the_van(8814)
+
+    assert json.loads(machines.follow("Serve apps that run no node"))["node"] == "van-1"
+
+    machines.follow("Replace the authority")
+    machines.hear_from_the_van()
+    assert not any("trusted authority" in machines.log(name) for name in NODES)
+
+    machines.run(
+        "fog-b", "sed s/^8812/8813/ ../van-1/trips.csv > own.csv; hivewise observe own.csv"
+    )
+    eventually(lambda: machines.ask("van-1", 8813).get("node") == "fog-b")
+    machines.follow("Revoke a device")
+    assert (machines.neighbours("fog-a"), machines.neighbours("fog-b")) == ({"fog-b"}, {"fog-a"})
+    eventually(lambda: machines.ask("van-1", 8813)["outcome"] == "refusal")
+    eventually(lambda: machines.ask("fog-a")["outcome"] == "refusal")
+    eventually(lambda: "it is revoked" in machines.log("van-1"))
+    eventually(lambda: not machines.neighbours("van-1"))
+
+    metrics = machines.get("fog-a", "/metrics")
+    assert all(name in metrics for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]))
+    assert list(machines.unread) == ["Watch it"]
+    assert not any("Traceback" in machines.log(name) for name in NODES)
