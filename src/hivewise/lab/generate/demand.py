@@ -39,9 +39,8 @@ class Demand:
     def __init__(self, roads: Roads, history: Observations, rng: Generator) -> None:
         self._roads = len(roads)
         days = history.time.astype("datetime64[D]")
-        by_id = np.argsort(roads.ids)
         keys = Topics(
-            by_id[np.searchsorted(roads.ids[by_id], history.segment)],
+            roads.numbered(history.segment),
             (history.time - days).astype(np.int64) // 3600,
             history.weather.astype(np.int64),
         ).keys()

@@ -49,6 +49,11 @@ class Roads:
     def __len__(self) -> int:
         return len(self.ids)
 
+    def numbered(self, segments: Ints) -> Ints:
+        """The roads that have these segment ids."""
+        by_id = np.argsort(self.ids)
+        return by_id[np.searchsorted(self.ids[by_id], segments)]
+
     def routes_to(self, places: Ints, origins: Ints, rng: Generator) -> Routes:
         """From each origin to its place. A longer route than `MAX_LEGS` is cut short."""
         return self._walk(self.tail, self.head, places, origins, rng)

@@ -1,0 +1,50 @@
+"""Where to draw things. A world gives only the midpoints of roads, and no device's position."""
+
+from typing import Any
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.linalg import lsqr
+
+from hivewise.lab.generate.roads import Roads
+from hivewise.lab.world import Floats, World
+
+
+class Layout:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._roads = Roads(world.segments)
+        self.device_xy = self._place_devices()
+
+    def drawing(self) -> dict[str, Any]:
+        """Segment ids go as text, since JavaScript would round a long one."""
+        world, roads, junctions = self._world, self._roads, self._place_junctions()
+        lines = np.hstack([junctions[roads.tail], junctions[roads.head]]).round().tolist()
+        return {
+            "roads": [
+                {"id": str(segment.segment), "line": line}
+                for segment, line in zip(world.segments, lines, strict=True)
+            ],
+            "devices": [
+                {"name": device.name, "kind": device.kind, "capacity": device.capacity, "at": xy}
+                for device, xy in zip(world.devices, self.device_xy.round().tolist(), strict=True)
+            ],
+        }
+
+    def _place_junctions(self) -> Floats:
+        """The smallest moves from the first guess that put each midpoint between its two ends."""
+        roads = self._roads
+        cells = np.tile(np.arange(len(roads)), 2), np.append(roads.tail, roads.head)
+        halves = csr_array((np.full(2 * len(roads), 0.5), cells))
+        error = roads.xy - halves @ roads.junction_xy
+        moves = np.stack([lsqr(halves, axis, damp=0.2)[0] for axis in error.T], axis=1)
+        return np.asarray(roads.junction_xy + moves)
+
+    def _place_devices(self) -> Floats:
+        """A device stands on the road of its first observation, or else on any road."""
+        roads, seen = self._roads, self._world.observations
+        rng = np.random.default_rng(0)
+        road = rng.integers(len(roads), size=len(self._world.devices))
+        devices, first = np.unique(seen.device, return_index=True)
+        road[devices] = roads.numbered(seen.segment[first])
+        return np.asarray(roads.xy[road] + rng.normal(0, 15, (len(road), 2)))

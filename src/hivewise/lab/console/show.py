@@ -1,0 +1,214 @@
+"""The show behind the page: a background load, its score each second, and the buttons' effects."""
+
+import asyncio
+import time
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import cycle
+from typing import Any, Final, Literal, TypeAlias
+
+import numpy as np
+
+from hivewise.api.errors import BadRequest, HivewiseError
+from hivewise.api.questions import DEADLINE_MS, time_of_day
+from hivewise.api.replies import Reply
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.console.layout import Layout
+from hivewise.lab.console.survey import Survey
+from hivewise.model.context import WEATHERS, Context, Weather, context_of, slot_of
+from hivewise.model.posterior import STEP
+
+Button: TypeAlias = Literal["rain", "kill", "restart", "partition", "heal"]
+
+HISTORY_S: Final = 90
+WATCHED_S: Final = 5.0
+"""The load stops this long after the last browser has gone."""
+_TICKS_A_SECOND: Final = 20
+_RATE_A_DEVICE: Final = 5
+_MAX_RATE: Final = 500
+_SHOWN_PATHS: Final = 10
+_CUT_SHARE: Final = 0.3
+
+
+@dataclass
+class _Tally:
+    answerable: int = 0
+    good: int = 0
+    degraded: int = 0
+    waits_ms: list[float] = field(default_factory=list)
+    paths: deque[list[str]] = field(default_factory=partial(deque, maxlen=_SHOWN_PATHS))
+
+
+class Show:
+    def __init__(self, cluster: Cluster, layout: Layout, survey: Survey) -> None:
+        self._cluster, self._world, self._survey = cluster, cluster.world, survey
+        self._rng = np.random.default_rng()
+        self._rows = cycle(range(len(self._world.questions)))
+        self._seen = self._world.observations.by_device(len(self._world.devices))
+        west = np.argsort(layout.device_xy[:, 0])[: round(_CUT_SHARE * len(layout.device_xy))]
+        self._west = {self._world.devices[device].name for device in west}
+        self._raining = self._parted = False
+        self._killed: list[str] = []
+        self._tally = _Tally()
+        self._paths: list[list[str]] = []
+        self._seconds: deque[dict[str, Any]] = deque(maxlen=HISTORY_S)
+        self._pressed: list[str] = []
+        self._watched = asyncio.Event()
+        self._watched_until = 0.0
+        self._one_press = asyncio.Lock()
+
+    async def run(self) -> None:
+        while True:
+            await self._watched.wait()
+            await self._survey.refresh_all()
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._keep_asking())
+                group.create_task(self._keep_scoring())
+            self._watched.clear()
+
+    def state(self, clock: str, weather: Weather) -> dict[str, Any]:
+        """All that changes on the page, with how well each road is known at this time."""
+        self._watched_until = time.monotonic() + WATCHED_S
+        self._watched.set()
+        world, survey, running = self._world, self._survey, self._cluster.running
+        index_of, hubs = world.index_of, survey.hubs()
+        slot = slot_of(world.days, time_of_day(clock).hour, weather)
+        links = {
+            tuple(sorted((index_of[name], index_of[other])))
+            for name in running & survey.statuses.keys()
+            for other in survey.statuses[name].neighbours
+            if other in running
+        }
+        return {
+            "devices": [
+                "hub" if d.name in hubs else "leaf" if d.name in running else "down"
+                for d in world.devices
+            ],
+            "links": list(links),
+            "cut": [index_of[name] for name in self._west] if self._parted else [],
+            "known": [survey.best(context_of(s.segment, slot), running) for s in world.segments],
+            "raining": self._raining,
+            "killed": self._killed,
+            "seconds": list(self._seconds),
+            "paths": self._paths,
+        }
+
+    async def ask(self, segment: int, clock: str, weather: Weather) -> dict[str, Any]:
+        """Asks from a random phone, and scores the reply as the background load's are."""
+        if segment not in self._world.city.segments:
+            raise BadRequest(f"segment {segment} is not on the map")
+        if not (askers := self._askers()):
+            raise BadRequest("no device is running")
+        asker, started = askers[self._rng.integers(len(askers))], time.monotonic()
+        best = self._best(asker, self._context(segment, time_of_day(clock).hour, weather))
+        reply = await self._survey.clients[asker].ask(segment, clock, weather, explain=True)
+        wait_ms = round((time.monotonic() - started) * 1000)
+        return {"asker": asker, "reply": reply, "wait_ms": wait_ms, "best": best}
+
+    async def press(self, button: Button) -> None:
+        async with self._one_press:
+            if note := await self._act(button):
+                self._pressed.append(note)
+
+    async def _act(self, button: Button) -> str | None:
+        """Returns a note for the plots, or None if there was nothing to do."""
+        cluster = self._cluster
+        if button == "rain":
+            self._raining = not self._raining
+            return "rain" if self._raining else "dry"
+        if button == "kill" and (hubs := self._survey.hubs()):
+            busiest = max(hubs, key=lambda name: hubs[name].gauges.get("demand_per_second", 0))
+            await cluster.apply("kill", [busiest])
+            self._killed.append(busiest)
+            return f"kill {busiest}"
+        if button == "restart" and self._killed:
+            await cluster.apply("start", self._killed)
+            self._killed = []
+            return "restart"
+        if button == ("heal" if self._parted else "partition"):
+            await cluster.apply("heal" if self._parted else "partition", sorted(self._west))
+            self._parted = not self._parted
+            return button
+        return None
+
+    # The background load
+
+    async def _keep_asking(self) -> None:
+        """Goes round the world's own questions."""
+        questions = self._world.questions
+        rate = min(_MAX_RATE, _RATE_A_DEVICE * len(self._world.devices), len(questions))
+        while time.monotonic() < self._watched_until:
+            askers = self._askers()
+            for _ in range(self._rng.poisson(rate / _TICKS_A_SECOND) if askers else 0):
+                row, asker = next(self._rows), askers[self._rng.integers(len(askers))]
+                segment, hour = int(questions.segment[row]), int(questions.minute[row]) // 60
+                weather = "rain" if self._raining else WEATHERS[int(questions.weather[row])]
+                context = self._context(segment, hour, weather)
+                best = self._best(asker, context)
+                done = partial(self._score, asker, context, best, time.monotonic())
+                self._survey.clients[asker].submit(segment, f"{hour:02}:00", weather, done)
+            await asyncio.sleep(1 / _TICKS_A_SECOND)
+
+    def _score(self, asker: str, context: Context, best: float, due: float, reply: Reply) -> None:
+        tally, wait_ms = self._tally, (time.monotonic() - due) * 1000
+        tally.waits_ms.append(wait_ms)
+        tally.degraded += bool(reply.degraded)
+        if len(reply.path) > 1:
+            tally.paths.append(reply.path)
+        if best := min(best, self._best(asker, context)):
+            tally.answerable += 1
+            tally.good += wait_ms <= DEADLINE_MS and (reply.confidence or 0) >= 0.9 * best
+
+    async def _keep_scoring(self) -> None:
+        while (started := time.monotonic()) < self._watched_until:
+            await asyncio.gather(
+                asyncio.sleep(1), self._survey.refresh_some(), self._drive_in_rain()
+            )
+            tally, self._tally = self._tally, _Tally()
+            loads = [s.gauges.get("demand_per_second", 0) for s in self._survey.hubs().values()]
+            waits_ms = np.percentile(tally.waits_ms, [50, 99]).tolist() if tally.waits_ms else None
+            self._seconds.append(
+                {
+                    "rate": len(tally.waits_ms) / (time.monotonic() - started),
+                    "good": tally.good / tally.answerable if tally.answerable else None,
+                    "degraded": tally.degraded / max(1, len(tally.waits_ms)),
+                    "waits_ms": waits_ms,
+                    "loads": [max(loads), sum(loads) / len(loads)] if loads else None,
+                    "note": ", ".join(self._pressed),
+                }
+            )
+            self._paths, self._pressed = list(tally.paths), []
+
+    async def _drive_in_rain(self) -> None:
+        """One phone reports enough wet trips on some of its roads to change what it offers."""
+        if not (self._raining and (askers := self._askers())):
+            return
+        name = askers[self._rng.integers(len(askers))]
+        rows = self._rng.permutation(self._seen[self._world.index_of[name]])[:60]
+        if not len(dry := self._world.observations[np.repeat(rows, STEP)]):
+            return
+        wet = replace(
+            dry,
+            time=np.datetime64(self._world.today) + (dry.time - dry.time.astype("datetime64[D]")),
+            weather=np.full_like(dry.weather, WEATHERS.index("rain")),
+            seconds=dry.seconds * self._rng.lognormal(0.15, 0.15, len(dry)),
+        )
+        with suppress(HivewiseError, ValueError):
+            await self._survey.clients[name].observe(wet.records())
+            await self._survey.refresh(name)
+
+    def _askers(self) -> list[str]:
+        running, nodes = self._cluster.running, self._cluster.nodes
+        return [name for name in running if nodes[name].kind == "phone"] or list(running)
+
+    def _context(self, segment: int, hour: int, weather: Weather) -> Context:
+        return context_of(segment, slot_of(self._world.days, hour, weather))
+
+    def _best(self, asker: str, context: Context) -> float:
+        """The best offer of a running device on the asker's side of the partition."""
+        reachable = self._cluster.running
+        if self._parted:
+            reachable = reachable & self._west if asker in self._west else reachable - self._west
+        return self._survey.best(context, reachable)
