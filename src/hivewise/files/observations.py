@@ -27,7 +27,7 @@ COLUMNS: Final = ("segment", "time", "weather", "seconds")
 _WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
 _MAX_LINE_CHARS: Final = 1 << 20
-_OBJECT: Final = msgspec.json.Decoder(dict[str, Any])
+_OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=str)  # keeps a long id exact
 
 
 def read_observations(
@@ -46,7 +46,7 @@ def read_observations(
         rows = _json_rows(path, on_error)
     else:
         rows = read_table(path, COLUMNS, ["id"], on_error)
-    seen: dict[str, int] = {}
+    seen: dict[int, int] = {}  # by hash, which is half the memory of the names
     for line, cells in rows:
         try:
             o = _observation(cells, city, zone, None)
@@ -56,12 +56,10 @@ def read_observations(
         # Time comes first, so that a file in time order fills the store's index in order.
         name = f"{o.time.isoformat()}/{o.segment}/{o.weather[0]}/{o.seconds}"
         if cells[4]:
-            name = f"{name}/{crc32(cells[4].encode()):08x}"
-        elif repeats := seen.get(name, 0):
-            seen[name] += 1
-            name = f"{name}#{repeats}"
+            name = f"{name}/x{crc32(cells[4].encode()):08x}"
         else:
-            seen[name] = 1
+            times = seen[hash(name)] = seen.get(hash(name), 0) + 1
+            name = f"{name}/{times}"
         yield Observation(o.segment, o.time, o.weather, o.seconds, name)
 
 

@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
-from itertools import islice
+from itertools import chain, islice
 from math import isfinite
 from pathlib import Path
 from typing import Final, NoReturn, TextIO
@@ -15,7 +15,9 @@ from typing import Final, NoReturn, TextIO
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _DECIMAL_COMMA: Final = re.compile(r"[-+]?\d+,\d+")
-_THOUSANDS_OR_DECIMALS: Final = re.compile(r"[-+]?[1-9]\d{0,2},\d{3}")
+_THOUSANDS_OR_DECIMALS: Final = re.compile(r"[-+]?[1-9]\d{0,2}([.,])\d{3}")
+_SURELY_DECIMALS: Final = re.compile(r"(?<![\d:.,])\d+([.,])(?:\d\d?|\d{4,})(?![\d.,])")
+_SAMPLE_LINES: Final = 1000
 _GROUPED: Final = re.compile(r"[-+]?[1-9]\d{0,2}([,.' \xa0\u202f])\d{3}(\1\d{3})*(?!\1)([.,]\d+)?")
 _WHOLE: Final = re.compile(r"([-+]?\d+)[.,]0{1,2}")
 
@@ -67,30 +69,62 @@ def read_table(
             raise FileError(path, above, f"two columns are named {twice[0]}")
         columns = [header.index(name) if name in header else -1 for name in names]
         needed = 1 + max(columns[: len(required)])
-        reader = csv.reader(text, delimiter=delimiter, skipinitialspace=True)
-        line = above + 1
-        try:
-            for row in reader:
-                first, line = line, above + reader.line_num + 1
-                if not "".join(row).strip() or row[0].startswith("#"):
-                    continue
+        sample = list(islice(text, _SAMPLE_LINES))
+        marks = set(_SURELY_DECIMALS.findall("".join(sample)))
+        for line, row in _records(path, chain(sample, text), delimiter, above):
+            if row[0].startswith("#") and (len(row) != width or row[0].startswith("# ")):
+                continue  # a comment, where #N/A is a bad cell
+            try:
                 if len(row) != width:
                     if len(row) < needed or "".join(row[width:]).strip():
-                        cause = f"{len(row)} cells, but the header has {width}"
-                        on_error(FileError(path, first, cause))
-                        continue
+                        raise ValueError(f"the header has {width} cells, but this row {len(row)}")
                     row += [""] * (width - len(row))
                 row.append("")  # column -1
                 cells = [row[column].strip() for column in columns]
-                if cells[0].lower() != names[0] or list(map(column_name, cells[:2])) != names[:2]:
-                    yield first, cells  # unless it is the header again, as in joined files
-        except csv.Error as error:
-            raise FileError(path, line, f"{error}; is a quote left open?") from None
+                if delimiter != ",":
+                    cells = [_settled(cell, marks, delimiter) for cell in cells]
+            except ValueError as error:
+                on_error(FileError(path, line, str(error)))
+                continue
+            if cells[0].lower() != names[0] or list(map(column_name, cells[:2])) != names[:2]:
+                yield line, cells  # unless it is the header again, as in joined files
+
+
+def _records(
+    path: Path, lines: Iterator[str], delimiter: str, above: int
+) -> Iterator[tuple[int, list[str]]]:
+    """The rows that are not empty, each with the line on which it begins."""
+    # Unless it is strict, a quote left open silently swallows every row after it.
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    line = above + 1
+    try:
+        for row in reader:
+            if "".join(row).strip():
+                yield line, row
+            line = above + reader.line_num + 1
+    except csv.Error as error:
+        raise FileError(path, line, f"{error}; is a quote misplaced or left open?") from None
+
+
+def _settled(cell: str, marks: set[str], delimiter: str) -> str:
+    """Reads 1.250 or 1,250 by the decimal mark that the file's other numbers use."""
+    if not (match := _THOUSANDS_OR_DECIMALS.fullmatch(cell)):
+        return cell
+    if len(marks) == 1:
+        return cell.replace(match[1], "." if match[1] in marks else "")
+    if delimiter == ";":  # the delimiter of countries that write either way
+        raise ValueError(_ambiguous(cell))
+    return cell
+
+
+def _ambiguous(text: str) -> str:
+    whole, decimal = re.sub("[.,]", "", text), text.replace(",", ".")
+    return f"{text!r} is ambiguous; write {whole} or {decimal}0"
 
 
 def _find_header(path: Path, text: TextIO, required: Sequence[str]) -> tuple[int, str, list[str]]:
     """The first line that names every required column decides the delimiter."""
-    nearest, missing = None, list(required)
+    line, nearest, missing = 0, None, list(required)
     for line, content in enumerate(islice(text, _MAX_TITLE_LINES), 1):
         for delimiter in _DELIMITERS:
             cells = next(csv.reader([content[:65536]], delimiter=delimiter, skipinitialspace=True))
@@ -100,6 +134,8 @@ def _find_header(path: Path, text: TextIO, required: Sequence[str]) -> tuple[int
                 return line, delimiter, header
             if len(absent) < len(missing):
                 nearest, missing = line, absent
+    if not line:
+        raise FileError(path, None, "the file is empty")
     cause = f"no column named {', '.join(missing)}; the header must name {', '.join(required)}"
     raise FileError(path, nearest, cause)
 
@@ -123,8 +159,7 @@ def number(text: str, name: str) -> float:
 
 def _local_number(text: str, name: str) -> float:
     if _THOUSANDS_OR_DECIMALS.fullmatch(text):
-        either = f"{text.replace(',', '')} or {text.replace(',', '.')}"
-        raise ValueError(f"{name} {text!r} is ambiguous; write {either}")
+        raise ValueError(f"{name} {_ambiguous(text)}")
     if not _DECIMAL_COMMA.fullmatch(text):
         if not (grouped := _GROUPED.fullmatch(text)):
             raise ValueError(f"{name} {text[:40]!r} is not a number" if text else f"no {name}")

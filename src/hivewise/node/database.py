@@ -53,15 +53,15 @@ class Database:
                 _create(self.path)
             self.connection = _connect(self.path)
 
-    def select(self, sql: str, *values: object) -> Iterator[Row]:
+    def select(self, sql: str, *values: object) -> list[Row]:
         with _explained(self.path):
-            yield from self.connection.execute(sql, values)
+            return self.connection.execute(sql, values).fetchall()
 
-    def where_in(self, sql: str, values: Sequence[object]) -> Iterator[Row]:
-        """Runs a statement that ends in `IN`, for any number of values."""
+    def where_in(self, sql: str, values: Sequence[object], *others: object) -> Iterator[Row]:
+        """Runs a statement that ends in `IN`, for any number of values. `others` come before."""
         for start in range(0, len(values), _ROWS_A_STATEMENT):
             some = values[start : start + _ROWS_A_STATEMENT]
-            yield from self.select(f"{sql} ({','.join('?' * len(some))})", *some)
+            yield from self.select(f"{sql} ({','.join('?' * len(some))})", *others, *some)
 
     def put(self, table: str, rows: Sequence[Row]) -> None:
         for start in range(0, len(rows), _ROWS_A_STATEMENT):

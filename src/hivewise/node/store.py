@@ -69,7 +69,7 @@ class Store:
                 context_of(segment, slot): _CELL.decode(cell)
                 for segment, slot, cell in self._database.select("SELECT * FROM cells")
             }
-        self.count: int = next(self._database.select("SELECT count(*) FROM observations"))[0]
+        self.count: int = self._database.select("SELECT count(*) FROM observations")[0][0]
         """How many observations are stored. Like the properties, safe to read from any thread."""
         private = privacy(self._city, state.areas, state.sharing)
         self._model = Model(state.today, state.version, cells, private)
@@ -169,7 +169,7 @@ class Store:
         return len(erased), publication
 
     def get(self, key: str) -> bytes | None:
-        rows = list(self._database.select("SELECT value FROM settings WHERE key = ?", key))
+        rows = self._database.select("SELECT value FROM settings WHERE key = ?", key)
         return rows[0][0] if rows else None
 
     def put(self, key: str, value: bytes) -> None:
@@ -187,24 +187,18 @@ class Store:
         since: datetime | None,
         until: datetime | None,
     ) -> list[Row]:
-        sql = f"SELECT rowid, {_TRIP} FROM observations"
-        rows = (
-            self._database.select(sql)
-            if ids is None
-            else self._database.where_in(f"{sql} WHERE id IN", list(set(ids)))
-        )
-        places = None if segments is None else set(segments)
-        first, end = (since or datetime.min).isoformat(), until and until.isoformat()
-        return [
-            row
-            for row in rows
-            if (places is None or row[1] in places)
-            and first <= row[3]
-            and (not end or row[3] < end)
-        ]
+        sql = f"SELECT rowid, {_TRIP} FROM observations WHERE time >= ? AND time < ?"
+        period = (since or datetime.min).isoformat(), (until or datetime.max).isoformat()
+        if ids is not None:
+            rows = self._database.where_in(f"{sql} AND id IN", list(set(ids)), *period)
+            places = None if segments is None else set(segments)
+            return [row for row in rows if places is None or row[1] in places]
+        if segments is not None:
+            return [*self._database.where_in(f"{sql} AND segment IN", list(set(segments)), *period)]
+        return self._database.select(sql, *period)
 
     def _unspent(self, rows: list[Row]) -> list[Sample]:
-        if list(self._database.select("SELECT 1 FROM spent LIMIT 1")):
+        if self._database.select("SELECT 1 FROM spent LIMIT 1"):
             prints = [_fingerprint(row) for row in rows]
             found = self._database.where_in("SELECT * FROM spent WHERE fingerprint IN", prints)
             spent = {fingerprint for (fingerprint,) in found}

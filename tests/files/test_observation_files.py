@@ -1,0 +1,175 @@
+"""Files are read as people save them, and what cannot be read is named."""
+
+import gzip
+import time
+from datetime import datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hivewise.files.observations import parse_observation, read_observations
+from hivewise.files.table import FileError
+from hivewise.files.times import city_time
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import describe_slot, split
+
+ZONE = ZoneInfo("Europe/Copenhagen")
+LONG_ID = 2**53 + 1
+CITY = CityMap(Segment(n, 0, 1, 0, 0, 100, 10) for n in (8812, LONG_ID))
+HEADER = "segment,time,weather,seconds\n"
+ROW = "8812,2027-01-04T08:10:00,rain,61.5\n"
+PLAIN = f"{HEADER}{ROW}{LONG_ID},2027-01-04T17:40:00,clear,1250\n"
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(content, name="trips.csv", **options):
+        path = tmp_path / name
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        return list(read_observations(path, CITY, ZONE, **options))
+
+    return read
+
+
+SAME = {
+    "windows.csv": "\ufeff" + PLAIN.replace("\n", "\r\n"),
+    "packed.csv.gz": gzip.compress(PLAIN.encode()),
+    "tabs.tsv": PLAIN.replace(",", "\t"),
+    "joined.csv": f"My trips\n\n{PLAIN.replace(ROW, ROW + HEADER)},,,\n# exported today\n",
+    "shuffled.csv": 'Seconds, Note, WEATHER, Segment, Time\n61.5,"a,\nb", Rain, 8812.0,'
+    f'2027/01/04 8:10 AM\n"1,250.0",,CLEAR,{LONG_ID},"Jan 4, 2027 5:40 PM"\n',
+    "danish.csv": "segment;time;weather;seconds\n8.812;04.01.2027 08:10;rain;61,5\n"
+    f"{LONG_ID};04.01.2027 17:40;clear;1.250\n",
+    "offsets.jsonl": '{"Segment":"8812","time":"2027-01-04T07:10Z","weather":"rain","seconds":61.5}'
+    f'\n\n{{"segment":{LONG_ID}.0,"time":"2027-01-04 11:40:00 -0500","weather":"clear",'
+    '"seconds":1250,"id":null}',
+}
+
+
+@pytest.mark.parametrize("name", SAME)
+def test_the_same_trips_are_the_same_observations_however_they_were_saved(read, name):
+    plain = read(PLAIN)
+    assert [(o.segment, o.time.hour, o.seconds) for o in plain] == [
+        (8812, 8, 61.5),
+        (LONG_ID, 17, 1250),
+    ]
+    assert read(SAME[name], name) == plain
+
+
+def test_true_repeats_count_and_a_longer_export_adds_only_what_is_new(read):
+    first, longer = ({o.id for o in read(text)} for text in (HEADER + ROW * 2, PLAIN + ROW * 2))
+    assert (len(first), len(longer)) == (2, 4) and first < longer
+
+
+def test_a_files_own_ids_tell_rows_apart_but_cannot_clash_with_another_files(read):
+    one = read(f"id,{HEADER}1,{ROW}1,{ROW}2,{ROW}")
+    other = read(f"id,{HEADER}1,{ROW.replace('61.5', '70')}")
+    assert one[0].id == one[1].id and len({o.id for o in one + other}) == 3
+
+
+@pytest.mark.parametrize(
+    ("row", "cause"),
+    [
+        ("77,2027-01-04T08:10,rain,60", "segment 77 is not among the 2 on this device's map"),
+        ("#N/A,2027-01-04T08:10,rain,60", "segment '#N/A' is not a whole number"),
+        ("9.0072E+15,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),
+        ("8812,2027-01-04T08:10,rainy,60", "clear, rain, snow, fog (did you mean rain?)"),
+        ("8812,2027-01-04T25:35,rain,60", "hour must be in 0..23"),
+        ("8812,2027-01-04,rain,60", "not a date and a time of day"),
+        ("8812,04/01/2027 08:10,rain,60", "ambiguous"),
+        ("8812,0001-01-01T00:00+14:00,rain,60", "out of range"),
+        ('8812,2027-01-04T08:10,rain,"1,250"', "ambiguous; write 1250 or 1.2500"),
+        ("8812,2027-01-04T08:10,rain,61,5", "the header has 4 cells, but this row 5"),
+        ("8812,2027-01-04T08:10,rain,nan", "seconds 'nan' is not a number"),
+        ("8812,2027-01-04T08:10,rain,0", "seconds must be from"),
+        ("8812,2027-01-04T08:10,rain,", "no seconds"),
+    ],
+)
+def test_a_bad_row_is_named_by_line_and_cause_and_costs_no_other(read, row, cause):
+    errors = []
+    assert len(read(f"{HEADER}{ROW}\n{row}\n{ROW}", on_error=errors.append)) == 2
+    (error,) = errors
+    assert "trips.csv, line 4: " in str(error) and cause in error.cause
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "cause"),
+    [
+        ("a.csv", "", "empty"),
+        ("a.csv", "segment,time,seconds\n", "line 1: no column named weather"),
+        ("a.csv", "seconds," + PLAIN, "two columns are named seconds"),
+        ("a.csv", PLAIN.encode("utf-16"), "not UTF-8"),
+        ("a.csv", f'note,{HEADER}"oops,{ROW},{ROW}', "line 2: .*quote"),
+        ("a.csv", "segment;time;weather;seconds\n8812;2027-01-04T08:10;rain;1.250", "ambiguous"),
+        ("a.csv.gz", gzip.compress(PLAIN.encode())[:-12], "not a complete gzip file"),
+        ("a.json", "[\n{}\n]", "one object on each line"),
+        ("a.jsonl", '\n{"segment": 8812,\n', "line 2"),
+        ("a.jsonl", '{"segment": true}', "segment must be a number or a string"),
+    ],
+)
+def test_a_bad_file_is_refused_with_the_cause(read, name, content, cause):
+    with pytest.raises(FileError, match=cause):
+        read(content, name)
+
+
+@pytest.fixture(params=["UTC", "America/Los_Angeles", "Asia/Kolkata"])
+def machine_zone(request):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TZ", request.param)
+        time.tzset()
+        yield
+    time.tzset()
+
+
+@pytest.mark.usefixtures("machine_zone")
+@pytest.mark.parametrize(
+    ("written", "days", "hour"),
+    [
+        ("2027-01-04T08:10:00", "weekday", 8),
+        ("2027-01-04T08:59:59.999", "weekday", 8),
+        ("2027-01-04T07:10:00Z", "weekday", 8),
+        ("2027-07-05T06:10:00Z", "weekday", 8),
+        ("2027-01-08T23:30:00Z", "weekend", 0),  # already Saturday in the city
+        ("2027-03-28T00:59:00Z", "weekend", 1),  # the clocks go forward
+        ("2027-03-28T01:00:00Z", "weekend", 3),
+        ("2027-03-28T08:10:00", "weekend", 8),
+        ("2027-10-31T00:30:00Z", "weekend", 2),  # the clocks go back
+        ("2027-10-31T01:30:00Z", "weekend", 2),
+        ("2027-10-31T07:10:00Z", "weekend", 8),
+    ],
+)
+def test_a_time_lands_in_the_citys_hour_whatever_the_machines_zone(written, days, hour):
+    fields = {"segment": 8812, "time": written, "weather": "fog", "seconds": 60, "id": "mine"}
+    observation = parse_observation(fields, CITY, ZONE)
+    assert describe_slot(split(observation.context)[1]) == (days, hour, "fog")
+    assert observation.id == "mine"
+
+
+@settings(derandomize=True, database=None, deadline=None, max_examples=200)
+@given(
+    st.datetimes(datetime(1990, 1, 1), datetime(2090, 1, 1)),
+    st.sampled_from(["%Y-%m-%d %H:%M", "%d.%m.%Y %H:%M", "%a, %d %b %Y %I:%M %p", "%Y%m%dT%H%M"]),
+)
+def test_a_written_time_reads_back(when, layout):
+    assert city_time(when.strftime(layout), ZONE) == when.replace(second=0, microsecond=0)
+
+
+@settings(derandomize=True, database=None, deadline=None, max_examples=300)
+@given(
+    st.sampled_from(["segment", "time", "weather", "seconds", "id"]),
+    st.text()
+    | st.text("0123456789-:.,T +ZAPM")
+    | st.floats()
+    | st.integers()
+    | st.lists(st.none()),
+)
+def test_any_value_gives_an_observation_or_a_value_error(name, value):
+    fields = {"segment": 8812, "time": "2027-01-04T08:10", "weather": "fog", "seconds": 60}
+    try:
+        observation = parse_observation(fields | {name: value}, CITY, ZONE)
+    except ValueError as error:
+        assert name in str(error)
+    else:
+        assert observation.segment in CITY.segments and 0 < observation.seconds <= 86_400

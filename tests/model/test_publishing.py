@@ -1,0 +1,145 @@
+"""Nothing that is published gives away one observation."""
+
+from datetime import date, timedelta
+from math import log
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hivewise.model.context import context_of
+from hivewise.model.posterior import absorb
+from hivewise.model.publishing import Model
+
+TODAY = date(2027, 1, 4)
+DAY = TODAY.toordinal()
+ROAD, OTHER = context_of(1, 32), context_of(2, 32)
+
+seeded = settings(derandomize=True, database=None, deadline=None, max_examples=150)
+samples = st.tuples(
+    st.sampled_from([ROAD, OTHER]),
+    st.integers(DAY - 400, DAY + 5) | st.integers(1, date.max.toordinal()),
+    st.floats(30, 120) | st.floats(0.001, 86_400),
+)
+
+
+def model_of(*seconds):
+    return Model.from_history([(ROAD, DAY, s) for s in seconds], TODAY)
+
+
+def learn(model, *seconds, context=ROAD, day=DAY):
+    publication = model.learn([(context, day, s) for s in seconds], model.version + 1)
+    model.apply(publication)
+    return publication.estimates
+
+
+def test_one_trip_is_revealed_neither_alone_nor_by_the_difference_that_it_makes():
+    model = model_of(137.31)
+    assert (model.version, model.estimates) == (0, {})
+    assert not learn(model, 120)
+    assert learn(model, 110)[ROAD].count == 3
+
+    before = model.snapshot()
+    assert not learn(model, 173.77)
+    assert not learn(model, 115)
+    assert (model.version, model.estimates) == (before.version, before.estimates)
+    assert learn(model, 125)[ROAD].count == 6
+
+
+def test_an_absurd_observation_does_not_make_up_the_numbers():
+    model = model_of(60, 62, 6000)
+    assert not model.estimates
+    assert learn(model, 58)[ROAD].count == 3
+    assert not learn(model, 61, 1, 7000)
+
+
+def test_a_fresh_trip_does_not_stand_out_among_old_ones():
+    def step(fresh_s, old_s):
+        trips = [(ROAD, DAY, fresh_s), (ROAD, DAY - 900, old_s), (ROAD, DAY - 901, 60.0)]
+        return Model.from_history(trips, TODAY).estimates
+
+    assert step(fresh_s=75.0, old_s=50.0) == step(fresh_s=50.0, old_s=75.0)
+
+
+def test_published_values_are_rounded():
+    assert model_of(52.01, 60, 71).estimates == model_of(52.02, 60, 71).estimates
+
+
+def test_fading_tells_nothing_more_about_the_trips():
+    one, other = model_of(52.01, 60, 71, 64, 58, 66), model_of(52.02, 60, 71, 64, 58, 66)
+    first = one.estimates[ROAD]
+    for age in range(1, 200):
+        before = one.estimates[ROAD]
+        for model in (one, other):
+            model.apply(model.review(TODAY + timedelta(age), age + 1))
+        now = one.estimates[ROAD]
+        assert one.estimates == other.estimates
+        assert (now.seconds, now.low_s, now.variance) == (
+            first.seconds,
+            first.low_s,
+            first.variance,
+        )
+        assert now.confidence <= before.confidence
+    assert one.estimates[ROAD].confidence < 0.7 * first.confidence
+
+
+def test_nothing_unpublished_flows_into_another_context():
+    plain, secretive = Model(TODAY), Model(TODAY, private=lambda segment: segment == 2)
+    assert not learn(secretive, *[30, 60, 120] * 10, context=OTHER)
+    assert not learn(secretive, 20, 90, context=context_of(3, 32))
+    assert learn(secretive, 55, 60, 65) == learn(plain, 55, 60, 65)
+
+
+def test_a_step_moves_no_other_context():
+    model = model_of(55, 60, 65)
+    assert list(learn(model, *[30, 60, 120] * 10, context=OTHER)) == [OTHER]
+    assert not model.review(TODAY, 99).estimates
+
+
+def test_a_model_changes_only_when_a_publication_is_applied():
+    model = model_of(55, 60)
+    publication = model.learn([(ROAD, DAY, 65.0)], 7)
+    assert (model.version, model.estimates) == (0, {})
+    assert model.learn([(ROAD, DAY, 65.0)], 7) == publication
+
+
+def test_a_slimmed_model_learns_the_same():
+    history = [(c, DAY, s) for c in (ROAD, OTHER) for s in (50.0, 60.0, 75.0)]
+    whole, slim = Model.from_history(history, TODAY), Model.from_history(history, TODAY)
+    slim.keep_learning({ROAD})
+    assert learn(slim, 61, 62, 63) == learn(whole, 61, 62, 63)
+    assert (slim.estimates, list(slim.cells)) == (whole.estimates, [ROAD])
+
+
+@seeded
+@given(st.lists(st.lists(samples, max_size=5), max_size=20))
+def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
+    model, given_so_far = Model(TODAY), []
+    for version, batch in enumerate(batches, 1):
+        before = model.snapshot()
+        model.apply(model.learn(batch, version))
+        given_so_far += batch
+        assert (model.version != before.version) == (model.estimates != before.estimates)
+        for context, new in model.estimates.items():
+            old = before.estimates.get(context)
+            assert new == old or new.count >= (old.count if old else 0) + 3
+            assert new.count <= sum(sample[0] == context for sample in given_so_far)
+            assert 0 < new.low_s < new.seconds < new.high_s
+            assert 0 < new.confidence == round(new.confidence, 3) < 1
+    assert Model(TODAY, model.version, dict(model.cells)).estimates == model.estimates
+
+
+@seeded
+@given(st.lists(st.floats(40, 160), min_size=3, max_size=5), st.integers(0, 300))
+def test_each_observation_in_a_step_really_counts(seconds, age):
+    """Moving any one of them moves the mean, so the mean alone pins none of them down."""
+    before = model_of(*[58, 60, 62] * 3).cells[ROAD]
+
+    def mean(values):
+        return absorb(before.evidence, [(DAY - age, log(v)) for v in values], before.prior).mean
+
+    shifts = [
+        mean([*seconds[:i], seconds[i] * 1.1, *seconds[i + 1 :]]) - mean(seconds)
+        for i in range(len(seconds))
+    ]
+    assert min(shifts) >= 0.29 * max(shifts) > 0
+    assert max(shifts) < log(1.1) / 3

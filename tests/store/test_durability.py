@@ -1,0 +1,181 @@
+"""An acknowledged observation stays, once; and a version never names two models."""
+
+import resource
+import shutil
+import sqlite3
+from contextlib import closing, contextmanager
+from datetime import date
+
+import pytest
+
+from hivewise.model.citymap import CityMap
+from hivewise.model.observation import Observation
+from hivewise.model.publishing import Model
+from hivewise.node import store as store_module
+from hivewise.node.database import FILE_NAME
+from hivewise.node.store import (
+    Receipt,
+    StoreDamaged,
+    StoreError,
+    StoreUnwritable,
+    stored_ids,
+    write_history,
+)
+from tests.store.trips import MORNING, ROAD, add, trip
+
+TODAY = MORNING.date()
+
+
+@contextmanager
+def files_limited_to(size):
+    """The kernel refuses to write past this offset, part of the way through a write if need be."""
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+def test_every_commit_is_synced_before_it_returns(start):
+    for _ in ("new", "existing"):
+        setting = start()._database.connection.execute
+        assert setting("PRAGMA synchronous").fetchone() == (2,)  # FULL
+        assert setting("PRAGMA journal_mode").fetchone() == ("wal",)
+
+
+def test_a_power_cut_at_any_point_of_a_write_keeps_all_that_was_acknowledged(start, tmp_path):
+    store, data, log = start(), tmp_path / "data", f"{FILE_NAME}-wal"
+    acknowledged = [((data / log).stat().st_size, set(), {})]
+    for batch in range(4):
+        add(store, 50 + batch, 60 + batch)
+        synced = (data / log).stat().st_size
+        acknowledged.append((synced, stored_ids(data), store.snapshot().estimates))
+    assert [len(ids) for _, ids, _ in acknowledged] == [0, 2, 4, 6, 8]
+    database, written = (data / FILE_NAME).read_bytes(), (data / log).read_bytes()
+
+    for cut in [*range(acknowledged[0][0], len(written), 2060), len(written)]:
+        after = tmp_path / f"cut-{cut}"
+        after.mkdir()
+        (after / FILE_NAME).write_bytes(database)
+        (after / log).write_bytes(written[:cut].ljust(len(written), b"\0"))
+        _, ids, estimates = [state for state in acknowledged if state[0] <= cut][-1]
+        if (restarted := start(after)).count > len(ids):  # only zeros of the next commit were lost
+            _, ids, estimates = next(state for state in acknowledged if state[0] > cut)
+        assert (stored_ids(after), restarted.snapshot().estimates) == (ids, estimates)
+
+
+def test_a_restart_brings_back_the_same_model_and_takes_no_smaller_step(start):
+    store = start()
+    add(store, 55, 60, 65)
+    add(store, 70)
+    before, store = store.snapshot(), start()
+    after = store.snapshot()
+    assert (after.version, after.estimates, store.count) == (before.version, before.estimates, 4)
+    assert not add(store, 71)
+    assert add(store, 72)[ROAD].count == 6
+
+
+def test_a_retry_is_harmless_and_each_batch_of_a_commit_has_its_own_receipt(start):
+    start().add([[trip(55), trip(60)]])
+    store = start()
+    clash = [trip(80), trip(81, id=trip(55).id)]
+    receipts, publication = store.add([[trip(55), trip(65), trip(65)], clash, [trip(65)], []])
+    assert receipts == [Receipt(1, 2), Receipt(0, 0, trip(55).id), Receipt(0, 1), Receipt(0, 0)]
+    assert store.count == publication.estimates[ROAD].count == 3
+
+
+def test_observations_without_ids_all_count(start):
+    nameless = Observation(1, MORNING, "rain", 60)
+    assert start().add([[nameless] * 2, [nameless]])[1].estimates[ROAD].count == 3
+
+
+def test_a_full_disk_refuses_and_then_recovers(start, tmp_path):
+    store, many = start(), range(100, 2100)
+    add(store, 55, 60, 65)
+    before = store.snapshot()
+    with files_limited_to((tmp_path / "data" / f"{FILE_NAME}-wal").stat().st_size + 10_000):
+        with pytest.raises(StoreUnwritable, match="the disk is full"):
+            add(store, *many)
+        assert (store.count, store.snapshot().estimates) == (3, before.estimates)
+    shutil.copytree(tmp_path / "data", tmp_path / "crashed")  # with the half-written commit
+    assert add(store, *many)
+    assert start().count == 2003
+    assert start(tmp_path / "crashed").snapshot().estimates == before.estimates
+
+
+def test_a_start_that_a_full_disk_cut_short_does_not_block_the_next(start):
+    with files_limited_to(5000), pytest.raises(StoreUnwritable):
+        start()
+    assert add(start(), 55, 60, 65)
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda content: b"",
+        lambda content: content[: len(content) // 2],
+        lambda content: b"not a database" * 400,
+        lambda content: content[:8192] + b"\xa5" * 4096 + content[12288:],
+    ],
+    ids=["emptied", "truncated", "overwritten", "one bad page"],
+)
+def test_a_damaged_store_is_reported_and_left_as_it_is(start, tmp_path, city, spoil):
+    write_history(tmp_path / "data", city, TODAY, [trip(s) for s in range(50, 500)])
+    path = tmp_path / "data" / FILE_NAME
+    path.write_bytes(spoilt := spoil(path.read_bytes()))
+    with pytest.raises(StoreDamaged, match=f"{path} is damaged"):
+        start()
+    assert path.read_bytes() == spoilt
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [("PRAGMA user_version = 2", "has format 2"), ("UPDATE cells SET cell = x'c1'", "damaged")],
+)
+def test_a_store_that_this_release_cannot_read_is_refused(start, tmp_path, city, change, message):
+    write_history(tmp_path / "data", city, TODAY, [trip(60)])
+    with closing(sqlite3.connect(tmp_path / "data" / FILE_NAME)) as connection:
+        connection.executescript(change)
+    with pytest.raises(StoreError, match=message):
+        start()
+
+
+@pytest.mark.parametrize("clock_works", [True, False])
+def test_no_version_is_reused_after_a_wipe_or_a_restore(start, tmp_path, monkeypatch, clock_works):
+    if not clock_works:
+        monkeypatch.setattr(store_module.time, "time_ns", lambda: 0)
+    add(start(), 55, 60, 65)
+    start(tmp_path / "elsewhere")
+    shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    versions = []
+    for disk in ("data", "backup", "wiped", "wiped-again"):
+        store = start(tmp_path / disk)
+        for step in range(3):
+            add(store, 70 + step, 80 + step, 90 + step)
+            versions.append(store.snapshot().version)
+    assert len(set(versions)) == 12 and max(versions) < 2**53
+    assert versions == sorted(versions) or not clock_works
+
+
+def test_a_new_day_or_a_new_map_is_a_new_version(start, city):
+    add(store := start(), 55, 60, 65)
+    first = store.snapshot()
+    later = start(today=date(2027, 2, 1)).snapshot()
+    assert later.estimates[ROAD].confidence < first.estimates[ROAD].confidence
+    smaller = CityMap(list(city.segments.values())[1:])
+    without = start(today=date(2027, 2, 1), city=smaller).snapshot()
+    assert not without.estimates
+    assert first.version < later.version < without.version
+
+
+def test_history_on_disk_gives_the_model_that_the_simulator_builds(start, tmp_path, city):
+    history = [trip(40 + n * 7 % 31, segment=1 + n % 5, id=str(n)) for n in range(60)]
+    write_history(tmp_path / "data", city, TODAY, history)
+    built = Model.from_history([o.sample() for o in history], TODAY)
+    assert start().snapshot().estimates == built.estimates != {}
+
+
+def test_small_values_survive_a_restart(start):
+    start().put("peers", b"\x00\x01")
+    assert (start().get("peers"), start().get("other")) == (b"\x00\x01", None)
