@@ -1,0 +1,162 @@
+"""For each promise, a bug in the shipped code makes the checker fail that promise."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from hivewise.lab.check import broken, check_run
+from hivewise.lab.cluster.options import Options
+from hivewise.lab.cluster.replay import replay
+from hivewise.lab.sim import app
+from hivewise.lab.sim.simulate import simulate
+from hivewise.lab.sim.story import grid_city
+from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
+from hivewise.model import publishing
+from hivewise.routing.keeper import Keeper
+from hivewise.routing.messages import Message
+from hivewise.routing.peer import Peer
+from hivewise.routing.queries import Queries
+from tests.check.bugs import peer_that_saves_lazily
+from tests.check.runs import faults
+
+ROADS = 30
+DEVICES = [Device(name, "fog", 5000) for name in ("fog-0", "fog-1")] + [
+    Device(name, "phone", 200) for name in ("expert", "novice", "learner", "rider")
+]
+EXPERT, NOVICE, LEARNER, RIDER = range(2, 6)
+CUT = Event(4.0, "partition", ("expert",))
+PAUSE = Event(5.0, "pause", ("rider",))
+
+
+def town(*events):
+    """An expert and a novice know every road. A learner drives one road, a trip at a time."""
+    random = np.random.default_rng(1)
+    segments = list(grid_city(12).segments.values())
+    roads = np.array([segment.segment for segment in segments[:ROADS]])
+
+    def trips(device, on, at_s):
+        size, time = len(on), np.datetime64("2027-01-08T08:10:00")
+        return Observations(
+            at_s=np.full(size, at_s),
+            device=np.full(size, device, np.int32),
+            segment=on,
+            weather=np.zeros(size, np.uint8),
+            time=np.full(size, time),
+            seconds=(30 * random.lognormal(0, 0.1, size)).round(2),
+        )
+
+    history = [trips(EXPERT, roads.repeat(40), np.nan), trips(NOVICE, roads.repeat(3), np.nan)]
+    live = [trips(LEARNER, roads[:1], 0.5 * step) for step in range(1, 8)]
+    asked = 600
+    questions = Questions(
+        at_s=np.arange(asked) / 100,
+        device=random.choice([LEARNER, RIDER], asked).astype(np.int32),
+        segment=random.choice(roads, asked),
+        weather=np.zeros(asked, np.uint8),
+        minute=np.full(asked, 8 * 60 + 10, np.int16),
+        actual_s=np.full(asked, 30.0),
+    )
+    return World(segments, DEVICES, Observations.join(history + live), questions, list(events))
+
+
+@pytest.fixture
+def play(tmp_path):
+    def play(*events, **options):
+        write_world(town(*events), tmp_path / "world")
+        simulate(tmp_path / "world", tmp_path / "run", lease_ms=0, **options)
+        return check_run(tmp_path / "run")
+
+    return play
+
+
+def test_with_no_bug_the_same_town_keeps_every_promise(play):
+    report = play(CUT, PAUSE)
+    assert broken(report) == [] and report["labels"]["degraded"] > 0
+
+
+def test_one_reply_a_client_timer_with_no_margin_is_caught(play, monkeypatch):
+    monkeypatch.setattr(app, "inside", lambda deadline_ms: deadline_ms / 1000 + 0.005)
+    report = play(PAUSE)
+    assert broken(report) == ["one_reply"] and "late" in faults(report)
+
+
+def test_one_reply_a_relay_that_signs_answers_as_its_own_is_caught(play, monkeypatch):
+    deliver = Queries._deliver
+
+    def sign_and_deliver(queries, search, reason):
+        if search.answer and callable(search.origin):
+            search.answer = msgspec.structs.replace(search.answer, node=search.visited[0])
+        deliver(queries, search, reason)
+
+    monkeypatch.setattr(Queries, "_deliver", sign_and_deliver)
+    report = play()
+    assert broken(report) == ["one_reply"] and "false_tags" in faults(report)
+
+
+def test_no_loops_a_node_that_serves_a_resent_query_again_is_caught(play, monkeypatch):
+    monkeypatch.setattr(Queries, "_reply", lambda queries, to, reply: to.cast(reply))
+    report = play()
+    assert broken(report) == ["loops"] and "revisit" in faults(report)
+
+
+def test_privacy_publishing_after_two_observations_is_caught(play, monkeypatch):
+    monkeypatch.setattr(publishing, "STEP", 2)
+    report = play()
+    assert broken(report) == ["privacy"] and {"too_few", "small_step"} <= set(faults(report))
+
+
+def test_privacy_an_answer_that_carries_the_latest_trip_is_caught(play, monkeypatch):
+    own_answer = Queries._own_answer
+
+    def with_latest_trip(queries, context):
+        answer = own_answer(queries, context)
+        cell = queries._model.cells.get(context)
+        if answer and cell and cell.waiting:
+            fresh = msgspec.structs.replace(answer.estimate, seconds=np.e ** cell.waiting[-1][1])
+            return msgspec.structs.replace(answer, estimate=fresh)
+        return answer
+
+    monkeypatch.setattr(Queries, "_own_answer", with_latest_trip)
+    assert "unpublished_answer" in faults(play(Event(0.0, "leave", ("expert", "novice"))))
+
+
+def test_privacy_a_new_kind_of_message_is_caught(play):
+    class Trips(Message, tag=99):
+        seconds: list[float]
+
+    class Chatty(Peer):
+        def greeted(self, neighbour):
+            super().greeted(neighbour)
+            neighbour.cast(Trips([31.5]))
+
+    report = play(router=Chatty)
+    assert broken(report) == ["privacy"] and "opaque_message" in faults(report)
+
+
+def test_quality_a_keeper_that_never_doubts_is_caught(play, monkeypatch):
+    monkeypatch.setattr(Keeper, "label", lambda *_: None)
+    report = play(CUT)
+    assert broken(report) == ["quality"] and "missing_label" in faults(report)
+
+
+def test_quality_settling_for_the_worst_expert_is_caught_even_if_labelled(play, monkeypatch):
+    untried = Queries._untried
+
+    def worst_only(queries, search, row, *rest):
+        return untried(queries, search, row[-1:], *rest)
+
+    monkeypatch.setattr(Queries, "_untried", worst_only)
+    report = play()
+    assert broken(report) == ["quality"] and "poor_stable_period" in faults(report)
+
+
+def test_durability_a_store_that_acknowledges_before_it_writes_is_caught(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    world = town(Event(4.5, "kill", ("learner",)))
+    write_world(replace(world, questions=world.questions[:10]), tmp_path / "world")
+    replay(tmp_path / "world", tmp_path / "run", Options(router=peer_that_saves_lazily))
+    report = check_run(tmp_path / "run")
+    assert "durability" in broken(report) and "lost" in faults(report)
