@@ -4,20 +4,21 @@ import asyncio
 import datetime as dt
 import math
 from collections.abc import Callable, Mapping, Sequence
-from typing import Final, Literal, TypeAlias
+from typing import Final, TypeAlias
 
 from hivewise.api.replies import Leg, Reply, Trip
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context, Weather, context_of
 from hivewise.model.observation import slot_at
 
-CORRELATION: Final = 0.15
+CORRELATION: Final = 0.2
 """Between the log times of any two legs of one trip: the same driver meets the same day."""
 SLOW_PACE: Final = 2.5
 """Legs are also asked for the hour that this multiple of the free-flow time would reach."""
 NEARBY_DEVIATION: Final = 0.2
 """How far off, in log time, another hour or weather is taken to be."""
-FREE_FLOW_DEVIATION: Final = 0.5
+FREE_FLOW_RANGE: Final = (0.9, 2.5)
+"""The interval of a leg that nobody knows, as multiples of its free-flow time."""
 _Z80: Final = 1.2816
 
 AskAll: TypeAlias = Callable[[Sequence[Context]], "asyncio.Future[dict[Context, Reply]]"]
@@ -72,36 +73,36 @@ def leg_of(segment: Segment, enters: dt.datetime, reply: Reply) -> Leg:
         return Leg(
             segment.segment, enters, "answer", reply.seconds, reply.low_s, reply.high_s, reply
         )
-    source: Literal["nearby", "free_flow"]
     if (nearby := reply.nearby) is not None:
-        source, seconds = "nearby", nearby.seconds
         deviation = math.hypot(_deviation(nearby.low_s, nearby.high_s), NEARBY_DEVIATION)
-    else:
-        source, seconds, deviation = "free_flow", segment.free_flow_s, FREE_FLOW_DEVIATION
-    return Leg(segment.segment, enters, source, seconds, *_interval(seconds, deviation), reply)
+        low_s, high_s = _interval(nearby.seconds, deviation)
+        return Leg(segment.segment, enters, "nearby", nearby.seconds, low_s, high_s, reply)
+    low_s, high_s = (round(segment.free_flow_s * factor, 1) for factor in FREE_FLOW_RANGE)
+    return Leg(segment.segment, enters, "free_flow", segment.free_flow_s, low_s, high_s, reply)
 
 
 def total(legs: list[Leg], correlation: float = CORRELATION) -> Trip:
-    """The sum of log-normal legs, taken to be log-normal with the same mean and variance.
+    """Each leg's interval is read as a log-normal, and so is their sum, with its mean and variance.
 
-    Delays are skewed and a long trip meets some, so its typical time is a little more than the
-    sum of its legs' typical times.
+    Delays are skewed and a long trip meets some, so the interval leans above the sum of the legs.
     """
     mean_s = spread_s = squares = 0.0
     for leg in legs:
         variance = _deviation(leg.low_s, leg.high_s) ** 2
-        leg_mean_s = leg.seconds * math.exp(variance / 2)
+        leg_mean_s = math.sqrt(leg.low_s * leg.high_s) * math.exp(variance / 2)
         leg_spread_s = leg_mean_s * math.sqrt(math.expm1(variance))
         mean_s += leg_mean_s
         spread_s += leg_spread_s
         squares += leg_spread_s**2
     variance_s2 = (1 - correlation) * squares + correlation * spread_s**2
     variance = math.log1p(variance_s2 / mean_s**2) if mean_s else 0.0
-    seconds = mean_s * math.exp(-variance / 2)
+    low_s, high_s = _interval(mean_s * math.exp(-variance / 2), math.sqrt(variance))
+    seconds = round(sum(leg.seconds for leg in legs), 1)
     sources = [leg.source for leg in legs]
     return Trip(
-        round(seconds, 1),
-        *_interval(seconds, math.sqrt(variance)),
+        seconds,
+        min(low_s, seconds),
+        max(high_s, seconds),
         from_nearby=sources.count("nearby"),
         from_free_flow=sources.count("free_flow"),
         degraded=any(leg.source != "answer" or leg.reply.degraded for leg in legs),

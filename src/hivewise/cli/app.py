@@ -1,8 +1,7 @@
 """Every command, gathered under one name."""
 
-from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -34,7 +33,7 @@ def node(config: Annotated[Path, typer.Option(help="The node's TOML file.")]) ->
     run_node(config)
 
 
-_PANELS: dict[str, list[Callable[..., None]]] = {
+_PANELS: dict[str, list[Any]] = {
     "Try it": [demo.demo],
     "Use a node": [ask.ask, ask.trip, observe.observe],
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],

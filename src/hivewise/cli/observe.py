@@ -29,6 +29,8 @@ if TYPE_CHECKING:
     from hivewise.blocking import BlockingClient
 
 BATCH: Final = 5000
+IN_FLIGHT: Final = 2
+"""So that one batch is on its way while the node stores the other."""
 ERRORS_SHOWN: Final = 20
 
 
@@ -79,7 +81,6 @@ def observe(
 
 
 def _import(client: "BlockingClient", path: Path, city: CityMap, zone: ZoneInfo) -> Tally:
-    """Reads the next batch while the node stores the last."""
     tally = Tally(str(path))
     sending: deque[Future[Stored]] = deque()
     batch: list[Observation] = []
@@ -91,14 +92,14 @@ def _import(client: "BlockingClient", path: Path, city: CityMap, zone: ZoneInfo)
             except HivewiseError as error:
                 tally.stopped = f"{path}: {error}"
 
-    with ThreadPoolExecutor(1) as sender:
+    with ThreadPoolExecutor(IN_FLIGHT) as sender:
         try:
             for observation in read_observations(path, city, zone, tally.reject):
                 batch.append(observation)
                 if len(batch) == BATCH:
                     sending.append(sender.submit(client.observe, batch))
                     batch = []
-                    settle(keep=1)
+                    settle(keep=IN_FLIGHT)
                     if tally.stopped:
                         break
         except FileError as error:

@@ -24,6 +24,7 @@ from hivewise.node.hooks import Hooks
 from hivewise.node.logs import log_to_stderr
 from hivewise.node.server import Server, load_certificate, tls_context
 from hivewise.routing.interface import RouterFactory
+from hivewise.routing.peer import Peer
 
 _log = logging.getLogger(__name__)
 
@@ -42,8 +43,6 @@ async def serve(
     config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None
 ) -> AsyncIterator[Node]:
     """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
-    if router is None:
-        from hivewise.routing.peer import Peer as router
     folder = Folder(config.data)
     async with AsyncExitStack() as closing:
         city = read_map(config.map)
@@ -55,7 +54,7 @@ async def serve(
         closing.push_async_callback(archive.close)
         with _setting("bind", config.bind):
             sock = open_socket(split_address(config.bind))
-        device = Device(config, city, credentials, archive, sock, router, hooks or Hooks())
+        device = Device(config, city, credentials, archive, sock, router or Peer, hooks or Hooks())
         closing.callback(device.driver.close)
         listeners = await closing.enter_async_context(AsyncExitStack())
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies

@@ -1,0 +1,193 @@
+"""Are a trip's intervals honest, and how long does a 60-leg trip take to answer?
+
+    python -m bench.trip coverage [--observations CSV --map CSV]
+    python -m bench.trip wait RUN [--seconds S] [--rate TRIPS_PER_S] [--seed N]
+
+`coverage` needs no network: each leg is answered by the most confident device. With real
+observations, the last week is held out, and a trip is a chain of connected segments, each with a
+row within 15 minutes of the departure. `wait` asks the phones of a cluster that is running.
+"""
+
+import argparse
+import asyncio
+import csv
+import datetime as dt
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from statistics import fmean
+
+import numpy as np
+import uvloop
+
+from bench.worlds import best_of, offers_at
+from hivewise import Client, Reply, Unavailable
+from hivewise.api.trips import CORRELATION, ask_trip, total
+from hivewise.files.maps import read_map
+from hivewise.files.observations import read_observations
+from hivewise.lab.generate import generate, make_city
+from hivewise.model.citymap import Segment
+from hivewise.model.context import Context, slot_distance, split
+from hivewise.model.estimate import Estimate
+from hivewise.model.publishing import Model
+from hivewise.routing.interface import Answer, Outcome
+
+CORRELATIONS = sorted({0.0, 0.1, 0.2, 0.3, CORRELATION, 1.0})
+TRIPS = 1000
+Driven = tuple[list[Segment], dt.datetime, float]
+"""A route, its departure, and the seconds that it really took."""
+
+
+class Oracle:
+    """Replies as a network with perfect routing would."""
+
+    def __init__(self, best: dict[Context, Estimate]) -> None:
+        self._answers = defaultdict(dict)
+        for context, estimate in best.items():
+            segment, slot = split(context)
+            self._answers[segment][slot] = Answer("best", 1, estimate)
+
+    async def ask_all(self, contexts: list[Context]) -> dict[Context, Reply]:
+        return {context: Reply.of(0, self._outcome(*split(context))) for context in contexts}
+
+    def _outcome(self, segment: int, slot: int) -> Outcome:
+        known = self._answers[segment]
+        if slot in known:
+            return Outcome([], known[slot])
+        near = min(known, key=lambda other: slot_distance(slot, other), default=None)
+        return Outcome([], reason="unknown", nearby=None if near is None else (near, known[near]))
+
+
+async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -> None:
+    trips = [await ask_trip(route, when, weather, oracle.ask_all) for route, when, _ in driven]
+    actual_s = [seconds for *_, seconds in driven]
+    filled = fmean((t.from_nearby + t.from_free_flow) / len(t.legs) for t in trips)
+    row = f"{name:<34}{len(trips):6}{filled:8.1%}"
+    for correlation in CORRELATIONS:
+        totals = [total(trip.legs, correlation) for trip in trips]
+        covered = fmean(t.low_s <= s <= t.high_s for t, s in zip(totals, actual_s, strict=True))
+        row += f"{covered:8.1%}"
+    print(row, flush=True)
+
+
+async def generated(seed: int) -> None:
+    world, city = generate("rush-hour", rate=1, seed=seed), make_city("rush-hour", seed=seed)
+    oracle = Oracle({c: offered[best_of(offered)] for c, offered in offers_at(world, 0).items()})
+    midnight = dt.datetime.combine(world.today, dt.time())
+    for legs, weather in ((5, "clear"), (20, "clear"), (60, "clear"), (60, "rain")):
+        driven = [
+            (
+                [world.city.segments[segment] for segment in trip.segments],
+                midnight + dt.timedelta(minutes=trip.minute),
+                sum(trip.leg_seconds),
+            )
+            for trip in city.true_trips(TRIPS, legs, seed, weather)
+        ]
+        await score(f"seed {seed}, {legs} legs, {weather}", oracle, weather, driven)
+
+
+async def real(observations: Path, map_path: Path) -> None:
+    city = read_map(map_path)
+    rows = list(read_observations(observations, city, dt.UTC))
+    today = max(o.time for o in rows).date() - dt.timedelta(6)
+    model = Model.from_history((o.sample() for o in rows if o.time.date() < today), today)
+    held_out = defaultdict(dict)
+    for o in rows:
+        if o.time.date() >= today and o.weather == "clear":
+            half_hour = o.time.replace(minute=o.time.minute // 30 * 30 + 15, second=0)
+            held_out[half_hour][city.segments[o.segment]] = o.seconds
+    for legs in (2, 5, 10):
+        driven = list(chains(held_out, legs, Random(1)))
+        await score(f"real, {legs} legs", Oracle(model.estimates), "clear", driven)
+
+
+def chains(
+    held_out: dict[dt.datetime, dict[Segment, float]], legs: int, random: Random
+) -> Iterator[Driven]:
+    """Random walks that repeat no junction, among the segments observed in each half hour."""
+    for when, seconds in held_out.items():
+        leaving = defaultdict(list)
+        for segment in seconds:
+            leaving[segment.from_node].append(segment)
+        for first in random.sample(list(seconds), len(seconds) // 10):
+            route, seen = [first], {first.from_node, first.to_node}
+            while len(route) < legs and (
+                onward := [s for s in leaving[route[-1].to_node] if s.to_node not in seen]
+            ):
+                route.append(random.choice(onward))
+                seen.add(route[-1].to_node)
+            if len(route) == legs:
+                yield route, when, sum(seconds[segment] for segment in route)
+
+
+async def coverage(args: argparse.Namespace) -> None:
+    print(
+        f"Share of trips inside the 80% interval, by assumed correlation (shipped: {CORRELATION})"
+    )
+    print(f"{'':<34}{'trips':>6}{'filled':>8}" + "".join(f"{c:8}" for c in CORRELATIONS))
+    for seed in args.seeds:
+        await generated(seed)
+    if args.observations:
+        await real(args.observations, args.map)
+
+
+async def wait(args: argparse.Namespace) -> None:
+    """Open loop: each trip's clock starts when it is due."""
+    with (args.run / "nodes.csv").open(newline="") as file:
+        nodes = list(csv.DictReader(file))
+    city = make_city("rush-hour", len(nodes), args.seed)
+    routes = city.true_trips(int(args.rate * args.seconds), args.legs, args.seed)
+    phones = [node for node in nodes if node["kind"] == "phone"]
+    clients = [
+        Client(n["api"], n["token"]) for n in Random(1).sample(phones, min(200, len(phones)))
+    ]
+    await asyncio.gather(*(client.wait_until_ready() for client in clients))
+    waits_ms, legs, start = [], Counter(), time.monotonic()
+
+    async def one(number: int) -> None:
+        due, route = start + number / args.rate, routes[number]
+        await asyncio.sleep(due - time.monotonic())
+        client, departs = (
+            clients[number % len(clients)],
+            "{:02}:{:02}".format(*divmod(route.minute, 60)),
+        )
+        try:
+            trip = await client.trip(route.segments, departs, "clear", deadline_ms=args.deadline_ms)
+            legs.update(leg.reply.reason or "vouched" for leg in trip.legs)
+        except Unavailable:
+            legs["no trip at all"] += args.legs
+        waits_ms.append(1000 * (time.monotonic() - due))
+
+    await asyncio.gather(*map(one, range(len(routes))))
+    for client in clients:
+        await client.close()
+    p50, p90, p99, most = np.percentile(waits_ms, [50, 90, 99, 100])
+    print(f"{len(waits_ms)} trips of {args.legs} legs, with a deadline of {args.deadline_ms} ms")
+    print("legs:", ", ".join(f"{why} {n / legs.total():.3%}" for why, n in legs.most_common()))
+    print(f"p50 {p50:.0f} ms, p90 {p90:.0f} ms, p99 {p99:.0f} ms, longest {most:.0f} ms")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("coverage")
+    command.set_defaults(measure=coverage)
+    command.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3])
+    command.add_argument("--observations", type=Path)
+    command.add_argument("--map", type=Path, help="the map of those observations")
+    command = commands.add_parser("wait")
+    command.set_defaults(measure=wait)
+    command.add_argument("run", type=Path, help="of a generated rush-hour world")
+    command.add_argument("--seed", type=int, default=1, help="the seed of that world")
+    command.add_argument("--legs", type=int, default=60)
+    command.add_argument("--rate", type=float, default=20)
+    command.add_argument("--seconds", type=float, default=30)
+    command.add_argument("--deadline-ms", type=int, default=400)
+    args = parser.parse_args()
+    uvloop.run(args.measure(args))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,175 @@
+"""Addresses are never guessed, and a socket's passing errors stop nothing."""
+
+import asyncio
+import errno
+import logging
+import socket
+import time
+
+import pytest
+import uvloop
+
+from hivewise.node import runtime
+from hivewise.node.config import ConfigError, load_config
+from hivewise.node.driver import BATCH, Driver, clock, open_socket
+from hivewise.node.hooks import Hooks
+from hivewise.node.logs import BURST, PERIOD_S, Bounded
+from tests.client.town import Town, answered, eventually, http, trips
+
+MINIMAL = 'map = "m.csv"\ntime_zone = "UTC"\nseeds = []\ncredentials = "c"\ndata = "d"\n'
+
+
+def config_with(tmp_path, text):
+    (tmp_path / "node.toml").write_text(text)
+    return load_config(tmp_path / "node.toml")
+
+
+@pytest.mark.parametrize(
+    ("settings", "advertised"),
+    [
+        ("", None),
+        ('bind = "127.0.0.1:7400"', None),
+        ('kind = "fog"\nbind = "127.0.0.1:7400"', "127.0.0.1:7400"),
+        ('kind = "fog"\nbind = "0.0.0.0:7400"\nadvertise = "box.test:17400"', "box.test:17400"),
+        ('kind = "fog"\nbind = "0.0.0.0:7400"', ConfigError),
+        ('kind = "fog"\nbind = "[::]:7400"', ConfigError),
+        ("relay = true", ConfigError),
+        ('advertise = "0.0.0.0:7400"', ConfigError),
+        ('advertise = "[::]:7400"', ConfigError),
+    ],
+)
+def test_a_node_advertises_what_it_was_told_or_names_the_setting(tmp_path, settings, advertised):
+    if advertised is ConfigError:
+        with pytest.raises(ConfigError, match="advertise"):
+            config_with(tmp_path, MINIMAL + settings)
+    else:
+        assert config_with(tmp_path, MINIMAL + settings).advertised() == advertised
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        (MINIMAL + "sedes = []", "sedes"),
+        (MINIMAL.replace("seeds = []", ""), "seeds"),
+        (MINIMAL.replace("[]", '["box.test"]'), "seeds: 'box.test' is not HOST:PORT"),
+        (MINIMAL.replace("UTC", "Mars/Olympus"), "time_zone"),
+        (MINIMAL.replace('"d"', "4"), "data"),
+        (MINIMAL + 'api = "0.0.0.0:7401"', "loopback"),
+        (MINIMAL + "capacity = 0", "capacity"),
+        (MINIMAL + "lease_ms = 5000", "lease_ms"),
+        (MINIMAL + "kind = fog", "line 6"),
+    ],
+)
+def test_a_wrong_setting_is_named(tmp_path, text, cause):
+    with pytest.raises(ConfigError, match=cause):
+        config_with(tmp_path, text)
+
+
+async def test_a_seed_whose_name_does_not_resolve_yet_is_waited_for(town, box, monkeypatch):
+    port, names = int(box[0].peer.split(":")[1]), {}
+
+    async def getaddrinfo(host, port, **_):
+        if host not in names:
+            raise socket.gaierror(socket.EAI_AGAIN, "no name server")
+        return [(socket.AF_INET, socket.SOCK_DGRAM, 0, "", (names[host], port))]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", getaddrinfo)
+    node, phone = await town.start("phone", seeds=(f"seed.test:{port}",))
+    assert (await http(f"{node.api}/readyz"))[0] == 503  # and it has not founded a network
+    assert (await http(f"{node.api}/healthz"))[0] == 200
+    names["seed.test"] = "127.0.0.1"
+    assert (await answered(phone)).node == "box"
+
+
+async def test_a_port_in_use_is_named(town, box):
+    with pytest.raises(ConfigError, match=r"bind: cannot use .* in use"):
+        await town.start("other", bind=box[0].peer)
+
+
+class Faulty(socket.socket):
+    def sendto(self, data, address):
+        if self.send_errors:
+            raise OSError(self.send_errors.pop(), "injected")
+        return super().sendto(data, address)
+
+    def recvmsg(self, *sizes):
+        if self.receive_errors:
+            raise OSError(self.receive_errors.pop(), "injected")
+        return super().recvmsg(*sizes)
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def test_send_errors_are_counted_and_the_next_query_succeeds(run, tmp_path, monkeypatch):
+    sockets = []
+
+    def faulty(address):
+        sockets.append(sock := Faulty(fileno=open_socket(address).detach()))
+        sock.setblocking(False)
+        sock.send_errors, sock.receive_errors = [], []
+        return sock
+
+    async def story():
+        town = Town(tmp_path)
+        async with town.closing:
+            node, box = await town.start("box")
+            await box.observe(trips(1))
+            _, phone = await town.start("phone", seeds=(node.peer,))
+            await answered(phone)
+
+            with open_socket(("127.0.0.1", 0)) as departed:
+                address = departed.getsockname()
+            node.device.driver.send(b"a reply to a port that has closed", address)
+            sockets[0].send_errors = [errno.ENETUNREACH, errno.ENOBUFS, errno.EINVAL]
+            sockets[0].receive_errors = [errno.ECONNREFUSED]
+            await answered(phone)
+            counters = (await box.status()).counters
+            assert (counters["send_errors"], counters["receive_errors"]) == (3, 1)
+
+    monkeypatch.setattr(runtime, "open_socket", faulty)
+    run(story())
+
+
+class Spy:
+    """Notes what a driver tells its router."""
+
+    def __init__(self):
+        self.calls = []
+
+    def __getattr__(self, name):
+        return lambda *arguments: self.calls.append((name, *arguments))
+
+
+async def test_waiting_packets_are_taken_in_bounded_batches_and_their_lag_is_told():
+    sock, spy = open_socket(("127.0.0.1", 0)), Spy()
+    driver = Driver(sock, Hooks())
+    driver.attach(spy, driver.agenda, spy.packet)
+    time.sleep(0.05)  # the kernel takes a moment to start stamping packets
+    with open_socket(("127.0.0.1", 0)) as sender:
+        for _ in range(BATCH + 1):
+            sender.sendto(b"x", sock.getsockname())
+    driver.agenda.at(clock(), spy.timer)
+    time.sleep(0.05)
+
+    async def finished():
+        return ("timer",) in spy.calls and sum(c[0] == "packet" for c in spy.calls) > BATCH
+
+    await eventually(finished)
+    driver.close()
+    first_turn = spy.calls[: BATCH + 4]
+    assert [call[0] for call in first_turn] == [
+        *("cork", "behind"),
+        *["packet"] * BATCH,
+        *("uncork", "behind"),
+    ]
+    assert first_turn[1][1] >= 0.05
+    assert first_turn[-1][1] == 0
+
+
+def test_a_flood_of_one_message_writes_a_few_lines_and_then_its_count():
+    def record(created):
+        return logging.makeLogRecord({"msg": "bad", "created": created})
+
+    bounded = Bounded()
+    assert sum(bounded.filter(record(n / 1000)) for n in range(10_000)) == BURST
+    assert bounded.filter(later := record(PERIOD_S))
+    assert f"{10_000 - BURST} more" in later.getMessage()
