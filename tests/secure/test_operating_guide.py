@@ -56,9 +56,12 @@ class Machines:
         sections = re.split(r"^## (.*)\n", GUIDE.read_text(), flags=re.M)[1:]
         self.unread = dict(zip(sections[::2], sections[1::2], strict=True))
 
-    def follow(self, heading):
-        """Returns what the section's last block printed."""
-        blocks = re.findall(r"```sh\n# on (.*?)\n(.*?)```", self.unread.pop(heading), flags=re.S)
+    def follow(self, heading, until="\0"):
+        """Returns what the last block printed."""
+        section, _, rest = self.unread.pop(heading).partition(until)
+        if rest:
+            self.unread[heading] = rest
+        blocks = re.findall(r"```sh\n# on (.*?)\n(.*?)```", section, flags=re.S)
         outputs = [self.run(name, text) for names, text in blocks for name in names.split(", ")]
         return outputs[-1]
 
@@ -104,6 +107,11 @@ class Machines:
         command = shlex.split(re.search(r"ExecStart=(.*)", unit)[1])
         with (self.root / name / "journal").open("a") as log:
             self.services[name] = subprocess.Popen(command, stderr=log, **self.shell(name))
+
+    def restart_all(self):
+        """As the guide says, but without its pauses."""
+        for name in NODES:
+            self.run(name, re.search(r"systemctl restart .*\ncurl .*\n", GUIDE.read_text())[0])
 
     def log(self, name):
         return (self.root / name / "journal").read_text()
@@ -158,13 +166,17 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
 
     machines.follow("Restart or upgrade, one node at a time")
     machines.hear_from_the_van()
+    eventually(lambda: machines.ask("fog-a").get("degraded") is False)
 
     machines.follow("Update the map")
+    machines.restart_all()
     machines.run("van-1", "sed s/^8812/8814/ trips.csv > new.csv; hivewise observe new.csv")
     machines.hear_from_the_van(8814)
 
     assert json.loads(machines.follow("Serve apps that run no node"))["node"] == "van-1"
 
+    machines.follow("Replace the authority", until="Last, stop")
+    machines.restart_all()
     machines.follow("Replace the authority")
     machines.hear_from_the_van()
     assert not any("trusted authority" in machines.log(name) for name in NODES)
