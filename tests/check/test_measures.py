@@ -100,6 +100,9 @@ def test_load_links_and_traffic_come_from_the_nodes_records(run):
     assert report["overlay"]["shared_by_linked"] == 0.25
     assert report["tables"]["largest_share"] == 1
     assert report["traffic"]["phone_bytes_per_s"] == 200
+    assert report["unchecked"] == [
+        "privacy of the messages sent: the router showed its observer none"
+    ]
 
 
 def test_a_run_with_only_the_basic_files_says_what_was_not_checked(run):

@@ -183,6 +183,8 @@ def _read_snapshots(run: Run) -> list[_Snapshot]:
     except msgspec.DecodeError as error:
         raise CheckError(f"{path}: {error}") from None
     run.devices(pl.Series([shot.device for shot in snapshots], dtype=pl.String), path.name)
+    if any(shot.packets for shot in snapshots) and not any(shot.messages for shot in snapshots):
+        run.unchecked.append("privacy of the messages sent: the router showed its observer none")
     return sorted(snapshots, key=lambda shot: shot.at_s)
 
 
