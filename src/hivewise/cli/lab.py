@@ -207,7 +207,7 @@ def part(
     start: Annotated[float, typer.Option(help="When all machines start nodes, in Unix seconds.")],
     out: Annotated[Path, typer.Option(help="A folder for this machine's records.")],
     disks: Annotated[Path, typer.Option(help="Another, for its devices' disks.")],
-    settle: Annotated[float, typer.Option(min=16, help="Seconds from the start to play.")] = 40,
+    settle: Annotated[float, typer.Option(min=5, help="Seconds from the start to play.")] = 40,
 ) -> None:
     """Play one machine's share of a plan. After a crash, the same command rejoins the run."""
     from hivewise.lab.cluster.part import Part

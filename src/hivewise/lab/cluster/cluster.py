@@ -224,7 +224,8 @@ class Cluster:
         """Twice over, since a node that settled early may have been disturbed by later ones."""
         self.options.progress("waiting for the nodes to settle")
         await self.fleet.wait_for(nodes, "settled", until)
-        await asyncio.sleep(min(self._started + NEW_NETWORK_S + 2, until) - time.time())
+        if self.options.wait_for_age:
+            await asyncio.sleep(min(self._started + NEW_NETWORK_S + 2, until) - time.time())
         unsettled = [node.name for node in await self.fleet.wait_for(nodes, "settled", until)]
         self.extra |= {
             "settled_in_s": round(time.time() - self._started, 1),

@@ -39,5 +39,7 @@ class Options:
     probe: Callable[[Router], object] | None = None
     """Runs inside every node during play. `samples.read_samples` returns its results."""
     probe_every_s: float = 5.0
+    wait_for_age: bool = True
+    """Whether settling lasts until the network is no longer new, as a real city's would not be."""
     progress: Callable[[str], None] = _quiet
     """Is told what a long step is doing."""

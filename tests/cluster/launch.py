@@ -1,0 +1,62 @@
+"""Small worlds, and the command run as a user would run it."""
+
+import csv
+import os
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from hivewise.lab.generate import generate
+from hivewise.lab.world import Event, write_world
+
+HIVEWISE = str(Path(sys.executable).with_name("hivewise"))
+
+
+def small_world(folder, *, devices=12, fog=3, seconds=5, rate=50, events=(), alter=None):
+    world = generate("rush-hour", devices, rate, seconds, fog=fog, segments=400)
+    events = [Event(at_s, action, tuple(names.split())) for at_s, action, names in events]
+    world = replace(world, events=events)
+    world = alter(world) if alter else world
+    write_world(world, folder)
+    return world
+
+
+def hivewise(*arguments):
+    return subprocess.run([HIVEWISE, *map(str, arguments)], capture_output=True, text=True)
+
+
+@contextmanager
+def background(*arguments, home):
+    """`home` keeps the notices of running nodes away from the user's own."""
+    command, env = [HIVEWISE, *map(str, arguments)], os.environ | {"XDG_STATE_HOME": str(home)}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=env) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def rows(path):
+    with path.open(newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def eventually(condition, within_s=60):
+    give_up = time.monotonic() + within_s
+    while not (result := condition()):
+        assert time.monotonic() < give_up, "it never happened"
+        time.sleep(0.05)
+    return result
+
+
+def broken_promises(report):
+    """All but lateness, which on a crowded test machine measures the machine."""
+    return {
+        f"{promise}.{kind}": finding["examples"]
+        for promise, findings in report["promises"].items()
+        for kind, finding in findings.items()
+        if finding["count"] and (promise, kind) != ("one_reply", "late")
+    }

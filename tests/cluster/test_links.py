@@ -1,0 +1,125 @@
+"""City links have the stated delay and loss, and the shim adds them to each packet once."""
+
+import asyncio
+import statistics
+import time
+from contextlib import nullcontext
+from math import exp
+from random import Random
+
+import pytest
+
+from hivewise.lab.citylinks import LOST, delay_s
+from hivewise.lab.cluster.board import Board, Cuts
+from hivewise.lab.cluster.shim import NAT_EXPIRY_S, Shim, Station
+
+FOG, PHONE, HIDDEN, OTHER = (("127.0.0.1", port) for port in range(4))
+STATIONS = {
+    FOG: Station(0, "fog", True, rank=3),
+    PHONE: Station(1, "phone", True, rank=2),
+    HIDDEN: Station(2, "phone", False, rank=1),
+    OTHER: Station(3, "phone", True, rank=0),
+}
+
+
+class End:
+    """One device's shim, with lists in place of its socket and its node."""
+
+    def __init__(self, address, board, links="city"):
+        self.sent, self.received = [], []
+        self.shim = Shim(
+            STATIONS[address],
+            STATIONS,
+            board,
+            links,
+            lambda data, to: self.sent.append(data),
+            lambda data, source, at: self.received.append(at),
+            nullcontext(),
+        )
+
+    def hears(self, source, at=None):
+        before = len(self.received)
+        self.shim.receive(b"", source, time.time() if at is None else at)
+        return len(self.received) > before
+
+    def delays_from(self, source, packets=2000):
+        """Packets that arrived at time 0 are overdue, so they pass at once, with their due time."""
+        for _ in range(packets):
+            self.shim.receive(b"", source, 0.0)
+        return self.received
+
+
+@pytest.fixture
+def board(tmp_path):
+    return Board(tmp_path / "board", len(STATIONS))
+
+
+@pytest.mark.parametrize(
+    ("ends", "mean_s", "loss"),
+    [
+        (("fog", "fog"), 0.004, 0.0),
+        (("phone", "fog"), 0.012 + 0.01 * exp(0.18), 0.01),
+        (("phone", "phone"), 0.02 + 0.02 * exp(0.18), 0.0199),
+    ],
+)
+def test_each_end_adds_its_own_delay_and_loss(ends, mean_s, loss):
+    uniform = Random(1).random
+    draws = [delay_s(*ends, uniform) for _ in range(100_000)]
+    assert draws.count(LOST) / len(draws) == pytest.approx(loss, rel=0.1)
+    assert statistics.fmean(d for d in draws if d < LOST) == pytest.approx(mean_s, rel=0.01)
+
+
+async def test_only_the_busier_end_delays_what_it_receives(board):
+    assert statistics.median(End(FOG, board).delays_from(PHONE)) == pytest.approx(0.022, rel=0.1)
+    assert End(PHONE, board).delays_from(FOG) == [0.0] * 2000
+
+
+async def test_only_the_busier_end_holds_what_it_sends(board):
+    fog, phone = End(FOG, board), End(PHONE, board)
+    for _ in range(2000):
+        fog.shim.send(b"", PHONE)
+        phone.shim.send(b"", FOG)
+    assert (len(fog.sent), len(phone.sent)) == (0, 2000)
+    while len(fog.sent) < 1900:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.2)
+    assert len(fog.sent) < 2000
+
+
+async def test_a_phone_takes_over_the_delay_from_a_fog_box_started_by_hand(board):
+    board.unshimmed[STATIONS[FOG].number] = True
+    assert statistics.median(End(PHONE, board).delays_from(FOG)) == pytest.approx(0.022, rel=0.1)
+
+
+async def test_an_undialable_device_hears_only_those_it_sent_to_lately(board):
+    hidden = End(HIDDEN, board, "none")
+    assert not hidden.hears(FOG)
+    hidden.shim.send(b"", FOG)
+    assert hidden.hears(FOG)
+    assert not hidden.hears(PHONE)
+    assert not hidden.hears(FOG, at=time.time() + NAT_EXPIRY_S + 1)
+
+
+async def test_overlapping_partitions_hold_until_each_is_healed(board):
+    cuts, phone = Cuts(board), End(PHONE, board, "none")
+
+    def heard():
+        return {source for source in (FOG, HIDDEN, OTHER) if phone.hears(source)}
+
+    cuts.partition([1, 2])
+    assert heard() == {HIDDEN}
+    cuts.partition([1, 3])
+    assert heard() == set()
+    phone.shim.send(b"", FOG)
+    assert phone.sent == []
+    cuts.heal([1, 2])
+    assert heard() == {OTHER}
+    cuts.heal([1, 3])
+    assert heard() == {FOG, HIDDEN, OTHER}
+
+
+async def test_an_impaired_device_is_slow_and_lossy(board):
+    board.extra_delay_s[1], board.extra_loss[1] = 0.1, 0.5
+    delays = End(PHONE, board).delays_from(FOG)
+    assert set(delays) == {0.1}
+    assert 800 < len(delays) < 1200

@@ -1,0 +1,97 @@
+"""One world over several machines, here as addresses on loopback."""
+
+import json
+import sys
+import time
+from contextlib import ExitStack
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hivewise.lab.check import check_run
+from hivewise.lab.cluster.gather import gather
+from hivewise.lab.cluster.options import ClusterError
+from hivewise.lab.cluster.plan import read_plan, write_plan
+from hivewise.lab.cluster.ports import reserve_ports
+from hivewise.lab.world import Observations
+from tests.cluster.launch import (
+    background,
+    broken_promises,
+    eventually,
+    hivewise,
+    rows,
+    small_world,
+)
+
+HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+CUT = [(0.5, "partition", "phone-3 phone-4"), (1, "heal", "phone-3 phone-4")]
+
+
+def with_observations_everywhere(world):
+    count = 10 * len(world.devices)
+    owners = (np.arange(count) % len(world.devices)).astype(np.int32)
+    extra = replace(world.observations[:count], at_s=np.linspace(0, 4, count), device=owners)
+    return replace(world, observations=Observations.join([world.observations, extra]))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere loopback has one address")
+def test_a_run_survives_one_machine_restarting_and_another_being_lost(tmp_path):
+    world, plan, run = tmp_path / "world", tmp_path / "plan", tmp_path / "run"
+    small_world(world, seconds=13, events=CUT, alter=with_observations_everywhere)
+    with ExitStack() as stack:
+        port = stack.enter_context(reserve_ports(12))[0]
+        planned = write_plan(world, plan, HOSTS, first_port=port)
+        start = time.time() + 5
+        zero = start + 9
+
+        def part(machine):
+            arguments = (
+                *("lab", "part", world, "--plan", plan, "--machine", machine),
+                *("--start", start, "--settle", 9),
+                *("--out", tmp_path / f"parts/{machine}", "--disks", tmp_path / f"disks/{machine}"),
+            )
+            return stack.enter_context(background(*arguments, home=tmp_path))
+
+        restarted, steady, lost = map(part, range(3))
+        eventually(lambda: time.time() > zero + 2.5)
+        restarted.kill()
+        restarted.wait()
+        restarted = part(0)
+        eventually(lambda: time.time() > zero + 10)
+        lost.kill()
+        (tmp_path / "faults.csv").write_text(f"unix_s,action,devices\n{time.time()},kill,@2\n")
+        assert (restarted.wait(), steady.wait()) == (0, 0)
+
+    options = "--plan", plan, "--out", run, "--faults", tmp_path / "faults.csv"
+    merged = hivewise("lab", "merge", world, tmp_path / "parts", *options)
+    assert merged.returncode == 0, merged.stderr
+    report = check_run(run)
+    assert broken_promises(report) == {}
+    assert report["good_share"] > 0.5
+
+    first, last = planned.devices_of(0), planned.devices_of(2)
+    came_back, gone = report["run"]["outages"]
+    assert (came_back["devices"], gone["devices"]) == (first, last)
+    assert came_back["to_s"] < gone["to_s"] == report["run"]["end_s"]
+    events = [(e["action"], e["devices"].split()) for e in rows(run / "events.csv")]
+    assert [action for action, _ in events if action != "ready"] == [
+        *("partition", "heal", "kill", "start", "kill")
+    ]
+    assert sorted(names[0] for action, names in events if action == "ready") == sorted(first)
+    acknowledged = {a["id"] for a in rows(run / "acks.csv") if a["device"] in first}
+    assert set() < acknowledged <= {row["id"] for row in rows(run / "disks.csv")}
+
+    # Had the restarted machine's disks lost those writes, the check would have said so.
+    (tmp_path / "parts/0/life-1/disks.csv").write_text("device,id\n")
+    gather(world, plan, [tmp_path / "parts"], tmp_path / "forgetful")
+    assert check_run(tmp_path / "forgetful")["violations"]["durability"] == len(acknowledged)
+
+
+def test_a_plan_is_refused_for_another_world(tmp_path):
+    small_world(tmp_path / "world")
+    small_world(tmp_path / "other", seconds=6)
+    write_plan(tmp_path / "world", tmp_path / "plan", HOSTS)
+    assert json.loads((tmp_path / "plan/plan.json").read_text())["hosts"] == HOSTS
+    with pytest.raises(ClusterError, match="is not the world"):
+        read_plan(tmp_path / "plan", tmp_path / "other")

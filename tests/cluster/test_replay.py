@@ -1,0 +1,126 @@
+"""A world is played on real processes as it is written."""
+
+import json
+import os
+import socket
+import stat
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hivewise.lab.check import check_run
+from hivewise.lab.cluster.options import ClusterError, Options
+from hivewise.lab.cluster.replay import replay
+from hivewise.lab.cluster.samples import read_samples
+from hivewise.lab.world import Observations
+from hivewise.routing.peer import Peer
+from tests.cluster.launch import broken_promises, hivewise, rows, small_world
+
+EVENTS = [
+    (0, "absent", "phone-8"),
+    (1, "kill", "fog-0 phone-1"),
+    (1, "leave", "phone-2"),
+    (1.5, "pause", "phone-3"),
+    (2, "start", "fog-0 phone-1 phone-8"),
+    (2, "wipe", "phone-4"),
+    (3, "resume", "phone-3"),
+    (4, "partition", "phone-5 phone-6"),
+    (4.5, "partition", "phone-6 fog-2"),
+    (5.5, "heal", "phone-5 phone-6"),
+    (6, "heal", "phone-6 fog-2"),
+]
+
+
+def with_live_observations(world):
+    """Ten each, at 0.2 s, for a phone that is then killed and for one that is then wiped."""
+    extra = world.observations[np.arange(20)]
+    owners = np.repeat([world.index_of["phone-1"], world.index_of["phone-4"]], 10)
+    extra = replace(extra, at_s=np.full(20, 0.2), device=owners.astype(np.int32))
+    return replace(world, observations=Observations.join([world.observations, extra]))
+
+
+def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
+    run = tmp_path / "run"
+    world = small_world(tmp_path / "world", seconds=8, events=EVENTS, alter=with_live_observations)
+    played = hivewise("lab", "replay", tmp_path / "world", "--out", run)
+    assert played.returncode == 0, played.stderr
+    report = json.loads(hivewise("lab", "check", run, "--json").stdout)
+
+    assert broken_promises(report) == {}
+    assert report["run"]["extra"]["crashes"] == []
+    assert report["good_share"] > 0.5
+    events = rows(run / "events.csv")
+    happened = {(e["action"], e["devices"]): float(e["at_s"]) for e in events}
+    assert all(happened[action, names] >= at_s for at_s, action, names in EVENTS)
+    ready = {e["devices"] for e in events if e["action"] == "ready"}
+    assert ready == {"fog-0", "phone-1", "phone-4", "phone-8"}
+
+    replies = {int(reply["question"]): reply for reply in rows(run / "replies.csv")}
+    assert sorted(replies) == list(range(len(world.questions)))
+    late = world.questions.at_s > 2.5
+    of_the_departed = np.flatnonzero(late & (world.questions.device == world.index_of["phone-2"]))
+    assert {replies[row]["reason"] for row in of_the_departed} <= {"unavailable"}
+
+    acknowledged = {(ack["device"], ack["id"]) for ack in rows(run / "acks.csv")}
+    on_disk = {(row["device"], row["id"]) for row in rows(run / "disks.csv")}
+    assert {device for device, _ in acknowledged & on_disk} >= {"phone-1"}
+    assert {device for device, _ in acknowledged - on_disk} == {"phone-4"}
+
+    again = hivewise("lab", "replay", tmp_path / "world", "--out", run)
+    assert (again.returncode, "holds a run" in again.stderr) == (2, True)
+    assert rows(run / "events.csv") == events
+
+
+def peer_with_a_small_buffer(host):
+    for descriptor in range(3, 64):
+        if os.path.exists(path := f"/dev/fd/{descriptor}") and stat.S_ISSOCK(os.stat(path).st_mode):
+            with socket.socket(fileno=os.dup(descriptor)) as sock:
+                if sock.type == socket.SOCK_DGRAM:
+                    sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+                    return Peer(host)
+    raise AssertionError("the node has no UDP socket")
+
+
+def count_neighbours(router):
+    return len(router.status().neighbours)
+
+
+def test_a_hundred_nodes_join_at_once_through_one_seed_with_a_small_buffer(tmp_path):
+    phones = " ".join(f"phone-{number}" for number in range(100))
+    events = [(0, "absent", phones), (0.1, "start", phones)]
+    world = small_world(tmp_path / "world", devices=101, fog=1, seconds=4, events=events)
+
+    async def until_all_have_joined(cluster):
+        await cluster.until(1)
+        assert await cluster.fleet.wait_for(cluster.nodes.values(), "ready", float("inf")) == []
+        for name in cluster.nodes:
+            while not (await cluster.status(name)).neighbours:
+                await cluster.until(cluster.now_s() + 0.2)
+
+    options = Options(router=peer_with_a_small_buffer, probe=count_neighbours, wait_for_age=False)
+    replay(tmp_path / "world", tmp_path / "run", options, until_all_have_joined)
+
+    assert broken_promises(check_run(tmp_path / "run")) == {}
+    assert len(rows(tmp_path / "run" / "replies.csv")) == len(world.questions)
+    seen = [links for _, device, links in read_samples(tmp_path / "run") if device == "fog-0"]
+    assert seen[0] < seen[-1]
+
+
+def broken_router(host):
+    raise RuntimeError("out of order")
+
+
+def test_a_node_that_cannot_start_stops_the_run_and_is_quoted(tmp_path):
+    small_world(tmp_path / "world")
+    with pytest.raises(ClusterError, match=r"fog-0 ended by itself.*out of order"):
+        replay(tmp_path / "world", tmp_path / "run", Options(router=broken_router))
+
+
+def test_a_world_that_nobody_can_join_is_refused(tmp_path):
+    def hide_all(world):
+        return replace(world, devices=[device._replace(dialable=False) for device in world.devices])
+
+    small_world(tmp_path / "world", fog=0, alter=hide_all)
+    with pytest.raises(ClusterError, match="can be dialled"):
+        replay(tmp_path / "world", tmp_path / "run")

@@ -1,0 +1,130 @@
+"""Outside programs can work with a cluster, and no process outlives its launcher."""
+
+import asyncio
+import json
+import os
+import signal
+import socket
+import subprocess
+from math import ceil
+from urllib.request import Request, urlopen
+
+from hivewise.client import Client
+from hivewise.lab.cluster.cluster import Cluster
+from hivewise.lab.cluster.options import Options
+from hivewise.node.config import split_address
+from tests.cluster.launch import HIVEWISE, background, eventually, rows, small_world
+
+QUESTION = "ask?segment=8812&time=08:10&weather=rain"
+
+
+def get(node, call):
+    request = Request(
+        f"{node['api']}/v1/{call}", headers={"Authorization": f"Bearer {node['token']}"}
+    )
+    try:
+        with urlopen(request, timeout=5) as response:
+            return json.load(response)
+    except OSError:
+        return {}
+
+
+def alive(pid):
+    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True)
+    return state.stdout.strip()[:1] not in ("", "Z")
+
+
+def test_an_outside_program_asks_restarts_a_device_and_stops_the_cluster(tmp_path):
+    small_world(tmp_path / "world")
+    with background(
+        "lab", "up", tmp_path / "world", "--out", tmp_path / "run", home=tmp_path
+    ) as up:
+        assert up.stdout.readline().startswith("ready")
+        nodes = {node["device"]: node for node in rows(tmp_path / "run" / "nodes.csv")}
+        assert all(get(node, "status")["ready"] for node in nodes.values())
+        expert = nodes[eventually(lambda: get(nodes["phone-7"], QUESTION).get("node"))]
+        asker = nodes["phone-7" if expert["device"] != "phone-7" else "phone-6"]
+        stored = get(expert, "status")["observations"]
+
+        os.kill(int(expert["pid"]), signal.SIGKILL)
+        eventually(lambda: not alive(expert["pid"]))
+        eventually(lambda: get(asker, QUESTION).get("node") != expert["device"])
+        with background("node", "--config", expert["config"], home=tmp_path):
+            eventually(lambda: get(asker, QUESTION).get("node") == expert["device"])
+            assert get(expert, "status")["observations"] == stored > 0
+
+        up.terminate()
+        assert up.wait() == 0
+    assert not any(alive(node["pid"]) for node in nodes.values())
+    assert {"fog-0", expert["device"]} <= {
+        o["device"] for o in rows(tmp_path / "run" / "offers.csv")
+    }
+
+
+def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
+    small_world(tmp_path / "world", devices=5, fog=1)
+    with background(
+        "lab", "up", tmp_path / "world", "--out", tmp_path / "run", home=tmp_path
+    ) as up:
+        eventually((tmp_path / "run" / "nodes.csv").exists)
+        nodes = rows(tmp_path / "run" / "nodes.csv")
+        eventually(lambda: all(get(node, "status") for node in nodes))
+        listing = subprocess.run(["ps", "-A", "-o", "pid=,ppid="], capture_output=True, text=True)
+        parents = dict(line.split() for line in listing.stdout.splitlines())
+        servers = [pid for pid, parent in parents.items() if parent == str(up.pid)]
+        assert parents[nodes[0]["pid"]] in servers
+        os.kill(int(nodes[0]["pid"]), signal.SIGSTOP)
+        up.kill()
+        pids = servers + [node["pid"] for node in nodes]
+        eventually(lambda: not any(map(alive, pids)), within_s=5)
+    for node in nodes:
+        with socket.socket(type=socket.SOCK_DGRAM) as sock:
+            sock.bind(split_address(node["peer"]))
+
+
+async def test_a_hub_that_wakes_from_a_pause_drops_nobody_and_forwards_nothing_stale(tmp_path):
+    world = small_world(tmp_path / "world", devices=10, fog=2)
+    segments = world.questions.segment[:20].tolist()
+    stale, wakings = set(), set()
+    options = Options(links="none", lease_ms=0, wait_for_age=False)
+    async with Cluster(tmp_path / "world", tmp_path / "run", options) as cluster:
+        clients = [Client(node.api, node.token) for node in cluster.nodes.values()]
+        await asyncio.gather(*(client.connect() for client in clients))
+        for _ in range(2):
+            before = set((await cluster.status("fog-0")).neighbours)
+            await cluster.apply("pause", ["fog-0"])
+            await cluster.until(cluster.now_s() + 0.1)
+            asked = [c.ask(segment, "08:10", "clear") for c in clients for segment in segments]
+            stale |= {str(reply.id) for reply in await asyncio.gather(*asked)}
+            await cluster.until(cluster.now_s() + 4)
+            await cluster.until(ceil(cluster.now_s()))
+            wakings.add(int(cluster.now_s()))
+            await cluster.apply("resume", ["fog-0"])
+            await cluster.until(cluster.now_s() + 1)
+            assert set((await cluster.status("fog-0")).neighbours) >= before > set()
+        await asyncio.gather(*(client.close() for client in clients))
+    # Nothing was asked in the second after a waking, so whatever others served then was stale.
+    served = rows(tmp_path / "run" / "load.csv")
+    assert stale & {
+        v["id"] for v in rows(tmp_path / "run" / "visits.csv") if v["device"] == "fog-0"
+    }
+    assert [r for r in served if r["device"] != "fog-0" and int(r["second"]) in wakings] == []
+
+
+def demo_under(open_files, tmp_path):
+    script = f'ulimit -n {open_files} && exec "$0" demo --devices 20 --seconds 0'
+    env = os.environ | {"XDG_STATE_HOME": str(tmp_path / "state"), "TMPDIR": str(tmp_path)}
+    return subprocess.run(["sh", "-c", script, HIVEWISE], capture_output=True, text=True, env=env)
+
+
+def test_the_demo_answers_under_the_usual_open_file_limit_and_leaves_nothing(tmp_path):
+    demo = demo_under(1024, tmp_path)
+    assert demo.returncode == 0, demo.stderr
+    assert "asks: segment 8812, 08:10, rain?" in demo.stdout
+    assert "confidence" in demo.stdout
+    assert list(tmp_path.glob("hivewise-demo-*")) == []
+
+
+def test_the_demo_names_a_limit_that_is_too_small(tmp_path):
+    demo = demo_under(32, tmp_path)
+    assert (demo.returncode, "open-file limit is 32" in demo.stderr) == (2, True)
