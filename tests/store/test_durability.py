@@ -131,7 +131,7 @@ def test_a_damaged_store_is_reported_and_left_as_it_is(start, tmp_path, city, sp
 
 @pytest.mark.parametrize(
     ("change", "message"),
-    [("PRAGMA user_version = 2", "has format 2"), ("UPDATE cells SET cell = x'c1'", "damaged")],
+    [("PRAGMA user_version = 2", "has format 2"), ("UPDATE cells SET changes = x'c1'", "damaged")],
 )
 def test_a_store_that_this_release_cannot_read_is_refused(start, tmp_path, city, change, message):
     write_history(tmp_path / "data", city, TODAY, [trip(60)])
@@ -179,3 +179,14 @@ def test_history_on_disk_gives_the_model_that_the_simulator_builds(start, tmp_pa
 def test_small_values_survive_a_restart(start):
     start().put("peers", b"\x00\x01")
     assert (start().get("peers"), start().get("other")) == (b"\x00\x01", None)
+
+
+def test_housekeeping_loses_and_repeats_nothing(start, tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "_MOST_RECENT", 10)
+    monkeypatch.setattr(store_module, "_CELLS_A_ROW", 2)
+    store, trips = start(), [trip(50 + n, segment=1 + n % 5) for n in range(100)]
+    for first in range(0, 100, 4):
+        assert store.add([trips[: first + 4]])[0] == [Receipt(4, first)]
+    before = store.snapshot().estimates
+    assert start().snapshot().estimates == before and len(before) == 5
+    assert stored_ids(tmp_path / "data") == {o.id for o in trips}

@@ -30,6 +30,14 @@ _MAX_LINE_CHARS: Final = 1 << 20
 _OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=str)  # keeps a long id exact
 
 
+class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    segment: int
+    time: str
+    weather: Weather
+    seconds: float
+    id: str = ""
+
+
 def read_observations(
     path: Path,
     city: CityMap | None,
@@ -67,12 +75,22 @@ def parse_observation(fields: object, city: CityMap | None, zone: tzinfo) -> Obs
     """From a decoded JSON object, whose id is kept. Raises ValueError, naming the cause."""
     if not isinstance(fields, dict):
         raise ValueError(f"an observation is an object with {', '.join(COLUMNS)}")
+    try:  # most come exactly as documented, which is several times quicker to read
+        o = msgspec.convert(fields, _Documented)
+    except msgspec.ValidationError:
+        pass
+    else:
+        segment, time = _on_map(o.segment, city), city_time(o.time.strip(), zone)
+        return Observation(segment, time, o.weather, o.seconds, o.id.strip() or None)
     cells = _cells(fields)
     return _observation(cells, city, zone, cells[4] or None)
 
 
 def parse_segment(text: str, city: CityMap | None) -> int:
-    segment = integer(text, "segment")
+    return _on_map(integer(text, "segment"), city)
+
+
+def _on_map(segment: int, city: CityMap | None) -> int:
     if city and segment not in city.segments:
         raise ValueError(
             f"segment {segment} is not among the {len(city.segments):,} on this device's map;"

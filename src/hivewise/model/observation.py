@@ -5,7 +5,7 @@ from typing import Final, TypeAlias
 
 import msgspec
 
-from hivewise.model.context import WEATHERS, Context, Weather, context_of, slot_of
+from hivewise.model.context import WEATHERS, Context, Days, Weather, context_of, slot_of
 
 MIN_SECONDS: Final = 0.001
 MAX_SECONDS: Final = 86_400
@@ -14,10 +14,13 @@ MAX_ID_BYTES: Final = 128
 Sample: TypeAlias = tuple[Context, int, float]
 """All that the model needs of an observation: its context, its date's ordinal and its seconds."""
 
+_WEEK: Final[list[Days]] = ["weekend" if day >= 5 else "weekday" for day in range(7)]
+_SLOTS: Final = {w: [[slot_of(d, h, w) for h in range(24)] for d in _WEEK] for w in WEATHERS}
+
 
 def slot_at(time: datetime, weather: Weather) -> int:
     """The slot of a time on the city's clock."""
-    return slot_of("weekend" if time.weekday() >= 5 else "weekday", time.hour, weather)
+    return _SLOTS[weather][time.weekday()][time.hour]
 
 
 class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):

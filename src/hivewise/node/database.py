@@ -19,12 +19,10 @@ _APPLICATION: Final = 0x48495645
 _SCHEMA: Final = f"""
     PRAGMA application_id = {_APPLICATION};
     PRAGMA user_version = {FORMAT};
-    CREATE TABLE observations (
-        id TEXT UNIQUE, segment INTEGER, slot INTEGER, time TEXT, seconds REAL
-    );
-    CREATE TABLE cells (
-        segment INTEGER, slot INTEGER, cell BLOB, PRIMARY KEY (segment, slot)
-    ) WITHOUT ROWID;
+    CREATE TABLE recent (id TEXT UNIQUE, segment INTEGER, slot INTEGER, time TEXT, seconds REAL);
+    CREATE TABLE filed (id TEXT UNIQUE, segment INTEGER, slot INTEGER, time TEXT, seconds REAL);
+    CREATE VIEW observations AS SELECT * FROM filed UNION ALL SELECT * FROM recent;
+    CREATE TABLE cells (position INTEGER PRIMARY KEY, changes BLOB);
     CREATE TABLE spent (fingerprint INTEGER PRIMARY KEY);
     CREATE TABLE settings (key TEXT PRIMARY KEY, value BLOB) WITHOUT ROWID;
 """
@@ -86,6 +84,16 @@ class Database:
         """Reports a stored value that cannot be decoded as damage."""
         with _explained(self.path):
             yield
+
+    def file_recent(self, beyond: int = 0) -> None:
+        """Moves the recent observations to the large table, if there are more than so many.
+
+        Random ids that went straight there would each rewrite a page of its index at every commit.
+        """
+        if (self.select("SELECT max(rowid) FROM recent")[0][0] or 0) > beyond:
+            with self.transaction():
+                self.connection.execute("INSERT INTO filed SELECT * FROM recent ORDER BY id")
+                self.connection.execute("DELETE FROM recent")
 
     def scrub(self) -> None:
         """Rewrites the file and empties the log, since both keep copies of deleted rows."""

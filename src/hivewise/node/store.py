@@ -6,10 +6,11 @@ returns its `Publication` only once that is durable. One that raises `StoreError
 
 import os
 import time
-from collections.abc import Collection, Iterable, Sequence
-from contextlib import closing, suppress
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from datetime import date, datetime
 from hashlib import blake2b
+from itertools import islice
 from pathlib import Path
 from typing import Final
 from zlib import crc32
@@ -29,7 +30,9 @@ from hivewise.node.database import StoreError as StoreError
 from hivewise.node.database import StoreUnwritable as StoreUnwritable
 from hivewise.node.database import stored_ids as stored_ids
 
-_CELL: Final = msgpack.Decoder(Cell)
+_CHANGES: Final = msgpack.Decoder(list[tuple[int, int, Cell]])
+_CELLS_A_ROW: Final = 2000
+_MOST_RECENT: Final = 50_000
 _TRIP: Final = "segment, slot, time, seconds"  # each row here is some key, and then these
 
 
@@ -65,10 +68,11 @@ class Store:
         with self._database.reading():
             saved = self.get("state")
             state = self._state = msgpack.decode(saved, type=_State) if saved else _State(today)
-            cells = {
-                context_of(segment, slot): _CELL.decode(cell)
-                for segment, slot, cell in self._database.select("SELECT * FROM cells")
-            }
+            cells, self._logged = {}, 0
+            for (blob,) in self._database.select("SELECT changes FROM cells ORDER BY position"):
+                changes = _CHANGES.decode(blob)
+                cells |= {context_of(segment, slot): cell for segment, slot, cell in changes}
+                self._logged += len(changes)
         self.count: int = self._database.select("SELECT count(*) FROM observations")[0][0]
         """How many observations are stored. Like the properties, safe to read from any thread."""
         private = privacy(self._city, state.areas, state.sharing)
@@ -101,6 +105,7 @@ class Store:
 
     def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         """Stores many callers' batches in one commit, and gives each its own receipt."""
+        self._database.file_recent(beyond=_MOST_RECENT)
         ids = [o.id for batch in batches for o in batch if o.id is not None]
         found = self._database.where_in(f"SELECT id, {_TRIP} FROM observations WHERE id IN", ids)
         known = {row[0]: row for row in found}
@@ -108,10 +113,8 @@ class Store:
         receipts = [_admit(batch, known, rows) for batch in batches]
         publication = self._model.learn(self._unspent(rows), self._next_version())
         if rows:
-            with self._database.transaction():
-                self._database.put("observations", rows)
-                state = self._write(publication, self._state)
-            self._apply(publication, state)
+            with self._commit(publication, self._state):
+                self._database.put("recent", rows)
             self.count += len(rows)
         return receipts, publication
 
@@ -142,12 +145,13 @@ class Store:
         Their contexts are withdrawn whole. What those were built on is *spent*, erased or not: to
         publish it again, with one trip more or fewer, would reveal that trip.
         """
+        self._database.file_recent()
         erased = self._matching(ids, segments, since, until)
         touched = {context_of(row[1], row[2]) for row in erased}
         cells = self._model.cells
         spent, kept = [], []
         gone = {row[0] for row in erased}
-        sql = f"SELECT rowid, {_TRIP} FROM observations WHERE segment IN"
+        sql = f"SELECT rowid, {_TRIP} FROM filed WHERE segment IN"
         for row in self._database.where_in(sql, list({row[1] for row in erased})):
             if (context := context_of(row[1], row[2])) in touched:
                 if context in cells and cells[context].evidence.count:
@@ -159,11 +163,9 @@ class Store:
         changes: dict[Context, Cell | None] = {context: waiting.get(context) for context in touched}
         publication = self._model.review(self._model.today, self._next_version(), replace=changes)
         if erased:
-            with self._database.transaction():
-                self._database.delete("observations", "rowid = ?", [(rowid,) for rowid in gone])
+            with self._commit(publication, replace(self._state, scrub_due=True), forget=True):
+                self._database.delete("filed", "rowid = ?", [(rowid,) for rowid in gone])
                 self._database.put("spent", sorted(spent))
-                state = self._write(publication, replace(self._state, scrub_due=True))
-            self._apply(publication, state)
             self.count -= len(erased)
         self._scrub()
         return len(erased), publication
@@ -187,7 +189,7 @@ class Store:
         since: datetime | None,
         until: datetime | None,
     ) -> list[Row]:
-        sql = f"SELECT rowid, {_TRIP} FROM observations WHERE time >= ? AND time < ?"
+        sql = f"SELECT rowid, {_TRIP} FROM filed WHERE time >= ? AND time < ?"
         period = (since or datetime.min).isoformat(), (until or datetime.max).isoformat()
         if ids is not None:
             rows = self._database.where_in(f"{sql} AND id IN", list(set(ids)), *period)
@@ -211,24 +213,36 @@ class Store:
     def _review(self, state: _State) -> Publication:
         private = privacy(self._city, state.areas, state.sharing)
         publication = self._model.review(state.today, self._next_version(), private=private)
-        with self._database.transaction():
-            state = self._write(publication, state)
-        self._apply(publication, state)
-        return publication
+        with self._commit(publication, state):
+            return publication
 
-    def _write(self, publication: Publication, state: _State) -> _State:
-        cells = publication.cells
-        changed = [(*split(c), msgpack.encode(cell)) for c in sorted(cells) if (cell := cells[c])]
-        self._database.put("cells", changed)
-        dropped = [split(context) for context, cell in cells.items() if cell is None]
-        self._database.delete("cells", "segment = ? AND slot = ?", dropped)
+    @contextmanager
+    def _commit(
+        self, publication: Publication, state: _State, *, forget: bool = False
+    ) -> Iterator[None]:
+        """Stores a publication together with the block's own writes, and only then applies it."""
         state = replace(state, version=publication.version)
-        self._database.put("settings", [("state", msgpack.encode(state))])
-        return state
-
-    def _apply(self, publication: Publication, state: _State) -> None:
+        with self._database.transaction():
+            yield
+            logged = self._log(publication.cells, anew=forget)
+            self._database.put("settings", [("state", msgpack.encode(state))])
         self._model.apply(publication)
-        self._state = state
+        self._state, self._logged = state, logged
+
+    def _log(self, changes: dict[Context, Cell | None], *, anew: bool) -> int:
+        """Cells are appended, as updating them in place would write a whole page for each.
+
+        The log starts anew once it is mostly out of date, or to forget. Returns its length.
+        """
+        logged = self._logged + len(changes)
+        if anew or logged > 3 * len(self._model.cells) + _CELLS_A_ROW:
+            self._database.delete("cells", "true", [()])
+            changes = self._model.cells | changes
+            logged = len(changes)
+        entries = ((*split(context), cell) for context, cell in changes.items() if cell)
+        while some := list(islice(entries, _CELLS_A_ROW)):
+            self._database.put("cells", [(None, msgpack.encode(some))])
+        return logged
 
     def _scrub(self) -> None:
         if self._state.scrub_due:
