@@ -122,7 +122,8 @@ def main() -> None:
         ("dense", 100, lambda world: busiest(world, 20)),
     ):
         print(scenario)
-        world = generate(scenario, args.devices, rate, None, args.seed, args.map)
+        devices = args.devices * (4 if scenario == "dense" else 1)
+        world = generate(scenario, devices, rate, None, args.seed, args.map)
         for name, value in measure(world).items():
             print(f"  {name:<36}{value:9.3f}")
 

@@ -141,11 +141,11 @@ export class CityMap {
     const { known, links, cut, devices: roles } = this.#state;
     for (let shade = 1; shade <= SHADES; shade++) {
       const these = lines.filter((_, n) => Math.ceil(known[n] * SHADES) === shade);
-      stroke(pen, these, "known", weight * (0.9 + shade / 9), 0.06 + (shade / SHADES) ** 2);
+      stroke(pen, these, "known", weight * (0.9 + shade / 9), Math.min(1, (shade / (SHADES - 1)) ** 1.3));
     }
     const points = devices.map(({ at }) => this.project(at));
     if (this.#links) {
-      const alpha = Math.min(0.2, 3 / Math.sqrt(links.length + 1));
+      const alpha = Math.min(0.2, 2.2 / Math.sqrt(links.length + 1));
       const toHub = (link) => link.some((n) => roles[n] === "hub");
       const between = (chosen) => chosen.map((link) => link.map((n) => points[n]));
       stroke(pen, between(links.filter((link) => !toHub(link))), "leaf", 0.6, alpha);
@@ -183,8 +183,10 @@ export class CityMap {
       const [x, y] = trail[n];
       dot(pen, [x, y], 4.5, colour("text"));
       Object.assign(pen, { strokeStyle: colour("ground"), lineWidth: 5 });
-      pen.strokeText(name, x + 12, y - 9);
-      pen.fillText(name, x + 12, y - 9);
+      const crowd = trail.slice(0, n).filter(([u, v]) => Math.abs(u - x) < 70 && Math.abs(v - y) < 16);
+      const place = [x + 12, y - 9 + 28 * crowd.length];
+      pen.strokeText(name, ...place);
+      pen.fillText(name, ...place);
     });
   }
 }
