@@ -42,7 +42,7 @@ SAME = {
     f'2027/01/04 8:10 AM\n"1,250.0",,CLEAR,{LONG_ID},"Jan 4, 2027 5:40 PM"\n',
     "danish.csv": "segment;time;weather;seconds\n8.812;04.01.2027 08:10;rain;61,5\n"
     f"{LONG_ID};04.01.2027 17:40;clear;1.250\n",
-    "offsets.jsonl": '{"Segment":"8812","time":"2027-01-04T07:10Z","weather":"rain","seconds":61.5}'
+    "offsets.jsonl": '{"Segment":"8,812","time":"2027-01-04T07:10Z","weather":"rain","seconds":61.5}'
     f'\n\n{{"segment":{LONG_ID}.0,"time":"2027-01-04 11:40:00 -0500","weather":"clear",'
     '"seconds":1250,"id":null}',
 }
@@ -74,6 +74,7 @@ def test_a_files_own_ids_tell_rows_apart_but_cannot_clash_with_another_files(rea
     [
         ("77,2027-01-04T08:10,rain,60", "segment 77 is not among the 2 on this device's map"),
         ("#N/A,2027-01-04T08:10,rain,60", "segment '#N/A' is not a whole number"),
+        ("8.000,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),
         ("9.0072E+15,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),
         ("8812,2027-01-04T08:10,rainy,60", "clear, rain, snow, fog (did you mean rain?)"),
         ("8812,2027-01-04T25:35,rain,60", "hour must be in 0..23"),

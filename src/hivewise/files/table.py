@@ -174,5 +174,8 @@ def integer(text: str, name: str) -> int:
     except ValueError:
         if whole := _WHOLE.fullmatch(text):
             return int(whole[1])
+        grouped = _GROUPED.fullmatch(text)
+        if grouped and not grouped[3] and not re.fullmatch(r"[-+]?\d+[.,]000", text):
+            return int(text.replace(grouped[1], ""))
         cause = f"{name} {text[:40]!r} is not a whole number in plain digits"
         raise ValueError(cause if text else f"no {name}") from None

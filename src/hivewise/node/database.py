@@ -49,6 +49,9 @@ class Database:
         with _explained(self.path):
             if not self.path.exists():
                 _create(self.path)
+            # A killed process may have left a commit unsynced. A retry would be told it is stored.
+            if (log := Path(f"{self.path}-wal")).exists():
+                _sync(log)
             self.connection = _connect(self.path)
 
     def select(self, sql: str, *values: object) -> list[Row]:

@@ -68,7 +68,8 @@ class Store:
         with self._database.reading():
             saved = self.get("state")
             state = self._state = msgpack.decode(saved, type=_State) if saved else _State(today)
-            cells, self._logged = {}, 0
+            cells: dict[Context, Cell] = {}
+            self._logged = 0
             for (blob,) in self._database.select("SELECT changes FROM cells ORDER BY position"):
                 changes = _CHANGES.decode(blob)
                 cells |= {context_of(segment, slot): cell for segment, slot, cell in changes}
