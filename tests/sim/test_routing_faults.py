@@ -4,10 +4,11 @@ import time
 from itertools import count
 
 import pytest
-from hivewise.routing.peer import Peer
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.routing.interface import MAX_HOP_LIMIT, MAX_NAME_BYTES
+from hivewise.links.certs import MAX_NAME_BYTES
+from hivewise.routing.interface import MAX_HOP_LIMIT
+from hivewise.routing.peer import Peer
 from tests.sim.town import SPARE, named, road, shares, survey, town, visit_share
 
 PLAIN = {"lease_s": 0, "relay": False}

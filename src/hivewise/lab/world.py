@@ -21,10 +21,11 @@ from numpy.typing import NDArray
 from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
 from hivewise.lab.columns import CHUNK_ROWS, Column, Table, choice, read_columns
+from hivewise.links.certs import MAX_NAME_BYTES
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import DAYS, WEATHERS, Days, context_of, slot_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation, Sample
-from hivewise.routing.interface import DEFAULT_CAPACITY, MAX_NAME_BYTES, Kind
+from hivewise.routing.interface import DEFAULT_CAPACITY, Kind
 
 Action: TypeAlias = Literal[
     "leave", "kill", "start", "wipe", "pause", "resume", "partition", "heal", "absent"

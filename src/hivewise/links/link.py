@@ -128,7 +128,8 @@ class Link:
             self._endpoint.owner.suspected(self)
 
     def measured(self, rtt_s: float) -> None:
-        self.rtt_s += (min(rtt_s, 1.0) - self.rtt_s) * 0.2
+        """One stalled packet must not spoil the estimate, so it rises only a step at a time."""
+        self.rtt_s += (min(rtt_s, 1.5 * self.rtt_s + 0.01) - self.rtt_s) * 0.2
 
     def receive(self, payload: bytes) -> None:
         endpoint = self._endpoint
@@ -227,7 +228,7 @@ class Link:
         if self._acked:
             self.measured(rtt_s)
         else:
-            self.rtt_s = min(rtt_s, 0.2)
+            self.rtt_s = min(rtt_s, 0.1)
         flight.pop(number, None)
         for earlier in range(self._acked, min(following, self._numbered)):
             flight.pop(earlier, None)

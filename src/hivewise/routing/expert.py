@@ -10,7 +10,7 @@ from hivewise.model.context import Context
 from hivewise.routing import line
 from hivewise.routing.finder import Finder
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Bars, Confidences, Found, Offers, Watch
+from hivewise.routing.messages import Bars, Confidences, Found, Offers, Reopen, Watch
 from hivewise.routing.near import BAR_S
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
@@ -115,6 +115,11 @@ class Expert:
             if zone in self._zones and neighbour.keeps(zone):
                 self._hold_back(self._zones[zone], context, bar)
 
+    def on_reopen(self, neighbour: Neighbour, reopen: Reopen) -> None:
+        for zone in reopen.zones:
+            if zone in self._zones and neighbour.keeps(zone):
+                self._set_bars(zone, self._zones[zone], ())
+
     def on_watch(self, peer: Neighbour, watch: Watch) -> None:
         if not peer.watching:
             peer.watching = tuple(watch.zones)
@@ -140,8 +145,9 @@ class Expert:
         state.keepers = keepers
 
     def _find(self, zone: int, state: _Zone) -> None:
-        if state.found and state.keepers >= line.KEEPERS and self._agenda.now < state.bars_until:
-            state.find_at = self._agenda.now + _RECHECK_S  # linked keepers tell of any others
+        linked = state.tries and state.found and state.keepers >= line.KEEPERS
+        if linked and self._agenda.now < state.bars_until:
+            state.find_at, state.tries = self._agenda.now + _RECHECK_S, 0
             return
         pause_s = min(0.4 * 1.5 ** min(state.tries, 20), 60.0 if state.keepers else 4.0)
         state.find_at = self._agenda.now + pause_s * (1 + 0.3 * self._random.random())
@@ -159,6 +165,8 @@ class Expert:
             state.find_at = self._agenda.now + _RECHECK_S
 
     def _set_bars(self, zone: int, state: _Zone, bars: Iterable[tuple[Context, int]]) -> None:
+        if not state.active:
+            state.find_at = min(state.find_at, self._agenda.now + 1.5)
         old, state.bars, state.bars_until = state.bars, {}, inf
         for context, bar in bars:
             if context in state.contexts:

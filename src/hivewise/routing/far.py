@@ -18,6 +18,7 @@ from hivewise.routing.overlay import Overlay
 SERVES: Final = 1.0
 _CLAIMS: Final = 0.93
 _LEADS_TO_KEEPER: Final = 0.85
+_PHONE_RELAY: Final = 0.8
 _UNTRIED: Final = 0.9
 _PER_RELAY: Final = 0.95
 _DEAD_END: Final = 0.3
@@ -62,7 +63,12 @@ class FarTable:
         return min(spurned, key=lambda draw: draw[0])[1]
 
     def relay(self, zone: int, visited: Container[str]) -> Way | None:
-        """The unvisited hub with the highest estimate, discounted for load and unreliability."""
+        """The unvisited hub with the highest estimate, discounted for load and unreliability.
+
+        A hub never hands a query to one that is worse placed than itself.
+        """
+        own = self._overlay.card
+        floor = self.guess(own, zone) if own is not None and own.role != "helper" else 0.0
         now, learnt = self._agenda.now, self._learnt.get(zone, {})
         leads = {via for card, via, _ in self._overlay.heard.values() if holds(card.serves, zone)}
         exploring = self._random() < _EXPLORE
@@ -71,6 +77,10 @@ class FarTable:
             if hub.card is None or hub.name in visited or hub.absent(now):
                 continue
             estimate = self.summary(hub.card, zone, hub.name in leads) or self.guess(hub.card, zone)
+            if estimate < floor:
+                continue
+            if hub.card.role != "fog" and estimate < _CLAIMS:
+                estimate *= _PHONE_RELAY
             correction, at = learnt.get(hub.name, (_UNTRIED, now))
             estimate *= _UNTRIED + (correction - _UNTRIED) * exp((at - now) / (4 * FADE_S))
             estimate *= 0.05 if hub.suspect_since is not None else hub.appeal(now) ** 0.25
@@ -83,11 +93,11 @@ class FarTable:
     def summary(self, card: Card, zone: int, leads: bool) -> float:
         if holds(card.span, zone):
             return SERVES if holds(card.serves, zone) else _CLAIMS
-        return _LEADS_TO_KEEPER if leads and card.role == "fog" else 0.0
+        return _LEADS_TO_KEEPER if leads else 0.0
 
     def guess(self, card: Card, zone: int) -> float:
         doublings = log2(1 + distance(card.place, self._city.place_of[zone]) * 4096 / LINE)
-        return (0.8 if card.role == "fog" else 0.7) * (1 - 0.035 * doublings)
+        return 0.8 * (1 - 0.035 * doublings)
 
     def feedback(self, hub: Neighbour, zone: int, relays: int | None) -> None:
         """The query met a keeper after this many more hubs, or never did."""

@@ -91,7 +91,7 @@ class Gossip:
         overlay = self._overlay
         linked = overlay.present_cards()
         # Seeds go last, or the hubs that everyone meets first would keep a link to everyone.
-        hubs = sorted(linked, key=lambda hub: hub.address in overlay.seeds)
+        hubs = sorted(linked, key=lambda hub: hub.address in overlay.settings.seeds)
         hubs += [heard for heard, _, _ in reversed(overlay.heard.values())]
         # Hearsay adds to the close hubs but replaces none, since it may speak of the dead.
         close = line.close_hubs(card, linked)

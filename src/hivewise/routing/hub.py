@@ -25,7 +25,7 @@ LINGER_S: Final = 5.0
 _LOOK_AROUND_S: Final = 0.7
 _OVERLOADED: Final = 0.8
 _UNDERUSED: Final = 0.15
-_STEP_DOWN_S: Final = 30.0
+_STEP_DOWN_S: Final = 20.0
 _MAX_KEEPERS: Final = 12
 _WHOLE_VIEW: Final = 64
 """With more hubs than this in view, there are probably others out of it."""
@@ -36,6 +36,7 @@ class Hub:
         self._agenda, self._city, self._settings = host.agenda, host.city, host.settings
         self._random = host.random
         self._overlay, self._keeper, self._load = overlay, keeper, load
+        self._life = host.random.getrandbits(32)
         self._target = self._claimed = self._served = NOWHERE
         self._slice: Reach | None = None
         self._since = self._changed_at = self._calm_at = self._needed_at = self._recruit_at = -inf
@@ -45,6 +46,10 @@ class Hub:
     @property
     def steady(self) -> bool:
         return self._view is not None and self._claimed == self._served == self._target
+
+    @property
+    def serving(self) -> bool:
+        return self._view is not None and self._served == self._target
 
     def begin(self, place: int, width: int = 0) -> None:
         overlay, settings = self._overlay, self._settings
@@ -56,9 +61,8 @@ class Hub:
         self._view = None
         if overlay.born_at is None:
             overlay.born_at = self._agenda.now
-        overlay.card = Card(
-            settings.name, settings.address, settings.capacity, role, place % LINE, NOTHING, NOTHING
-        )
+        identity = settings.name, self._life, settings.address, settings.capacity
+        overlay.card = Card(*identity, role, place % LINE, NOTHING, NOTHING)
         overlay.announce()
 
     def step_down(self) -> None:

@@ -17,7 +17,6 @@ Kind: TypeAlias = Literal["phone", "fog"]
 DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 5000}
 MAX_DEADLINE_S: Final = 5.0
 MAX_HOP_LIMIT: Final = 12
-MAX_NAME_BYTES: Final = 64
 NEW_NETWORK_S: Final = 10.0
 """For this long after its first node starts, a network has no past to catch up on."""
 

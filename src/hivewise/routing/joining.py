@@ -62,7 +62,8 @@ class Joining:
     def home_hubs(self, others: set[str], asking: bool) -> list[str]:
         """The hubs to keep beside `others`: two in all, or many for a node that asks often."""
         overlay = self._overlay
-        hubs = sorted(overlay.present_cards(), key=lambda hub: hub.address in overlay.seeds)
+        seeds = self._settings.seeds
+        hubs = sorted(overlay.present_cards(), key=lambda hub: hub.address in seeds)
         heard = [card for card, _, _ in reversed(overlay.heard.values())]
         if asking:
             if len(hubs) < MAX_ASKING_LINKS and len(overlay.endpoint.dialling) < 4:
@@ -70,7 +71,7 @@ class Joining:
             return [hub.name for hub in hubs[:MAX_ASKING_LINKS]]
         lacking = max(HOME_HUBS - sum(hub.name in others for hub in hubs), 0)
         spare = [hub for hub in hubs if hub.name not in others][:lacking]
-        settled = sum(hub.address not in overlay.seeds for hub in spare)
+        settled = sum(hub.address not in seeds for hub in spare)
         overlay.dial_hubs(heard[: lacking - settled])
         return [hub.name for hub in spare]
 

@@ -13,7 +13,7 @@ from typing import Final
 from hivewise.model.context import Context
 from hivewise.routing.interface import NEW_NETWORK_S, Host, Reason
 from hivewise.routing.line import NOTHING, overlap
-from hivewise.routing.messages import Bars, CatchUp, Confidences, Handover, Offers, Span
+from hivewise.routing.messages import Bars, CatchUp, Confidences, Handover, Offers, Reopen, Span
 from hivewise.routing.near import BAR_S, DOUBT_S, NearTable
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
@@ -107,6 +107,7 @@ class Keeper:
         now, overlay = self._agenda.now, self._overlay
         if not self.zones:
             self._awake_until = inf
+            self.near.emptied.clear()
             return
         if now > self._awake_until:
             self.start_over()
@@ -115,6 +116,8 @@ class Keeper:
         silent = sum(name in self.near.held for name in overlay.suspects)
         alone = bool(overlay.seeds) and len(overlay.suspects) == len(overlay.neighbours)
         self._cut_off = alone or len(self._vanished) + 2 * silent > len(self.near.held)
+        if self.near.emptied and now >= self._ask_again_at:
+            self._reopen()
         if self._changes_seen != overlay.changes or now >= self._ask_again_at:
             self._changes_seen = overlay.changes
             self._catch_up()
@@ -158,6 +161,13 @@ class Keeper:
         if born_at is not None and kept.since - born_at < NEW_NETWORK_S:
             return 0.0
         return kept.sure_at - now
+
+    def _reopen(self) -> None:
+        emptied = sorted(self.near.emptied - self.near.rows.keys())
+        self.near.emptied.clear()
+        self.offer_own(emptied)
+        if zones := sorted({self._city.zone_of[c >> 8] for c in emptied} & self.zones.keys()):
+            self._overlay.broadcast(Reopen(zones))
 
     def _catch_up(self) -> None:
         """Ask each fellow keeper once about every shared zone, and again about unsure ones."""

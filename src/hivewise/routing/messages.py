@@ -38,6 +38,8 @@ class Card(Part, frozen=True):
     """A hub's summary of itself."""
 
     name: str
+    life: int
+    """Drawn anew at each start, so that hearsay can reveal a restart."""
     address: Dialable
     capacity: Capacity
     role: Role
@@ -181,6 +183,12 @@ class Bars(Message, tag=14):
     """These offers are not among the best: it takes more than this."""
 
     bars: Confidences
+
+
+class Reopen(Message, tag=22):
+    """Bars in these zones have fallen: whoever is holding back should ask again."""
+
+    zones: list[Zone]
 
 
 class CatchUp(Message, tag=15):

@@ -26,6 +26,8 @@ class NearTable:
         self.rows: dict[Context, list[Entry]] = {}
         """Best first. Every entry was heard first-hand from a neighbour, or is this node's own."""
         self.held: dict[str, set[Context]] = {}
+        self.emptied: set[Context] = set()
+        """Contexts that have lost every expert while runners-up may be holding back."""
         self._slots: dict[int, bytes] = {}
         self._doubts: dict[Context, dict[str, tuple[int, float]]] = {}
 
@@ -90,6 +92,10 @@ class NearTable:
         slot = context & 255
         return context - slot + min(slots, key=lambda other: slot_distance(slot, other))
 
+    def experts_on(self, segment: int) -> list[str]:
+        rows = (self.rows[segment << 8 | slot] for slot in self._slots.get(segment, b""))
+        return list({name: None for row in rows for _, name in row})
+
     def claims(self, zone_of: dict[int, int], zones: Iterable[int]) -> dict[int, Claims]:
         """All that another keeper must allow for in these zones."""
         now = self._agenda.now
@@ -133,6 +139,8 @@ class NearTable:
         self._unhold(name, context)
         if not row:
             del self.rows[context]
+            if BAR in self._doubts.get(context, ()):
+                self.emptied.add(context)
             if slots := self._slots.pop(context >> 8).replace(bytes([context & 255]), b""):
                 self._slots[context >> 8] = slots
         return entry[0]

@@ -30,6 +30,7 @@ class Neighbour(Link):
         "load",
         "offered",
         "owned",
+        "released",
         "salt",
         "watching",
         "willing",
@@ -40,7 +41,7 @@ class Neighbour(Link):
         self.salt = crc32(self.name.encode())
         self.owned = session.dialled
         """Whether it falls to this end to decide when the link is no longer needed."""
-        self.greeted = self.willing = False
+        self.greeted = self.willing = self.released = False
         self.capacity = self.load = 0
         self.address: Address | None = None
         self.card: Card | None = None
@@ -60,7 +61,10 @@ class Neighbour(Link):
         return self.fault * exp((self.judged_at - now) / FADE_S) if self.fault > 0.01 else 0.0
 
     def feedback(self, now: float, fault: float) -> None:
-        self.fault = 0.75 * self.blame(now) + 0.25 * fault if self.fault or fault else 0.0
+        """Blame comes faster than it goes, since another neighbour usually costs nothing."""
+        if self.fault or fault:
+            blame = self.blame(now)
+            self.fault = blame + (fault - blame) * (0.35 if fault > blame else 0.08)
         self.judged_at = now
 
     def appeal(self, now: float) -> float:

@@ -48,7 +48,6 @@ class Overlay:
         they answer a dial, so a dead hub's card cannot circulate."""
         self.lost: dict[Address, tuple[str, float]] = {}
         """Where hubs were last seen and when, to be retried for ever."""
-        self.seeds = [seed for seed in host.settings.seeds if seed != host.settings.address]
         self.card: Card | None = None
         self.relay = host.settings.relay
         self.born_at = -inf if host.memory else None
@@ -58,6 +57,10 @@ class Overlay:
         self.leaving = False
         self._dial_after: dict[Address, float] = {}
         self._link_budget = 1024 + 8 * host.settings.capacity
+
+    @property
+    def seeds(self) -> list[Address]:
+        return [seed for seed in self.settings.seeds if seed != self.settings.address]
 
     @property
     def willing(self) -> bool:
@@ -79,7 +82,8 @@ class Overlay:
     def dial(self, address: Address, name: str | None = None, pause_s: float = 0.5) -> None:
         now = self.agenda.now
         known_as = name or self.endpoint.name_at.get(address)
-        if known_as in self.neighbours or known_as == self.settings.name or self.leaving:
+        linked = self.neighbours.get(known_as or "")
+        if (linked and not linked.suspect_since) or known_as == self.settings.name or self.leaving:
             return
         if self._dial_after.get(address, -inf) <= now and address != self.settings.address:
             self._dial_after[address] = now + DIAL_TIMEOUT_S + pause_s * self.random.random()
@@ -95,8 +99,12 @@ class Overlay:
 
     def release_unless(self, needed: Container[str]) -> None:
         old = self.agenda.now - _YOUNG_S
-        for neighbour in self.neighbours.values():
-            if neighbour.owned and neighbour.opened_at < old and neighbour.name not in needed:
+        for neighbour in [n for n in self.neighbours.values() if n.owned and n.opened_at < old]:
+            if neighbour.name in needed:
+                neighbour.released = False  # by now its other end may want it again
+            elif neighbour.released:
+                self.part(neighbour)
+            else:
                 neighbour.owned = False
                 neighbour.send(Release())
 
@@ -114,7 +122,12 @@ class Overlay:
 
     def hear(self, cards: Iterable[Card], source: str) -> None:
         for card in cards:
-            if card.name not in self.hubs and card.name != self.settings.name:
+            linked = self.hubs.get(card.name)
+            if linked is not None and linked.card is not None:
+                if linked.card.life == card.life:
+                    continue
+                linked.suspect()  # it has restarted, unless this is old news
+            if card.name != self.settings.name:
                 self.heard.pop(card.name, None)
                 self.heard[card.name] = card, source, self.agenda.now
                 self._events.wake()
@@ -166,7 +179,7 @@ class Overlay:
             hub.suspect()  # hearsay earns only a probe: a live hub clears itself in a round trip
 
     def on_release(self, neighbour: Neighbour, _: Release) -> None:
-        neighbour.owned = True
+        neighbour.owned = neighbour.released = True
         if self.card is not None and neighbour.card is None:
             self.part(neighbour)  # a hub needs a phone only for as long as the phone needs it
         self._events.wake()
@@ -195,6 +208,7 @@ class Overlay:
 
     def recovered(self, link: Neighbour) -> None:
         del self.suspects[link.name]
+        self.heard.pop(link.name, None)
         if link.card is not None:
             self._events.wake()
 

@@ -31,7 +31,8 @@ TICK_S: Final = 0.2
 _SOON_S: Final = 0.05
 _CHORES_S: Final = MAX_DEADLINE_S + 0.5
 """Replies are remembered for at least this long, which outlasts any caller's resends."""
-_READY_S: Final = 2.5
+_READY_S: Final = 3.2
+"""A node that knows the network is ready after this long, whatever it could not finish."""
 _ASKING_S: Final = 60.0
 _OFTEN: Final = 6
 """A node that asks this many questions between two rounds of chores links to more hubs."""
@@ -67,6 +68,7 @@ class Peer:
                 m.Goodbye: overlay.on_goodbye,
                 m.Offers: self.keeper.on_offers,
                 m.Bars: self.expert.on_bars,
+                m.Reopen: self._on_reopen,
                 m.CatchUp: self.keeper.on_catch_up,
                 m.Handover: self.keeper.on_handover,
                 m.Apply: self.hub.on_apply,
@@ -81,7 +83,7 @@ class Peer:
         self._stirred = True
         self._chores_at = now + _CHORES_S * host.random.random()
         self._expert_at = self._asking_until = self._detour_at = -inf
-        self._joined_at = inf
+        self._started_at = now
         self._asked_before = self._chores = 0
         self._was_ready = False
         self._last_memory = b""
@@ -145,7 +147,7 @@ class Peer:
     def status(self) -> Status:
         overlay, keeper, now = self.overlay, self.keeper, self._agenda.now
         card, unsure = overlay.card, len(keeper.unsure_zones())
-        ready = self._was_ready and self._joined() and not overlay.leaving
+        ready = self._was_ready and not overlay.leaving
         placed = self.hub.steady and not unsure if card else self.society.meetings > 1
         quiet = self.expert.delivered and all(n.drained for n in overlay.neighbours.values())
         gauges = {
@@ -165,7 +167,7 @@ class Peer:
         }
         return Status(
             ready=ready,
-            settled=ready and (not overlay.hubs or placed) and quiet,
+            settled=ready and (placed or not (card or overlay.hubs or overlay.seeds)) and quiet,
             role=card.role if card else "leaf",
             neighbours=sorted(overlay.neighbours),
             gauges=gauges,
@@ -209,6 +211,10 @@ class Peer:
         self.finder.on_found(neighbour, found)
         self.wake()
 
+    def _on_reopen(self, neighbour: Neighbour, reopen: m.Reopen) -> None:
+        self.expert.on_reopen(neighbour, reopen)
+        self.wake()
+
     def _on_recruit(self, neighbour: Neighbour, recruit: m.Recruit) -> None:
         self.hub.on_recruit(neighbour, recruit)
         self.wake()
@@ -246,7 +252,7 @@ class Peer:
         needed = self.expert.keepers | self.gossip.wanted.keys() | set(self.society.peers())
         needed.update(self.joining.home_hubs(needed, asking))
         needed.update(overlay.suspects)
-        if self.expert.delivered or now - self._joined_at > 10.0:
+        if self.expert.delivered or now - self._started_at > 10.0:
             overlay.release_unless(needed)
         if asking and queries.detour_zone is not None and now >= self._detour_at:
             self.finder.find(queries.detour_zone, (), lambda _: None)
@@ -271,14 +277,13 @@ class Peer:
         if self._chores % 6 == 0:
             self.keeper.expire()
 
-    def _joined(self) -> bool:
-        overlay = self.overlay
-        if not overlay.seeds:
-            return True  # a founder is its own network
-        return not overlay.stranded() or overlay.card is not None
-
     def _note_readiness(self) -> None:
-        now = self._agenda.now
-        if self._joined():
-            self._joined_at = min(self._joined_at, now)
-            self._was_ready |= self.expert.delivered or now - self._joined_at > _READY_S
+        overlay = self.overlay
+        if self._was_ready or (overlay.born_at is None and overlay.seeds):
+            return
+        caught_up = self.hub.serving and not self.keeper.unsure_zones()
+        placed = (
+            caught_up if overlay.card else overlay.settings.kind != "fog" and bool(overlay.hubs)
+        )
+        overdue = self._agenda.now - self._started_at > _READY_S
+        self._was_ready = overdue or (placed and self.expert.delivered)

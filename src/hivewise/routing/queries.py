@@ -36,8 +36,9 @@ _RETRIES_PER_QUERY: Final = 0.1
 _RETRY_BURST: Final = 5.0
 _EXPERT_RTT_S: Final = 0.05
 _SLOW_S: Final = 0.13
-_HOPELESS_S: Final = 0.3
+_HOPELESS_S: Final = 0.24
 _DISTRUSTED: Final = 0.6
+_DOUBTS: Final = ("expert_lost", "catching_up")
 
 
 class Queries:
@@ -186,7 +187,7 @@ class Queries:
             self._forward(search, *way, "leads toward the zone's keepers")
 
     def _forward(self, search: Search, hub: Neighbour, expected: float, why: str) -> None:
-        if search.deadline - self._agenda.now < 0.7 * hub.rtt_s:
+        if self._too_late(search, hub):
             self._finish(search, search.why if search.ways else "timeout")
             return
         if search.steps is not None:
@@ -199,7 +200,11 @@ class Queries:
             search.id, search.context >> 8, search.context & 255, self._left_ms(search, hub),
             search.hops_left, search.visited, search.have, search.steps is not None,
         )  # fmt: skip
-        self._call(search, hub, query, 0, hub.resend_s + max(hub.rtt_s, _EXPERT_RTT_S))
+        wait_s = max(hub.resend_s, min(hub.resend_s + _EXPERT_RTT_S, _SLOW_S))
+        self._call(search, hub, query, 0, wait_s)
+
+    def _too_late(self, search: Search, neighbour: Neighbour) -> bool:
+        return search.deadline - self._agenda.now < min(0.7 * neighbour.rtt_s, _SLOW_S)
 
     def _left_ms(self, search: Search, hub: Neighbour) -> int:
         """The time that a hub may take, leaving enough for its reply to come back."""
@@ -238,14 +243,32 @@ class Queries:
             hub.feedback(self._agenda.now, 1.0)  # it vouched for nothing
             reason = "no_route"
         self._retries = min(self._retries + _RETRIES_PER_QUERY, _RETRY_BURST)
-        handed_back = reason == "no_route" or (reason == "busy" and not spent)
-        if handed_back and search.hops_left and self._retries >= 1 and callable(search.origin):
+        if reason is None and search.doubter is not None:
+            search.doubter.feedback(self._agenda.now, 1.0)
+            self._retries += 1  # a retry that finds the answer was no waste
+        if self._worth_retrying(search, reason, bool(spent)):
+            search.doubter = hub if reason in _DOUBTS else None
             self._retries -= 1
             self.counts["retried"] += 1
             search.why = reason or search.why
             self._advance(search)
         else:
             self._finish(search, reason)
+
+    def _worth_retrying(self, search: Search, reason: Reason | None, went_on: bool) -> bool:
+        """Only the asker retries, and from a budget: free retries turn overload into collapse."""
+        if reason is None or not search.hops_left or not callable(search.origin):
+            return False
+        if reason == "no_route" or (reason == "busy" and not went_on):
+            return self._retries >= 1
+        # A keeper's doubt may be its own. This gets only what the budget has to spare.
+        return (
+            reason in _DOUBTS
+            and search.ways == 1
+            and self._retries >= _RETRY_BURST - 1
+            and search.deadline - self._agenda.now > 1.5 * _SLOW_S
+            and self._far.keeper(search.context, search.zone, search.visited) is not None
+        )
 
     def _consult(self, search: Search) -> None:
         """Ask the experts in the near table until the best answer to be had is in hand."""
@@ -316,7 +339,7 @@ class Queries:
                 (entry for entry in untried if entry[0] >= floor),
                 key=lambda entry: entry[1].appeal(now) * (0.5 + self._random()),
             )
-        if search.deadline - now < 0.7 * expert.rtt_s and not search.calls:
+        if not search.calls and self._too_late(search, expert):
             search.why = "timeout"
             self._conclude(search)
             return
@@ -391,7 +414,7 @@ class Queries:
     def _abandon(self, search: Search, call: Call) -> None:
         search.calls.remove(call)
         search.silent.append(call.to.name)
-        if call.tries > 2:
+        if self._agenda.now - call.sent_at > _SLOW_S:
             call.to.feedback(self._agenda.now, 1.0)
 
     def _conclude(self, search: Search) -> None:

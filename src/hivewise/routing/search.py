@@ -38,6 +38,7 @@ class Search:
         "confidence",
         "context",
         "deadline",
+        "doubter",
         "followers",
         "given",
         "handed",
@@ -89,6 +90,8 @@ class Search:
         self.calls: list[Call] = []
         self.silent: list[str] = []
         self.followers: list[Search] | None = None
+        self.doubter: Neighbour | None = None
+        """A keeper that could not vouch, before another was tried."""
         self.leader: Search | None = None
         self.steps: list[Step] | None = [] if explain else None
         self.timer: Timer | None = None

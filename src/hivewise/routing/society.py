@@ -7,7 +7,7 @@ where a cut-off group finds itself again.
 from collections import Counter
 from heapq import nlargest
 from itertools import islice
-from math import inf, sqrt
+from math import inf
 from typing import Final
 
 from hivewise.links.wire import Address
@@ -18,7 +18,7 @@ from hivewise.routing.messages import Introductions, Meet, Watch
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 
-SIMILAR_PEERS: Final = 3
+SIMILAR_PEERS: Final = 4
 MAX_WATCHED: Final = 24
 STANDBYS: Final = 32
 _SHARED_ZONES: Final = 2
@@ -47,7 +47,7 @@ class Society:
             self.meetings += 1
             self.meet_at = now + _MEET_AFTER_S[min(self.meetings, len(_MEET_AFTER_S) - 1)]
             if hubs := overlay.present_hubs():
-                hub = max(hubs, key=lambda hub: len(hub.offered) + overlay.random.random() * 4)
+                hub = max(hubs, key=lambda hub: len(hub.offered) * (hub.name != self._host))
                 self._host = hub.name
                 hub.send(Meet())
 
@@ -64,8 +64,9 @@ class Society:
             return
         self.standbys = message.standbys[:STANDBYS] or self.standbys
         self._introduced = {name: self._introduced[name] for name in self.peers()}
+        room = min(len(self._introduced) + SIMILAR_PEERS // 2, SIMILAR_PEERS)  # a hub sees a part
         for name, address, zones in message.similar:
-            if len(self._introduced) < SIMILAR_PEERS and name not in self._overlay.neighbours:
+            if len(self._introduced) < room and name not in self._overlay.neighbours:
                 self._introduced[name] = tuple(zones[:_SHARED_ZONES])
                 self._overlay.dial(address, name)
 
@@ -77,15 +78,15 @@ class Society:
         phone.send(Introductions(self._similar_to(phone.name), self._strongest[1]))
 
     def _similar_to(self, name: str) -> list[tuple[str, Address, list[int]]]:
-        """Fellow experts, ranked by the contexts in common times their strength."""
+        """Fellow experts, ranked by the roads in common times a root of their strength."""
         near, neighbours = self._keeper.near, self._overlay.neighbours
         shared: dict[str, list[int]] = {}
-        for context in islice(near.held.get(name, ()), 64):
-            for _, other in near.rows[context]:
-                shared.setdefault(other, []).append(self._city.zone_of[context >> 8])
+        for segment in islice({context >> 8 for context in near.held.get(name, ())}, 24):
+            for other in near.experts_on(segment):
+                shared.setdefault(other, []).append(self._city.zone_of[segment])
         fellows = [neighbours[other] for other in shared if other != name and other in neighbours]
         fellows = [fellow for fellow in fellows if fellow.card is None]
-        fellows.sort(key=lambda fellow: -len(shared[fellow.name]) * sqrt(fellow.capacity))
+        fellows.sort(key=lambda fellow: -len(shared[fellow.name]) * fellow.capacity**0.25)
         return [
             (f.name, f.address, [z for z, _ in Counter(shared[f.name]).most_common(_SHARED_ZONES)])
             for f in fellows
