@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
 
-_COLUMNS: Final = 5
+_COLUMNS: Final = 6
 
 
 class Board:
@@ -25,6 +25,8 @@ class Board:
         self.extra_loss = next(columns)
         self.app_ready = next(columns)
         """The device's load generator is waiting for play to start."""
+        self.app_lag_s = next(columns)
+        """The longest that the device's load generator has slept past a question."""
 
     def __reduce__(self) -> tuple[type, tuple[Path, int]]:
         return Board, (self._path, self._devices)

@@ -26,8 +26,6 @@ from hivewise.routing.interface import NEW_NETWORK_S
 
 WAVE_S: Final = 3.0
 """The longest that phones are kept waiting for the founder, and then for the other hubs."""
-SETTLE_S: Final = 50.0
-"""The longest wait for every node to settle."""
 SNAPSHOT_S: Final = 0.5
 """Time enough for a thousand nodes to write a snapshot each."""
 
@@ -161,7 +159,7 @@ class Cluster:
 
     async def _bring_up(self) -> None:
         await self._provision()
-        until = time.time() + SETTLE_S
+        until = time.time() + self.options.settle_s
         await self._settle(await self._found(until), until)
 
     def _conclude(self) -> None:

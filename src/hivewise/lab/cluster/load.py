@@ -75,7 +75,7 @@ class Apps:
 
     async def _ask(self, questions: Questions, clients: dict[int, Client], zero: float) -> None:
         clock, log = time.monotonic, ReplyLog(self.run, self.nodes[0].number)
-        record = log.reply
+        record, lag_s = log.reply, self.board.app_lag_s
 
         def replied(row: int, reply: Reply) -> None:
             record(row, clock() - zero, reply)
@@ -87,6 +87,8 @@ class Apps:
             while due > now:
                 await asyncio.sleep(max(due - clock(), _TICK_S))
                 now = clock()
+                if now - due > lag_s[device]:
+                    lag_s[device] = now - due
             done = partial(replied, row)
             clients[device].submit(segment, _CLOCK[minute], WEATHERS[weather], done, due=due)
         await asyncio.sleep(DEADLINE_MS / 1000)

@@ -55,6 +55,7 @@ async def play(cluster: Cluster, script: Script | None = None, from_s: float = -
         raise failures.exceptions[0] from None
     finally:
         cluster.end_s = cluster.now_s()
+    cluster.extra["worst_app_lag_ms"] = round(max(cluster.board.app_lag_s) * 1000)
     await _weigh_all(cluster, over_s=0.0)
 
 
