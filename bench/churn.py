@@ -13,12 +13,11 @@ from itertools import count
 from statistics import mean
 from types import FunctionType, ModuleType
 
-from hivewise.routing.peer import Peer
-
 from hivewise.lab.sim.medium import Medium, Station
 from hivewise.lab.sim.story import Story
 from hivewise.model.citymap import CityMap
 from hivewise.routing.interface import Observer
+from hivewise.routing.peer import Peer
 
 GROWTH_ALLOWED = 1.15
 _NOT_ITS_OWN = (type, ModuleType, Medium, Station, CityMap, Observer)

@@ -1,10 +1,10 @@
 """Nodes find each other, and find each other again, with no help."""
 
 import pytest
-from hivewise.routing.peer import Peer
 
 from hivewise.lab.sim.medium import NAT_EXPIRY_S
 from hivewise.lab.sim.story import Story
+from hivewise.routing.peer import Peer
 from tests.sim.town import SPARE, named, road, survey, town
 
 

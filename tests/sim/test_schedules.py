@@ -1,21 +1,34 @@
 """Every promise holds under random faults. `bench.schedules` plays thousands more."""
 
 import pytest
+
+from hivewise.lab.sim.schedules import Schedule
 from hivewise.routing.peer import Peer
 
-from hivewise.lab.sim.schedules import Schedule, judge
+FOUND_A_BUG = {
+    15: "two phones hand a link back and forth for ever",
+    51: "a pause spoils a round-trip estimate for good",
+    63: "a restarted node that is cut off is never ready",
+    74: "a restarted keeper never hears from idle experts",
+    110: "the first resend to a phone hub comes too late",
+    153: "a keeper at a new address is not dialled",
+    197: "runners-up stay silent when every expert is wiped",
+}
 
-FOUND_A_BUG = {}
+
+def wrongs(seed, folder, router=Peer):
+    schedule = Schedule.draw(seed)
+    return schedule.judge(schedule.play(folder, router))
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_promises_hold_under_a_random_schedule(seed, tmp_path):
-    assert judge(Schedule.draw(seed).play(tmp_path)) == []
+    assert wrongs(seed, tmp_path) == []
 
 
 @pytest.mark.parametrize("seed", FOUND_A_BUG, ids=FOUND_A_BUG.get)
 def test_promises_hold_under_a_schedule_that_once_broke_one(seed, tmp_path):
-    assert judge(Schedule.draw(seed).play(tmp_path)) == []
+    assert wrongs(seed, tmp_path) == []
 
 
 def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):
@@ -28,5 +41,5 @@ def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):
 
             super().ask(query_id, context, deadline_s, hop_limit, strip, explain)
 
-    runs = (Schedule.draw(seed).play(tmp_path / str(seed), Unlabelled) for seed in range(10))
-    assert any(line.startswith("missing_label") for run in runs for line in judge(run))
+    found = (line for seed in range(10) for line in wrongs(seed, tmp_path / str(seed), Unlabelled))
+    assert any(line.startswith("missing_label") for line in found)

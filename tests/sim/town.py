@@ -2,9 +2,8 @@
 
 from collections import Counter
 
-from hivewise.routing.peer import Peer
-
 from hivewise.lab.sim.story import Story
+from hivewise.routing.peer import Peer
 
 SPARE = Story.context(100)
 """A context that nobody in the town knows."""

@@ -15,7 +15,8 @@ from typing import Final
 import numpy as np
 
 from hivewise.lab.check import check_run
-from hivewise.lab.sim.city import City
+from hivewise.lab.check.durability import READY_WITHIN_S
+from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.story import grid_city
@@ -87,6 +88,10 @@ class Fault:
         overlap = self.at_s < other.end_s + 1 and other.at_s < self.end_s + 1
         return overlap and "partition" not in (self.kind, other.kind)
 
+    def separates(self, one: str, other: str) -> bool:
+        struck = (one in self.names) + (other in self.names)
+        return struck == 1 if self.kind == "partition" else struck > 0
+
     def events(self) -> Iterator[Event]:
         if self.kind in _EVENTS:
             begin, end = _EVENTS[self.kind]
@@ -132,13 +137,14 @@ class Schedule:
     """Every uplink's conditions throughout. They are mild, and excuse nothing."""
 
     @classmethod
-    def draw(cls, seed: int) -> "Schedule":
+    def draw(cls, seed: int, scale: int = 1) -> "Schedule":
+        """`scale` multiplies the numbers of devices and of faults."""
         random = Random(f"schedule {seed}")
         fog, phones = random.choice([0, 1, 2, 3, 4, 6, 10]), random.randint(6, 24)
-        devices = [Device(f"f{n}", "fog", 5000) for n in range(fog)]
-        devices += [Device(f"p{n}", "phone", 200, n % 3 != 2) for n in range(phones)]
+        devices = [Device(f"f{n}", "fog", 5000) for n in range(scale * fog)]
+        devices += [Device(f"p{n}", "phone", 200, n % 3 != 2) for n in range(scale * phones)]
         faults: list[Fault] = []
-        for _ in range(random.randint(1, 6)):
+        for _ in range(scale * random.randint(1, 6)):
             fault = _draw_fault(random, devices)
             taken = {name for other in faults if fault.clashes(other) for name in other.names}
             if names := tuple(name for name in fault.names if name not in taken):
@@ -173,6 +179,38 @@ class Schedule:
         _add_events(folder / "run", [event for fault in self.faults for event in fault.excuse()])
         return folder / "run"
 
+    def judge(self, run: Path) -> list[str]:
+        """All that is wrong with the run: broken promises, and failures to join or recover."""
+        report = check_run(run)
+        findings = {**report["warnings"]}
+        for promise in report["promises"].values():
+            findings |= promise
+        allowed = {"late_ready": self._stranded_newcomers()}
+        wrong = [
+            f"{name}: {finding['count']}, such as {finding['examples'][0]}"
+            for name, finding in findings.items()
+            if finding["count"] > allowed.get(name, 0)
+        ]
+        if unsettled := report["run"]["extra"]["unsettled"]:
+            wrong.append(f"unsettled: {unsettled} devices, before any fault")
+        last, seconds = slice(-round(CALM_S / 2), None), report["per_second"]
+        good, answerable = sum(seconds["good"][last]), sum(seconds["answerable"][last])
+        if good < RECOVERED_SHARE * answerable:
+            wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
+        return wrong
+
+    def _stranded_newcomers(self) -> int:
+        """Wiped devices that start with no seed in reach. They must not say that they are ready."""
+        seeds = [device.name for device in self.devices if device.dialable][:SEEDS]
+        stranded = 0
+        for wipe in (fault for fault in self.faults if fault.kind == "wipe"):
+            from_s, to_s = wipe.end_s, wipe.end_s + READY_WITHIN_S
+            during = [fault for fault in self.faults if fault.at_s < to_s and fault.end_s > from_s]
+            for name in wipe.names:
+                others = (seed for seed in seeds if seed != name)
+                stranded += all(any(f.separates(name, seed) for f in during) for seed in others)
+        return stranded
+
     def world(self) -> World:
         """Forty contexts, each known to a few devices, whose best changes as more trips come in."""
         random = np.random.default_rng(self.seed)
@@ -205,26 +243,6 @@ class Schedule:
         )
 
 
-def judge(run: Path) -> list[str]:
-    """All that is wrong with a schedule's run: broken promises, and failures to join or recover."""
-    report = check_run(run)
-    findings = {**report["warnings"]}
-    for promise in report["promises"].values():
-        findings |= promise
-    wrong = [
-        f"{name}: {finding['count']}, such as {finding['examples'][0]}"
-        for name, finding in findings.items()
-        if finding["count"]
-    ]
-    if unsettled := report["run"]["extra"]["unsettled"]:
-        wrong.append(f"unsettled: {unsettled} devices, before any fault")
-    last = slice(-round(CALM_S / 2), None)
-    good, answerable = (sum(report["per_second"][count][last]) for count in ("good", "answerable"))
-    if good < RECOVERED_SHARE * answerable:
-        wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
-    return wrong
-
-
 def _draw_fault(random: Random, devices: Sequence[Device]) -> Fault:
     (kind,) = random.choices(list(_WEIGHTS), list(_WEIGHTS.values()))
     # Half of all faults strike the first few devices, which are the seeds and the likely hubs.
@@ -233,7 +251,7 @@ def _draw_fault(random: Random, devices: Sequence[Device]) -> Fault:
     if kind == "roam":  # a phone behind a NAT is found again when it next probes its links
         pool, for_s = [d for d in devices if not d.dialable], IDLE_S + SWEEP_S
     elif kind == "new_address":  # seeds keep theirs: with all of them moved, nobody could join
-        pool = devices[4:]
+        pool = devices[SEEDS:]
     elif kind == "clock_step":
         for_s = min(for_s, 2.0)
     elif kind not in _EVENTS:  # too short for the checker to call the period stable
