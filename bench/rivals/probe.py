@@ -5,4 +5,4 @@ from hivewise.routing.interface import Router
 
 
 def hub_entries(router: Router) -> dict[Context, str]:
-    return router.entries() if router.status().role == "hub" else {}
+    return router.entries() if router.status().role != "leaf" else {}

@@ -214,6 +214,9 @@ class Relay(ABC, Generic[L]):
         self._older_replies, self._replies = self._replies, {}
         self.agenda.at(self.agenda.now + MAX_DEADLINE_S, self._forget_replies)
 
+    def answers_at_once(self, link: L, final: bool) -> bool:
+        return final
+
     def forward(self, search: Search, link: L, final: bool, then: Callable[[Reply], None]) -> None:
         """Resend until the reply comes. Silence until the deadline is a reply of `timeout`."""
         now = self.agenda.now
@@ -230,7 +233,7 @@ class Relay(ABC, Generic[L]):
             final,
         )
         call = self._calls[search.id] = _Call(search, link, link.cast(query), now, then)
-        self._wait(call, link.resend_s + (0 if final else ONWARD_S))
+        self._wait(call, link.resend_s + (0 if self.answers_at_once(link, final) else ONWARD_S))
 
     def _wait(self, call: _Call, wait_s: float) -> None:
         when = min(self.agenda.now + wait_s, call.search.deadline)
@@ -259,6 +262,8 @@ class Relay(ABC, Generic[L]):
             return
         del self._calls[reply.id]
         cancel(call.timer)
+        if call.tries == 1 and not reply.reached and not reply.age_ms and reply.answer:
+            link.measured(self.agenda.now - call.sent_at)
         search = call.search
         search.visited += [link.name, *reply.reached]
         search.hops_left -= len(reply.reached)

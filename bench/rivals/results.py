@@ -9,6 +9,8 @@ import msgspec
 
 RESULTS: Final = Path(__file__).parents[1] / "results" / "compare.jsonl"
 FORMAT: Final = 1
+BANDS: Final = (0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768)
+"""The least degree of each band."""
 PROBE_EVERY_S: Final = 10
 HOLDS: Final = 0.95
 """The good share at which a design counts as carrying a rate."""

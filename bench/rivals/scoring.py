@@ -10,7 +10,7 @@ from typing import Any, Final
 import numpy as np
 import polars as pl
 
-from bench.rivals.results import FORMAT, PROBE_EVERY_S, Result
+from bench.rivals.results import BANDS, FORMAT, PROBE_EVERY_S, Result
 from hivewise.lab.check import broken, check_run
 from hivewise.lab.check.offers import Asked, Offers
 from hivewise.lab.check.run import Run
@@ -19,9 +19,6 @@ from hivewise.lab.world import World
 from hivewise.model.context import Context, context_of, split
 
 POINTS: Final = 45
-BANDS: Final = np.array(
-    [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768]
-)
 
 Entries = list[tuple[Context, str]]
 
@@ -63,7 +60,7 @@ def _load_by_degree(folder: Path, seconds: int) -> list[tuple[int, int, int, int
     served = pl.read_csv(folder / "load.csv", schema_overrides={"device": pl.String})
     loads = served.group_by("device").agg(load=pl.col("served").sum() / seconds)
     nodes = shots.group_by("device").agg(degree=degree).join(loads, on="device", how="left")
-    band = BANDS[np.searchsorted(BANDS, nodes["degree"].to_numpy(), side="right") - 1]
+    band = np.array(BANDS)[np.searchsorted(BANDS, nodes["degree"].to_numpy(), side="right") - 1]
     load = nodes["load"].fill_null(0).to_numpy()
     groups = ((int(least), load[band == least]) for least in np.unique(band))
     return [(least, len(of), round(of.mean()), round(of.max())) for least, of in groups]

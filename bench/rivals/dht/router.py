@@ -7,6 +7,7 @@ answer for the lease's length, and merges identical questions that are in flight
 """
 
 import logging
+from abc import abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -25,11 +26,12 @@ from hivewise.model.context import Context
 from hivewise.routing.interface import Answer, Host, Reason, Status
 
 ROUND_S: Final = 0.25
+IDLE_ROUND_S: Final = 5.0
 STEADY_S: Final = 2.0
 """Entries are placed anew once the set of boxes has stood still for this long."""
 SILENT_S: Final = 1.0
 SHUN_S: Final = 30.0
-POLL_S: Final = 0.001
+POLL_S: Final = 0.003
 
 # The package logs a line for each late reply, which would slow it further when it is behind.
 for _package in ("kademlia", "rpcudp"):
@@ -39,7 +41,7 @@ for _package in ("kademlia", "rpcudp"):
 @dataclass(frozen=True)
 class Tuning:
     replicas: int = 20
-    """Kademlia's k."""
+    """Kademlia's k. At the package's default, each of 20 boxes holds the whole index."""
     alpha: int = 1
     timeout_s: float = 0.1
 
@@ -67,24 +69,31 @@ class _Caching(Relay[Link]):
         self.boxes: dict[str, Address] = {}
         self._cache: dict[Context, tuple[Answer, float]] = {}
         self._followers: dict[tuple[Context, bool], dict[Search, Timer]] = {}
-        self.agenda.at(self.agenda.now, self._round)
+        self._next_round = self.agenda.at(self.agenda.now, self._round)
 
     def on_boxes(self, link: Link, message: Boxes) -> None:
         self.boxes.update(message.boxes)
+        self.hurry(ROUND_S)
 
+    @abstractmethod
     def fetch(self, search: Search) -> None:
-        raise NotImplementedError
+        """Pursue a search that neither the cache nor another search can answer."""
 
-    def maintain(self) -> None:
-        raise NotImplementedError
+    @abstractmethod
+    def maintain(self) -> float:
+        """Returns how long the next round can wait."""
+
+    def hurry(self, within_s: float) -> None:
+        if self._next_round[0] > self.agenda.now + within_s:
+            cancel(self._next_round)
+            self._next_round = self.agenda.at(self.agenda.now + within_s, self._round)
 
     def _round(self) -> None:
         if not self.left:
             now = self.agenda.now
-            self.agenda.at(now + ROUND_S, self._round)
             oldest = now - self.host.settings.lease_s
             self._cache = {c: held for c, held in self._cache.items() if held[1] > oldest}
-            self.maintain()
+            self._next_round = self.agenda.at(now + self.maintain(), self._round)
 
     def pursue(self, search: Search) -> None:
         now, flight = self.agenda.now, (search.context, search.final)
@@ -157,7 +166,15 @@ class Phone(_Caching):
         else:
             self.call(search, self._gateway, False, lambda reply: search.done(search, reply.reason))
 
-    def maintain(self) -> None:
+    def maintain(self) -> float:
+        self._seek_gateway()
+        content = self._gateway and not self._gateway.suspect_since and not self._dialled
+        return IDLE_ROUND_S if content else ROUND_S
+
+    def suspected(self, link: Link) -> None:
+        self.hurry(SILENT_S)
+
+    def _seek_gateway(self) -> None:
         """Settle on the box that ranks first for this phone, which spreads phones evenly."""
         now, gateway, links = self.agenda.now, self._gateway, self.endpoint.links
         if self.endpoint.dialling:
@@ -192,6 +209,7 @@ class Phone(_Caching):
     def unlinked(self, link: Link) -> None:
         if link is self._gateway:
             self._gateway = None
+            self.hurry(0)
             self._shunned_until[link.name] = self.agenda.now + SHUN_S
 
     def status(self) -> Status:
@@ -263,21 +281,25 @@ class Gateway(_Caching):
         else:
             search.done(search, reply.reason)
 
-    def maintain(self) -> None:
-        if len(self._members) == 1 and not self.endpoint.dialling:
+    def answers_at_once(self, link: Link, final: bool) -> bool:
+        return link.name not in self._members
+
+    def maintain(self) -> float:
+        if len(self._members) == 1 or self._place_at is not None:
             self.dial_a_seed()
         for name, address in self.boxes.items():
             if name != self.name and name not in self.endpoint.links:
                 self.endpoint.dial(address)
         if self._place_at is not None:
             if self.agenda.now < self._place_at:
-                return
+                return ROUND_S
             self._place_at = None
             self._changed.update(self._offers.by_context, self.host.model.estimates)
             for link in self.endpoint.links.values():
                 link.send(Boxes(self._members))
         own, self._changed = own_confidences(self.host.model, self._changed), set()
         self._index.write((c, max(value, self._offers.best(c))) for c, value in own)
+        return ROUND_S
 
     def on_boxes(self, link: Link, message: Boxes) -> None:
         super().on_boxes(link, message)

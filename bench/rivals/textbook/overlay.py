@@ -23,6 +23,7 @@ from hivewise.routing.interface import Host
 HUB_LINKS: Final = 32
 SIMILAR_CARDS: Final = 8
 ROUND_S: Final = 0.5
+IDLE_ROUND_S: Final = 5.0
 GOSSIP_ROUNDS: Final = 4
 JOIN_ROUNDS: Final = 20
 
@@ -106,8 +107,9 @@ class Overlay:
         relay = self._relay
         if relay.left:
             return
-        relay.agenda.at(relay.agenda.now + ROUND_S, self._round)
         self._rounds += 1
+        content = self._rounds > JOIN_ROUNDS and self.neighbours and not self._vacancies()
+        relay.agenda.at(relay.agenda.now + (IDLE_ROUND_S if content else ROUND_S), self._round)
         self._drop_introducers()
         self._announce_degree()
         if not relay.endpoint.dialling:
@@ -116,9 +118,10 @@ class Overlay:
     def _attach_more(self) -> None:
         hub, vacancies = self.card.hub, self._vacancies()
         gossips = self._rounds % GOSSIP_ROUNDS == 1
-        # Nodes that start together may have met only each other, so each looks again for a hub.
-        adrift = not self.neighbours or (not self._hubs() and self._rounds < JOIN_ROUNDS)
-        if adrift and gossips:
+        # Nodes that start together may have met only each other, so each tries other seeds too.
+        joining = self._rounds < JOIN_ROUNDS and (hub or not self._hubs())
+        adrift = joining or not self.neighbours
+        if adrift and (gossips or hub):
             self._relay.dial_a_seed()
         for _ in range(min(vacancies if hub else min(vacancies, 1), len(self._candidates))):
             self._draw()

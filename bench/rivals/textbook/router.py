@@ -19,6 +19,7 @@ from hivewise.routing.interface import Host, Reason, Status
 from hivewise.routing.messages import Confidences
 
 FORGET_S: Final = 10.0
+PHONE_PERIOD_S: Final = 5.0
 
 
 @dataclass(frozen=True)
@@ -34,8 +35,8 @@ class Tuning:
     beyond: int = 900
     """What a phone assumes of the part of the network that a hub's summary does not cover."""
     learning_rate: float = 0.3
-    period_s: float = 1.0
-    """Between updates of summaries."""
+    period_s: float = 0.25
+    """Between updates of a hub's summaries."""
     bounded: bool = True
 
 
@@ -158,7 +159,8 @@ class Textbook(Relay[Neighbour]):
         link.reach.update(message.cells.pairs())
 
     def _summarise(self) -> None:
-        self.agenda.at(self.agenda.now + self._tuning.period_s, self._summarise)
+        period_s = self._tuning.period_s if self._hub else PHONE_PERIOD_S
+        self.agenda.at(self.agenda.now + period_s, self._summarise)
         own, self._changed = own_confidences(self.host.model, self._changed), set()
         best = [(context, max(value, self._offers.best(context))) for context, value in own]
         for to_hubs, summary in self._summaries.items():

@@ -1,0 +1,132 @@
+"""Redraws the comparison's plots from the stored results.
+
+python -m bench.plots [--results FILE] [--out FOLDER]
+"""
+
+import argparse
+from collections.abc import Callable, Iterable
+from itertools import pairwise
+from pathlib import Path
+from typing import Any, Final
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import PercentFormatter, StrMethodFormatter
+
+from bench.rivals.results import BANDS, HOLDS, PROBE_EVERY_S, RESULTS, Result, read_results
+
+COLOURS: Final = {"hivewise": "#0072b2", "textbook": "#d55e00", "kademlia": "#009e73"}
+SCENARIOS: Final = ("rush-hour", "weak-hubs", "storm", "stadium")
+
+
+def _style(design: str) -> dict[str, Any]:
+    """A variant has its design's colour, dashed."""
+    family, _, variant = design.partition("-")
+    return {"color": COLOURS[family], "linestyle": "--" if variant else "-", "label": design}
+
+
+def _finish(axes: Axes, title: str, x: str, y: str) -> None:
+    axes.set(xlabel=x, ylabel=y)
+    axes.set_title(title, loc="left")
+    axes.grid(alpha=0.25)
+    axes.spines[["top", "right"]].set_visible(False)
+    if axes.has_data():
+        axes.legend(frameon=False, fontsize="small")
+
+
+def _runs(results: Iterable[Result], scenario: str) -> list[Result]:
+    return [result for result in results if result.scenario == scenario and result.shares]
+
+
+def good_share_by_rate(figure: Figure, results: list[Result]) -> None:
+    axes = figure.subplots()
+    rungs = sorted((r for r in results if r.scenario == "rush-hour"), key=lambda r: r.key)
+    for design in dict.fromkeys(rung.design for rung in rungs):
+        rates, shares = zip(*((r.rate, r.good) for r in rungs if r.design == design), strict=True)
+        axes.plot(rates, shares, marker="o", **_style(design))
+    axes.axhline(HOLDS, color="grey", linestyle=":", label=f"{HOLDS:.0%}")
+    axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    axes.yaxis.set_major_formatter(PercentFormatter(1))
+    axes.set(xlim=0, ylim=(0, 1.02))
+    _finish(axes, "Good share by rate, rush-hour", "questions a second", "good share")
+
+
+def good_share_over_time(figure: Figure, results: list[Result]) -> None:
+    figure.set_size_inches(10, 6.5)
+    for axes, scenario in zip(figure.subplots(2, 2).flat, SCENARIOS, strict=True):
+        for run in _runs(results, scenario):
+            times_s = [(step + 0.5) * run.step_s for step in range(len(run.shares))]
+            axes.plot(times_s, run.shares, **_style(run.design))
+        axes.yaxis.set_major_formatter(PercentFormatter(1000))
+        axes.set_ylim(0, 1020)
+        _finish(axes, f"{scenario}, 20,000 q/s", "seconds", "good share")
+
+
+def load_against_degree(figure: Figure, results: list[Result]) -> None:
+    axes = figure.subplots()
+    for run in _runs(results, "rush-hour"):
+        if run.design in COLOURS:
+            degree, _, mean, most = zip(*(band for band in run.degrees if band[0]), strict=True)
+            colour = COLOURS[run.design]
+            axes.plot(degree, mean, "o", color=colour, label=run.design)
+            axes.vlines(degree, mean, most, color=colour, alpha=0.5)
+    axes.set(xscale="log", yscale="log")
+    title = "Load against degree, rush-hour at 20,000 q/s"
+    _finish(axes, title, "degree, in bands", "queries served a second: mean, up to highest")
+
+
+def wrong_entries(figure: Figure, results: list[Result]) -> None:
+    axes = figure.subplots()
+    for run in _runs(results, "storm"):
+        if run.wrong and run.design in COLOURS:
+            times_s = [probe * PROBE_EVERY_S for probe in range(len(run.wrong))]
+            axes.plot(times_s, run.wrong, **_style(run.design))
+            frozen = {"linestyle": ":", "label": f"{run.design}, frozen at the start"}
+            axes.plot(times_s, run.frozen, **_style(run.design) | frozen)
+    axes.yaxis.set_major_formatter(PercentFormatter(1000))
+    _finish(axes, "Wrong entries, storm", "seconds", "share of the hubs' entries in use")
+
+
+def degree_distribution(figure: Figure, results: list[Result]) -> None:
+    axes = figure.subplots()
+    width = {least: end - least for least, end in pairwise([*BANDS, 1024])}
+    for run in _runs(results, "rush-hour"):
+        if run.design in COLOURS:
+            bands = [(least, nodes) for least, nodes, *_ in run.degrees if least]
+            shares = [nodes / width[least] / run.devices for least, nodes in bands]
+            degrees = [least for least, _ in bands]
+            axes.loglog(degrees, shares, "o", color=COLOURS[run.design], label=run.design)
+    _finish(axes, "Degree distribution, rush-hour", "degree", "share of nodes with that degree")
+
+
+PLOTS: Final[tuple[Callable[[Figure, list[Result]], None], ...]] = (
+    good_share_by_rate,
+    good_share_over_time,
+    load_against_degree,
+    wrong_entries,
+    degree_distribution,
+)
+
+
+def draw_all(results: list[Result], out: Path) -> None:
+    """Of the largest city in the results."""
+    devices = max(result.devices for result in results)
+    out.mkdir(parents=True, exist_ok=True)
+    for plot in PLOTS:
+        figure = Figure((7, 4.2), layout="constrained")
+        plot(figure, [result for result in results if result.devices == devices])
+        figure.savefig(out / f"{plot.__name__.replace('_', '-')}.png", dpi=110)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--results", type=Path, default=RESULTS)
+    parser.add_argument("--out", type=Path, default=Path(__file__).parents[1] / "docs" / "img")
+    args = parser.parse_args()
+    if not (results := read_results(args.results)):
+        parser.error(f"{args.results} holds no results: run `python -m bench.compare` first")
+    draw_all(results, args.out)
+
+
+if __name__ == "__main__":
+    main()
