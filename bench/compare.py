@@ -28,6 +28,7 @@ from bench.rivals.results import (
     HOLDS,
     PROBE_EVERY_S,
     RESULTS,
+    SIMULATED,
     Result,
     highest_rate,
     read_results,
@@ -37,7 +38,10 @@ from bench.rivals.scoring import score
 from bench.rivals.textbook import router as textbook
 from hivewise.lab.cluster.options import Options
 from hivewise.lab.cluster.replay import replay
+from hivewise.lab.cluster.samples import write_sample
 from hivewise.lab.generate import SCENARIOS, generate
+from hivewise.lab.sim.city import City
+from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
 
 PEAK: Final = 20_000
@@ -70,8 +74,24 @@ def measure(
     with TemporaryDirectory(prefix="hivewise-compare-") as scratch:
         world_dir, run = Path(scratch, "world"), Path(scratch, "run")
         write_world(world, world_dir)
-        replay(world_dir, run, options)
+        if args.simulate:
+            _simulate(world_dir, run, options, args.seed, args.simulate)
+        else:
+            replay(world_dir, run, options)
         return score(run, world, labels, series=rate == PEAK)
+
+
+def _simulate(world_dir: Path, run: Path, options: Options, seed: int, processes: int) -> None:
+    def sample(city: City, at_s: int) -> None:
+        for device in city.running():
+            write_sample(run, at_s, device.name, hub_entries(device.router))
+
+    def script(city: City) -> None:
+        for at_s in range(0, round(city.world.duration_s), PROBE_EVERY_S) if options.probe else ():
+            city.at(at_s, partial(sample, city, at_s))
+
+    design = {"router": options.router, "lease_ms": options.lease_ms}
+    simulate(world_dir, run, seed=seed, processes=processes, script=script, **design)
 
 
 def climb(design: str, scenario: str, args: argparse.Namespace) -> None:
@@ -125,9 +145,15 @@ def main() -> None:
     parser.add_argument("--fog", type=int, help="how many of the devices are fog boxes")
     parser.add_argument("--seconds", type=int, help=f"default: the scenario's; {RUNG_S} for a rung")
     parser.add_argument("--seed", type=int, default=SEED)
-    parser.add_argument("--results", type=Path, default=RESULTS)
+    parser.add_argument(
+        "--simulate", type=int, metavar="PROCESSES", help="in virtual time, with no processor limit"
+    )
+    parser.add_argument("--results", type=Path, help="default: in bench/results")
     parser.add_argument("--show", action="store_true", help="only print the stored results")
     args = parser.parse_args()
+    args.results = args.results or (SIMULATED if args.simulate else RESULTS)
+    if args.simulate and not args.show and any("kademlia" in name for name in args.designs):
+        parser.error("the Kademlia rival needs real processes: choose other --designs")
     for scenario in () if args.show else args.scenarios:
         for design in args.designs:
             climb(design, scenario, args)

@@ -8,6 +8,7 @@ from typing import Final
 import msgspec
 
 RESULTS: Final = Path(__file__).parents[1] / "results" / "compare.jsonl"
+SIMULATED: Final = RESULTS.with_stem("compare-simulated")
 FORMAT: Final = 1
 BANDS: Final = (0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768)
 """The least degree of each band."""
