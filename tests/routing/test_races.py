@@ -1,0 +1,120 @@
+"""Narrow interleavings that random schedules seldom reach."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.routing.messages import Query
+from hivewise.routing.peer import Peer
+from tests.sim.town import named, road, town
+
+EIGHT, NINE = Story.context(7, hour=8), Story.context(7, hour=9)
+
+
+@pytest.fixture
+def withdrawal():
+    """Two questions are merged at a keeper just as their only expert withdraws."""
+    story = Story(Peer)
+    story.fog("keeper")
+    story.phone("ann", {EIGHT: 0.8}, relay=False)
+    story.phone("bob", {NINE: 0.8}, relay=False)
+    story.settle()
+    asked = [story.send("keeper", EIGHT) for _ in range(2)]
+    story.run(0.001)
+    story.publish("ann", {EIGHT: 0})
+    story.run(2)
+    return story, asked
+
+
+def test_a_merged_question_is_never_answered_from_another_hour(withdrawal):
+    _, asked = withdrawal
+    assert [one.node for one in asked] == [None, None]
+    assert [one.outcome.nearby[0] for one in asked] == [NINE & 255] * 2
+
+
+def test_a_context_withdrawn_in_mid_query_is_answered_again_once_offered(withdrawal):
+    story, _ = withdrawal
+    story.publish("ann", {EIGHT: 0.8})
+    story.run(2)
+    assert story.ask("keeper", EIGHT).node == "ann"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_runner_up_that_becomes_the_best_tells_every_keeper(seed):
+    story = town(fog=6, phones=0, seed=seed)
+    for n in range(4):
+        story.phone(f"p{n}", {EIGHT: 0.6}, relay=False)
+    story.settle()
+    story.phone("learner", {EIGHT: 0.3}, relay=False)
+    story.run(40)
+    story.publish("learner", {EIGHT: 0.95})
+    story.run(10)
+    firsts = [story.devices[fog].router.entries().get(EIGHT) for fog in named(story, "f")]
+    assert [name for name in firsts if name] == ["learner"] * 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit(seed):
+    story = town(fog=12, phones=12, seed=seed, relay=False)
+    story.phone("asker", relay=False)
+    story.run(30)
+    left = []
+
+    def leave_on_forwarding(sender, _, message):
+        if isinstance(message, Query) and sender != "asker" and not left:
+            left.append(sender)
+            story.network.at(story.now, lambda: story.leave(sender))
+
+    story.on_sent = leave_on_forwarding
+    for phone in named(story, "p"):
+        asked = story.ask("asker", road(phone))
+        story.run(2)
+        assert len(set(asked.visits)) == len(asked.visits)
+    assert left
+
+
+def test_a_resend_that_waits_out_a_pause_is_still_known_for_a_repeat():
+    story = Story(Peer, links="none")
+    story.fog("keeper", {EIGHT: 0.8})
+    story.phone("asker", relay=False, lease_s=0)
+    story.settle()
+    for step in range(40):  # so that some pauses begin just after the keeper has tidied up
+        story.run(5.3 + 0.01 * step)
+        mend = story.cut(["keeper"], ["asker"])
+        asked = story.send("asker", EIGHT)
+        story.run(0.15)
+        story.pause("keeper")
+        mend()
+        story.run(5.6)
+        story.resume("keeper")
+        assert asked.visits == ["asker", "keeper"]
+
+
+def test_a_zone_is_kept_even_when_it_is_the_whole_map():
+    story = Story(Peer, city=grid_city(2))
+    for n in range(16):
+        story.fog(f"f{n}")
+        story.run(0.5)
+    story.phone("ann", {story.context(1): 0.8}, relay=False)
+    story.run(30)
+    assert story.ask("f0", story.context(1)).node == "ann"
+
+
+def test_a_new_keeper_allows_for_runners_up_as_long_as_they_may_hold_back():
+    story = Story(Peer)
+    story.fog("old")
+    story.fog("new", start=False)
+    experts = [f"p{n}" for n in range(4)]
+    for name in experts:
+        story.phone(name, {EIGHT: 0.9}, relay=False)
+    story.settle()
+    story.phone("runner-up", {EIGHT: 0.8}, relay=False)
+    story.phone("novice", {EIGHT: 0.2}, relay=False)
+    story.run(3)
+    story.kill("old", *experts)
+    story.phone("host", seeds=["new", "novice"], relay=False)
+    story.start("new")
+    for _ in range(90):
+        story.run(2)
+        asked = story.ask("novice", EIGHT)
+        assert asked.node == "runner-up" or asked.outcome.reason is not None
+    assert asked.node == "runner-up"
