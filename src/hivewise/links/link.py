@@ -128,8 +128,9 @@ class Link:
             self._endpoint.owner.suspected(self)
 
     def measured(self, rtt_s: float) -> None:
-        """One stalled packet must not spoil the estimate, so it rises only a step at a time."""
-        self.rtt_s += (min(rtt_s, 1.5 * self.rtt_s + 0.01) - self.rtt_s) * 0.2
+        """A stall must not spoil the estimate, so it rises a step at a time and falls at once."""
+        usual_s = min(self.rtt_s, 2 * rtt_s + 0.002)
+        self.rtt_s = usual_s + (min(rtt_s, 1.5 * usual_s + 0.01) - usual_s) * 0.2
 
     def receive(self, payload: bytes) -> None:
         endpoint = self._endpoint

@@ -19,7 +19,7 @@ _BUSY_QUIET_S: Final = 0.1
 
 class Gossip:
     def __init__(self, host: Host, overlay: Overlay, load: Load) -> None:
-        self._agenda, self._random = host.agenda, host.random
+        self._agenda, self._city, self._random = host.agenda, host.city, host.random
         self._overlay, self._load = overlay, load
         self.wanted: dict[str, Card] = {}
         self._close: dict[str, Card] = {}
@@ -64,7 +64,10 @@ class Gossip:
             return
         if old is None:
             self.on_swap(hub, Swap())
-        if (old is None or old.span != card.span) and line.overlap(card.span, own.span):
+        if any(
+            line.holds(own.span, zone) and not (old and line.holds(old.span, zone))
+            for zone in self._city.zones_between(*card.span)
+        ):
             self._news[card.name] = card  # this hub's experts should offer to that one too
 
     def went_silent(self, hub: Neighbour) -> None:

@@ -32,9 +32,13 @@ from hivewise.routing.search import MAX_TRIES, SUSPECT_AT_TRY, Call, Search
 SPREAD: Final = 0.95
 """Experts within this share of the best take turns."""
 MAX_LAG_S: Final = 0.15
+STALE_S: Final = 0.45
+"""What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
 _RETRIES_PER_QUERY: Final = 0.1
 _RETRY_BURST: Final = 5.0
 _EXPERT_RTT_S: Final = 0.05
+_TRUSTED_RTT_S: Final = 0.1
+"""A longer round trip may be an old stall, so it is no reason to give up without trying."""
 _SLOW_S: Final = 0.13
 _HOPELESS_S: Final = 0.24
 _DISTRUSTED: Final = 0.6
@@ -132,6 +136,8 @@ class Queries:
 
     def _admit(self, sender: Neighbour, query_id: int) -> bool:
         """Deal with a repeat or with having no room. True if the query is to be served."""
+        if self.lag_s > STALE_S:
+            return False
         replied = self.replied.new.get(query_id) or self.replied.old.get(query_id)
         if replied is not None and replied[0] is sender:
             sender.recast(replied[1])
@@ -204,11 +210,12 @@ class Queries:
         self._call(search, hub, query, 0, wait_s)
 
     def _too_late(self, search: Search, neighbour: Neighbour) -> bool:
-        return search.deadline - self._agenda.now < min(0.7 * neighbour.rtt_s, _SLOW_S)
+        return search.deadline - self._agenda.now < 0.7 * min(neighbour.rtt_s, _TRUSTED_RTT_S)
 
     def _left_ms(self, search: Search, hub: Neighbour) -> int:
         """The time that a hub may take, leaving enough for its reply to come back."""
-        return max(int((search.deadline - self._agenda.now - 1.25 * hub.rtt_s) * 1000) - 5, 0)
+        left_s = search.deadline - self._agenda.now - 1.25 * min(hub.rtt_s, _TRUSTED_RTT_S)
+        return max(int(left_s * 1000) - 5, 0)
 
     def _call(
         self, search: Search, to: Neighbour, message: Query | Ask, promised: int, wait_s: float
