@@ -145,7 +145,7 @@ export class CityMap {
     }
     const points = devices.map(({ at }) => this.project(at));
     if (this.#links) {
-      const alpha = Math.min(0.2, 2.2 / Math.sqrt(links.length + 1));
+      const alpha = Math.min(0.2, Math.max(0.035, 2.2 / Math.sqrt(links.length + 1)));
       const toHub = (link) => link.some((n) => roles[n] === "hub");
       const between = (chosen) => chosen.map((link) => link.map((n) => points[n]));
       stroke(pen, between(links.filter((link) => !toHub(link))), "leaf", 0.6, alpha);
