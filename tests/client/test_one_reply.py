@@ -13,9 +13,7 @@ from tests.client.town import answered, eventually, trips
 
 
 async def test_a_paused_dead_or_restarted_node_gives_each_question_one_reply(town):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        api = f"127.0.0.1:{free.getsockname()[1]}"
-    config = town.configure("box", api=api)
+    config = town.configure("box")
     process, client = await town.spawn(config)
     await client.observe(trips(1))
     await answered(client)

@@ -91,9 +91,7 @@ class Town:
 
     async def spawn(self, config):
         """`hivewise node` in a process of its own, once its API answers."""
-        url = load_config(config).data / "api-url"
-        url.unlink(missing_ok=True)
-        with (config.parent / "log").open("a") as log:
+        with (config.parent / "log").open("w") as log:
             command = [sys.executable, "-m", "hivewise", "node", "--config", config]
             process = subprocess.Popen(command, stderr=log)
         self.closing.callback(process.wait)
@@ -101,7 +99,7 @@ class Town:
 
         async def up():
             assert process.poll() is None, (config.parent / "log").read_text()
-            return url.exists()
+            return " is up" in (config.parent / "log").read_text()
 
         await eventually(up)
         return process, await self.closing.enter_async_context(Client.from_config(config))

@@ -18,6 +18,7 @@ from hivewise.api import stream
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
+from hivewise.api.throttle import SLOW_S, Throttle
 from hivewise.model.context import Weather
 
 RETURN_S: Final = 0.008
@@ -28,11 +29,14 @@ CONNECT_S: Final = 5.0
 RECONNECT_S: Final = 0.05
 MAX_PENDING: Final = 50_000
 
-_DECODER: Final = msgspec.msgpack.Decoder(list[Reply])
+_STRAINED: Final = ("busy", "timeout")
+_DECODER: Final = msgspec.msgpack.Decoder(list[Reply | float])
 
 
-class _Connection(stream.Frames[Reply]):
-    def __init__(self, on_replies: Callable[[list[Reply]], None], on_lost: Callable[[], None]):
+class _Connection(stream.Frames[Reply | float]):
+    def __init__(
+        self, on_replies: Callable[[list[Reply | float]], None], on_lost: Callable[[], None]
+    ):
         super().__init__(_DECODER)
         self.head: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
         self.shares_clock = False
@@ -40,7 +44,7 @@ class _Connection(stream.Frames[Reply]):
         self._on_lost = on_lost
         self._head_so_far = b""
 
-    def received(self, items: list[Reply]) -> None:
+    def received(self, items: list[Reply | float]) -> None:
         self._on_replies(items)
 
     def data_received(self, data: bytes) -> None:
@@ -84,7 +88,8 @@ class Asker:
         self._connecting: asyncio.Task[None] | None = None
         self._reconnect_at = 0.0
         self._unsent: list[stream.Ask] = []
-        self._pending: dict[int, Callable[[Reply], None]] = {}
+        self._pending: dict[int, tuple[Callable[[Reply], None], float]] = {}
+        self._throttle = Throttle()
         self._endings: list[tuple[float, int]] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
@@ -116,7 +121,7 @@ class Asker:
         self._unsent.append(
             stream.Ask(query_id, segment, hour, weather, date, left_s, hop_limit, explain, now)
         )
-        self._pending[query_id] = done
+        self._pending[query_id] = done, now
         heappush(self._endings, (ends, query_id))
         if ends < self._owed_at:
             self._owed_at = ends
@@ -148,7 +153,7 @@ class Asker:
             if now > self._owed_at + CONNECT_S and self._connection is not None:
                 self._connection.transport.abort()  # the far machine may be gone for good
             return "busy"
-        return "busy" if len(self._pending) >= MAX_PENDING else None
+        return None if len(self._pending) < MAX_PENDING and self._throttle.admits(now) else "busy"
 
     def _flush(self) -> None:
         if not self._unsent:
@@ -205,22 +210,28 @@ class Asker:
         self._owed_at = inf
         self._unsent = []
         for query_id in list(self._pending):
-            self._end(Reply(query_id, "refusal", [], "unavailable"))
+            self._end(Reply(query_id, "refusal", [], "unavailable"), time.monotonic())
 
-    def _replied(self, replies: list[Reply]) -> None:
+    def _replied(self, items: list[Reply | float]) -> None:
         self._owed_at = inf
-        for reply in replies:
-            self._end(reply)
+        now = time.monotonic()
+        for item in items:
+            if isinstance(item, Reply):
+                self._end(item, now)
+            else:
+                self._throttle.starved(now)
 
-    def _end(self, reply: Reply) -> None:
-        done = self._pending.pop(reply.id, None)
-        if done is not None:
-            try:
-                done(reply)
-            except Exception as error:  # one app callback must not cost the others their replies
-                asyncio.get_running_loop().call_exception_handler(
-                    {"message": "a reply callback failed", "exception": error}
-                )
+    def _end(self, reply: Reply, now: float) -> None:
+        if (pending := self._pending.pop(reply.id, None)) is None:
+            return
+        done, asked = pending
+        self._throttle.replied(now, now - asked < SLOW_S and reply.reason not in _STRAINED)
+        try:
+            done(reply)
+        except Exception as error:  # one app callback must not cost the others their replies
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": "a reply callback failed", "exception": error}
+            )
 
     def _arm(self, when: float, now: float) -> None:
         if self._timer is not None:
@@ -240,4 +251,4 @@ class Asker:
                 return
             heappop(endings)
             if waiting:
-                self._end(Reply(query_id, "refusal", [], "unavailable"))
+                self._end(Reply(query_id, "refusal", [], "unavailable"), now)

@@ -6,7 +6,7 @@ import time
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from random import Random
 from typing import Final
 
@@ -17,7 +17,7 @@ from hivewise.api.errors import BadRequest
 from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, inside, time_of_day
 from hivewise.api.replies import Reply, Trip
 from hivewise.api.trips import ask_trip
-from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, Weather, context_of
 from hivewise.model.observation import slot_at
 from hivewise.node.driver import Driver
@@ -25,8 +25,14 @@ from hivewise.routing.interface import MAX_DEADLINE_S, Observer, Outcome, Reason
 
 WAIT_BUCKETS_S: Final = (0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0)
 MAX_PENDING: Final = 20_000
+STARVED_S: Final = 0.004
 
 _DECODER: Final = msgspec.msgpack.Decoder(list[stream.Ask])
+
+
+@lru_cache(maxsize=256)
+def _slot(date: dt.date, hour: int, weather: Weather) -> int:
+    return slot_at(dt.datetime.combine(date, dt.time(hour)), weather)
 
 
 class Desk:
@@ -47,17 +53,16 @@ class Desk:
         self._random = Random()
         self._pending: set[int] = set()
 
-    def segment(self, number: int) -> Segment:
-        segments = self._city.segments
-        if number not in segments:
+    def _check_on_map(self, segment: int) -> None:
+        known = self._city.zone_of
+        if segment not in known:
             raise BadRequest(
-                f"segment {number} is not among the {len(segments):,} on this node's map"
+                f"segment {segment} is not among the {len(known):,} on this node's map"
             )
-        return segments[number]
 
     def context(self, segment: int, hour: int, weather: Weather, date: dt.date | None) -> Context:
-        when = dt.datetime.combine(date or self.today, dt.time(hour))
-        return context_of(self.segment(segment).segment, slot_at(when, weather))
+        self._check_on_map(segment)
+        return context_of(segment, _slot(date or self.today, hour, weather))
 
     def ask(
         self,
@@ -123,7 +128,9 @@ class Desk:
         check_question(route.weather, route.deadline_ms, route.hop_limit)
         if not 1 <= len(route.segments) <= MAX_LEGS:
             raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
-        segments = [self.segment(number) for number in route.segments]
+        for number in route.segments:
+            self._check_on_map(number)
+        segments = [self._city.segments[number] for number in route.segments]
         departs = dt.datetime.combine(route.date or self.today, time_of_day(route.time))
         ask_all = partial(self._ask_all, ends=ends, hop_limit=route.hop_limit)
         try:
@@ -179,7 +186,8 @@ class AskStream(stream.Frames[stream.Ask]):
 
     def _flush(self) -> None:
         replies, self._unsent = self._unsent, []
-        self.send(replies)
+        lag_s = self._desk.driver.usual_lag_s
+        self.send([lag_s, *replies] if lag_s > STARVED_S else replies)
 
     def pause_writing(self) -> None:
         """A client that does not read its replies is not read from either."""

@@ -26,6 +26,8 @@ BATCH: Final = 128
 RECEIVE_BUFFER_BYTES: Final = 4 << 20
 _TICK_S: Final = 0.001  # the loop's timers are no finer
 _LATE_S: Final = 0.01
+_QUIET_S: Final = 0.002
+_MAX_SAMPLE_S: Final = 0.025  # one stall, or a step of the clock, is not starvation
 _SO_TIMESTAMP: Final = 29 if sys.platform == "linux" else 0x400  # the socket module lacks it
 _TIMEVAL: Final = struct.Struct("li")
 
@@ -57,6 +59,8 @@ class Driver:
         self.agenda = Agenda(clock())
         self.router: Router | None = None
         self.counters: Counter[str] = Counter(send_errors=0, receive_errors=0)
+        self.usual_lag_s = 0.0
+        """How long input has waited for the processor, over the last few turns."""
         self.after_turn: list[Callable[[], None]] = []
         """Each is called once, when the current turn ends."""
         self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
@@ -64,6 +68,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._to_wire: Carry | None = None
         self._depth = 0
+        self._read_at = -inf
         self._lag_s: float | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
@@ -85,6 +90,7 @@ class Driver:
 
     def behind(self, lag_s: float) -> None:
         """The rest of this turn's input has waited this long."""
+        self.usual_lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.usual_lag_s) / 8
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
             self.router.behind(lag_s)
@@ -124,7 +130,7 @@ class Driver:
                 self._receive(data, address, arrived)
         elif self._to_wire is not None:
             if self._lag_s is None:  # a turn's first packet is the one that has waited longest
-                self.behind(time.time() - arrived)
+                self.behind(max(0.0, time.time() - arrived))
             self._to_wire(data, address)
 
     def _read(self) -> None:
@@ -132,11 +138,15 @@ class Driver:
             self._drain()
 
     def _drain(self) -> None:
+        now = self.agenda.now
+        quiet, self._read_at = now - self._read_at > _QUIET_S, now
         try:
             for _ in range(BATCH):
                 data, notes, _, address = self._socket.recvmsg(MAX_PACKET + 1, 64)
                 seconds, microseconds = _TIMEVAL.unpack_from(notes[0][2])
                 self._arrived(data, address[:2], seconds + microseconds / 1e6)
+                if quiet and self._lag_s == 0:
+                    return  # almost surely alone; if not, the loop calls again at once
         except BlockingIOError:
             pass
         except OSError:

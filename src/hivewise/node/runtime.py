@@ -6,9 +6,10 @@ import logging
 import signal
 import sys
 from collections.abc import AsyncIterator, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import uvloop
 
@@ -60,19 +61,33 @@ async def serve(
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies
         await device.start()
 
-        with _setting("api", config.api):
-            api = await Server(device, ask_token, token).listen(config.api, listeners)
         public_api = None
         if (public := config.public_api) is not None:
             tls = tls_context(public)
             device.on_reload = partial(load_certificate, tls, public)
             with _setting("public_api.bind", public.bind):
                 public_api = await Server(device, ask_token).listen(public.bind, listeners, tls)
-        with _setting("data", config.data):
-            replace(folder.api_url, f"{api}\n")
+        api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
         peer = join_address(*sock.getsockname()[:2])
         _log.info("%s is up: peers on %s, API on %s", credentials.name, peer, api)
         yield Node(device, peer, api, token, public_api)
+
+
+async def _listen_locally(
+    server: Server, config: Config, folder: Folder, closing: AsyncExitStack
+) -> str:
+    """Where any port will do, the last one is tried first, so that clients outlast a restart."""
+    host, port = split_address(config.api)
+    url = None
+    if not port:
+        with suppress(OSError, ValueError):
+            last_port = urlsplit(folder.api_url.read_text()).port or 0
+            url = await server.listen(join_address(host, last_port), closing)
+    with _setting("api", config.api):
+        url = url or await server.listen(config.api, closing)
+    with _setting("data", config.data):
+        replace(folder.api_url, f"{url}\n")
+    return url
 
 
 def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None) -> None:
