@@ -55,7 +55,7 @@ class Expert:
                 changes.setdefault(zone, []).append((context, self._confidence(context)))
         for zone, changed in changes.items():
             state = self._zones.setdefault(zone, _Zone())
-            known = dict.fromkeys(state.contexts)
+            known, was_active = dict.fromkeys(state.contexts), state.active
             for context, confidence in changed:
                 if confidence:
                     known[context] = None
@@ -67,7 +67,7 @@ class Expert:
             changes[zone] = [(c, 0 if c in state.bars else value) for c, value in changed]
             if not known:
                 del self._zones[zone]
-            elif state.active and not state.keepers:
+            elif state.active and not (was_active and state.keepers):
                 state.find_at, state.tries = -inf, 0
         for neighbour in self._overlay.neighbours.values():
             if news := [change for zone in neighbour.offered for change in changes.get(zone, ())]:
@@ -77,6 +77,13 @@ class Expert:
         """A hub forgets the offers in a zone when it gives the zone up."""
         if hub.offered:
             hub.offered = tuple(zone for zone in hub.offered if hub.keeps(zone))
+
+    def lost(self, hub: Neighbour) -> None:
+        """A keeper's link broke. If the keeper lives, it must hear these offers again."""
+        if hub.card is not None and hub.offered:
+            self._overlay.hear([hub.card], hub.name)
+            for zone in self._zones.keys() & hub.offered:
+                self._zones[zone].find_at, self._zones[zone].tries = self._agenda.now + 1.0, 0
 
     def tick(self) -> float:
         """Returns when there will next be something to do, if nothing happens meanwhile."""
@@ -137,7 +144,7 @@ class Expert:
 
     def _count_keepers(self, zone: int, state: _Zone, keepers: int) -> None:
         now = self._agenda.now
-        lost_some = state.active and keepers < min(state.keepers, line.KEEPERS)
+        lost_some = keepers < min(state.keepers, line.KEEPERS)
         if lost_some or (now >= state.bars_until and state.find_at > now + 10):
             state.find_at, state.tries = now + (0.5 if keepers else 0.0), 0
         if now >= state.bars_until + 0.05 * BAR_S:

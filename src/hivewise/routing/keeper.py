@@ -125,6 +125,11 @@ class Keeper:
     def expire(self) -> None:
         self.near.expire()
         old = self._agenda.now - DOUBT_S
+        if names := self.near.doubted_names():
+            # A doubt must not lapse while a fellow keeper still hears from the expert.
+            for hub in self._overlay.present_hubs():
+                if asked := self._asked.get(hub.name):
+                    hub.send(CatchUp(sorted(asked), only_if_sure=False, about=names))
         self._vanished = {name: at for name, at in self._vanished.items() if at > old}
 
     def on_offers(self, neighbour: Neighbour, message: Offers) -> None:
@@ -137,9 +142,15 @@ class Keeper:
             zones = [zone for zone in zones if not self._unsure_s(zone)]
         if not zones or neighbour.card is None or self._agenda.now > self._awake_until:
             return
-        for zone, claims in self.near.claims(self._city.zone_of, zones).items():
+        zone_of = self._city.zone_of
+        if request.about:
+            offers = self.near.claims_of(zone_of, dict.fromkeys(request.about))
+            by_zone = {zone: offers[zone] for zone in zones if zone in offers}
+        else:
+            by_zone = self.near.claims(zone_of, zones)
+        for zone, claims in by_zone.items():
             rows = [(name, 1000 * s, Confidences.of(held)) for (name, s), held in claims.items()]
-            unsure_s = DOUBT_S if self._cut_off else self._unsure_s(zone)
+            unsure_s = DOUBT_S if self._cut_off or request.about else self._unsure_s(zone)
             neighbour.send(Handover(zone, int(1000 * unsure_s), rows))
 
     def on_handover(self, neighbour: Neighbour, handover: Handover) -> None:

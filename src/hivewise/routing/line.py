@@ -31,7 +31,8 @@ class Reach(NamedTuple):
 
     def span(self, place: int, city: CityMap) -> Span:
         first, end = city.zone_from(place - self.before), city.zone_from(place + self.after)
-        if self.width >= LINE or (first == end and self.width > LINE // 2):
+        holds_first = (city.place_of[first] - place + self.before) % LINE < self.width
+        if first == end and holds_first or self.width >= LINE:
             return 0, ZONES
         return NOTHING if first == end else (first, end)
 

@@ -194,6 +194,8 @@ class Reopen(Message, tag=22):
 class CatchUp(Message, tag=15):
     zones: list[Zone]
     only_if_sure: bool
+    about: list[str] = []
+    """If any are named, only these experts' offers are wanted."""
 
 
 class Handover(Message, tag=16):

@@ -9,7 +9,7 @@ from hivewise.model.context import Context, slot_distance
 EXPERTS: Final = 4
 DOUBT_S: Final = 122.0
 """How long a vanished expert's confidence is remembered: silence may be a partition."""
-BAR_S: Final = 180.0
+BAR_S: Final = 120.0
 """How long a runner-up may believe a bar before it asks again."""
 BAR: Final = ""
 """The name under which a bar is doubted."""
@@ -112,6 +112,19 @@ class NearTable:
                         claims.setdefault(key, []).append((context, confidence))
         return by_zone
 
+    def claims_of(self, zone_of: dict[int, int], names: Iterable[str]) -> dict[int, Claims]:
+        """These experts' offers, by zone."""
+        by_zone: dict[int, Claims] = {}
+        for name in names:
+            for context in self.held.get(name, ()):
+                confidence = next(value for value, whose in self.rows[context] if whose == name)
+                claims = by_zone.setdefault(zone_of[context >> 8], {})
+                claims.setdefault((name, int(DOUBT_S)), []).append((context, confidence))
+        return by_zone
+
+    def doubted_names(self) -> list[str]:
+        return sorted({name for doubts in self._doubts.values() for name in doubts} - {BAR})
+
     def drop(self, zone_of: dict[int, int], zones: Container[int]) -> None:
         for context in [c for c in self.rows if zone_of[c >> 8] in zones]:
             for _, name in self.rows.pop(context):
@@ -120,7 +133,11 @@ class NearTable:
         self._drop_doubts(lambda context: zone_of[context >> 8] in zones)
 
     def expire(self) -> None:
-        self._drop_doubts(lambda context: not self.doubted(context))
+        now = self._agenda.now
+        for doubts in self._doubts.values():
+            for name in [name for name, (_, until) in doubts.items() if until <= now]:
+                del doubts[name]
+        self._drop_doubts(lambda context: not self._doubts[context])
 
     @property
     def doubt_count(self) -> int:

@@ -188,6 +188,8 @@ class Peer:
 
     def parted(self, neighbour: Neighbour, cleanly: bool) -> None:
         self.keeper.parted(neighbour, cleanly)
+        if not cleanly:
+            self.expert.lost(neighbour)
 
     def went_silent(self, neighbour: Neighbour) -> None:
         if neighbour.card is not None:
@@ -269,7 +271,8 @@ class Peer:
         if self._asks_often():
             self._asking_until = now + _ASKING_S
         self._asked_before = queries.counts["asked"]
-        queries.replied.turn()
+        if queries.replied:  # not now: after a pause, repeats are still waiting in the socket
+            self._agenda.at(now + 1.0, queries.replied.turn)
         queries.leases.held.turn()
         queries.leases.void_stale()
         self.finder.waiting.turn()

@@ -132,7 +132,9 @@ class Queries:
     def end_all(self) -> None:
         for search in list(self.pending.values()):
             search.followers = None
-            self._finish(search, "unavailable" if callable(search.origin) else "no_route")
+            # A hub that was called may have passed it on, so the asker must not try another way.
+            relayed: Reason = "timeout" if search.calls and search.ways else "no_route"
+            self._finish(search, "unavailable" if callable(search.origin) else relayed)
 
     def _admit(self, sender: Neighbour, query_id: int) -> bool:
         """Deal with a repeat or with having no room. True if the query is to be served."""
@@ -214,8 +216,8 @@ class Queries:
 
     def _left_ms(self, search: Search, hub: Neighbour) -> int:
         """The time that a hub may take, leaving enough for its reply to come back."""
-        left_s = search.deadline - self._agenda.now - 1.25 * min(hub.rtt_s, _TRUSTED_RTT_S)
-        return max(int(left_s * 1000) - 5, 0)
+        left_s = search.deadline - self._agenda.now - 0.85 * min(hub.rtt_s, _TRUSTED_RTT_S)
+        return max(int(left_s * 1000), 0)
 
     def _call(
         self, search: Search, to: Neighbour, message: Query | Ask, promised: int, wait_s: float
@@ -226,7 +228,7 @@ class Queries:
         self._arm(search)
 
     def _arm(self, search: Search) -> None:
-        when = search.deadline
+        when = search.ends_at
         for call in search.calls:
             when = min(when, call.resend_at)
         cancel(search.timer)
@@ -280,7 +282,9 @@ class Queries:
     def _consult(self, search: Search) -> None:
         """Ask the experts in the near table until the best answer to be had is in hand."""
         rows, now = self._keeper.near.rows, self._agenda.now
-        if search.target not in rows and not search.have and search.hops_left:
+        if search.target not in rows and not search.have and search.hops_left and not search.calls:
+            if self._leaders.get(search.target) is search:
+                del self._leaders[search.target]
             search.target = self._keeper.near.nearest_known(search.context) or search.context
             if (own := self._own_answer(search.target)) is not None:
                 search.consider(own, now)
@@ -388,7 +392,7 @@ class Queries:
 
     def _on_timer(self, search: Search) -> None:
         now = self._agenda.now
-        if now >= search.deadline:
+        if now >= search.ends_at:
             if search.calls and not search.calls[0].promised:
                 self._finish(search, "timeout")
             else:
@@ -470,7 +474,7 @@ class Queries:
         if leader.nearby is not None and leader.target != leader.context:
             answer = leader.nearby[1]
         follower.leader = None
-        if answer is not None:
+        if answer is not None and follower.target == leader.target:
             age_s = follower.began_at - leader.asked_at if self.leases.lease_s else 0.0
             follower.consider(answer, follower.began_at, max(int(age_s * 1000), 0))
             follower.why = leader.why

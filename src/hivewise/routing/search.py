@@ -103,6 +103,13 @@ class Search:
             return 1000 if self.nearby else 0
         return self.given if self.given > self.confidence else self.confidence
 
+    @property
+    def ends_at(self) -> float:
+        """An answer in hand leaves in good time. A refusal gains nothing by being early."""
+        if self.answer is not None and isinstance(self.origin, Neighbour):
+            return self.deadline - 0.6 * self.origin.rtt_s
+        return self.deadline
+
     def consider(self, answer: Answer, asked_at: float, age_ms: int = 0) -> int:
         """Keep the answer if it is the best so far. Returns its confidence."""
         claimed = answer.estimate.confidence
