@@ -42,7 +42,8 @@ SAME = {
     f'2027/01/04 8:10 AM\n"1,250.0",,CLEAR,{LONG_ID},"Jan 4, 2027 5:40 PM"\n',
     "danish.csv": "segment;time;weather;seconds\n8.812;04.01.2027 08:10;rain;61,5\n"
     f"{LONG_ID};04.01.2027 17:40;clear;1.250\n",
-    "offsets.jsonl": '{"Segment":"8,812","time":"2027-01-04T07:10Z","weather":"rain","seconds":61.5}'
+    "offsets.jsonl": '{"Segment":"8,812","time":"2027-01-04T07:10Z","weather":"rain",'
+    '"seconds":61.5}'
     f'\n\n{{"segment":{LONG_ID}.0,"time":"2027-01-04 11:40:00 -0500","weather":"clear",'
     '"seconds":1250,"id":null}',
 }

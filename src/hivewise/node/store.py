@@ -236,7 +236,7 @@ class Store:
         The log starts anew once it is mostly out of date, or to forget. Returns its length.
         """
         logged = self._logged + len(changes)
-        if anew or logged > 3 * len(self._model.cells) + _CELLS_A_ROW:
+        if anew or logged > 2 * len(self._model.cells) + _CELLS_A_ROW:
             self._database.delete("cells", "true", [()])
             changes = self._model.cells | changes
             logged = len(changes)
