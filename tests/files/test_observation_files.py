@@ -35,7 +35,7 @@ def read(tmp_path):
 
 SAME = {
     "windows.csv": "\ufeff" + PLAIN.replace("\n", "\r\n"),
-    "packed.csv.gz": gzip.compress(PLAIN.encode()),
+    "packed.csv.gz": gzip.compress(PLAIN.encode(), mtime=0),
     "tabs.tsv": PLAIN.replace(",", "\t"),
     "joined.csv": f"My trips\n\n{PLAIN.replace(ROW, ROW + HEADER)},,,\n# exported today\n",
     "shuffled.csv": 'Seconds, Note, WEATHER, Segment, Time\n61.5,"a,\nb", Rain, 8812.0,'
@@ -105,7 +105,7 @@ def test_a_bad_row_is_named_by_line_and_cause_and_costs_no_other(read, row, caus
         ("a.csv", PLAIN.encode("utf-16"), "not UTF-8"),
         ("a.csv", f'note,{HEADER}"oops,{ROW},{ROW}', "line 2: .*quote"),
         ("a.csv", "segment;time;weather;seconds\n8812;2027-01-04T08:10;rain;1.250", "ambiguous"),
-        ("a.csv.gz", gzip.compress(PLAIN.encode())[:-12], "not a complete gzip file"),
+        ("a.csv.gz", gzip.compress(PLAIN.encode(), mtime=0)[:-12], "not a complete gzip file"),
         ("a.json", "[\n{}\n]", "one object on each line"),
         ("a.jsonl", '\n{"segment": 8812,\n', "line 2"),
         ("a.jsonl", '{"segment": true}', "segment must be a number or a string"),
