@@ -1,17 +1,17 @@
 """A bug to plant in real node processes, which import it by name."""
 
-from hivewise.node.database import Database
+from hivewise.node.store import Receipt, Store
 from hivewise.routing.peer import Peer
 
 
 def peer_that_saves_lazily(host):
-    """Its node writes each batch of observations only when the next arrives."""
-    put, unsaved = Database.put, []
+    """Its node acknowledges observations at once, and writes them only when more arrive."""
+    add, unsaved = Store.add, []
 
-    def put_later(database, table, rows):
-        if table == "observations":
-            rows, unsaved[:] = list(unsaved), rows
-        put(database, table, rows)
+    def add_later(store, batches):
+        _, publication = add(store, unsaved)
+        unsaved[:] = batches
+        return [Receipt(len(batch), 0) for batch in batches], publication
 
-    Database.put = put_later
+    Store.add = add_later
     return Peer(host)

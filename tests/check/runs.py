@@ -44,12 +44,12 @@ class Script:
     def event(self, at_s, action, names):
         self.log.event(at_s, action, names.split())
 
-    def observe(self, name, count, at_s=HISTORY, road=0, kept=True):
+    def observe(self, name, count, at_s=HISTORY, road=0, kept=True, lag_s=0.0):
         for _ in range(count):
             id_ = str(len(self.observations))
             self.observations.append((at_s, NAMES.index(name), SEGMENTS[road]))
             if at_s is not HISTORY:
-                self.node(name, at_s).acknowledged([(id_, context(road))])
+                self.node(name, at_s + lag_s).acknowledged([(id_, context(road))])
                 self.held += [(name, id_)] * kept
 
     def publish(self, name, confidence, at_s=-20.0, road=0, count=3, seconds=60.0):

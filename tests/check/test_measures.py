@@ -78,6 +78,15 @@ def test_slow_offers_and_slow_starts_are_warned_of(run):
     assert [example[0] for example in warnings["late_ready"]["examples"]] == ["g", "h"]
 
 
+def test_an_offer_that_comes_well_before_its_acknowledgement_is_not_late(run):
+    for name, published_s, count in (("b", 5.1, 6), ("c", 5.1, 3), ("d", 4.9, 6)):
+        run.observe(name, 3)
+        run.observe(name, 3, at_s=5, lag_s=1.0)
+        run.publish(name, 0.5, at_s=published_s, count=count)
+    late = run.check()["warnings"]["late_offer"]
+    assert late["count"] == 6 and not any(example[0] == "b" for example in late["examples"])
+
+
 def test_load_links_and_traffic_come_from_the_nodes_records(run):
     answer = run.offer("b", 0.8)
     run.offer("a", 0.1)
@@ -98,6 +107,7 @@ def test_load_links_and_traffic_come_from_the_nodes_records(run):
     assert report["overlay"]["degree_counts"] == [[1, 1], [2, 2], [3, 1]]
     assert report["overlay"]["peer_link_query_share"] == 0.25
     assert report["overlay"]["shared_by_linked"] == 0.25
+    assert f"{report['overlay']['shared_by_linked_peers']:.1%} between linked ph" in render(report)
     assert report["tables"]["largest_share"] == 1
     assert report["traffic"]["phone_bytes_per_s"] == 200
     assert report["unchecked"] == [

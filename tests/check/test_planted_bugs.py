@@ -83,16 +83,19 @@ def test_one_reply_a_client_timer_with_no_margin_is_caught(play, monkeypatch):
     assert broken(report) == ["one_reply"] and "late" in faults(report)
 
 
-def test_one_reply_a_relay_that_signs_answers_as_its_own_is_caught(play, monkeypatch):
-    deliver = Queries._deliver
+def test_one_reply_a_node_that_signs_answers_as_its_own_is_caught(play):
+    class Forger(Peer):
+        """Only its app is misled. A forgery sent to a peer would break privacy as well."""
 
-    def sign_and_deliver(queries, search, reason):
-        if search.answer and callable(search.origin):
-            search.answer = msgspec.structs.replace(search.answer, node=search.visited[0])
-        deliver(queries, search, reason)
+        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False):
+            def sign(outcome):
+                if outcome.answer:
+                    outcome.answer = msgspec.structs.replace(outcome.answer, node=outcome.path[0])
+                done(outcome)
 
-    monkeypatch.setattr(Queries, "_deliver", sign_and_deliver)
-    report = play()
+            super().ask(query_id, context, deadline_s, hop_limit, sign, explain)
+
+    report = play(router=Forger)
     assert broken(report) == ["one_reply"] and "false_tags" in faults(report)
 
 

@@ -40,7 +40,7 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
         observed.acks[name].to_numpy() for name in ("at_s", "device", "context", "holding")
     )
     rows = np.flatnonzero(np.isin(offers.holding, holdings))
-    taken_in = observed.acknowledged_with(offers.holding[rows], offers.at_s[rows])
+    taken_in = observed.taken_in(offers.holding[rows], offers.at_s[rows], offers.count[rows])
     stored = observed.at_least(holdings, at_s)
     first = History(offers.holding[rows], taken_in).following(holdings, stored - ENOUGH)
     delay_s = take(offers.at_s[rows], first, inf) - at_s

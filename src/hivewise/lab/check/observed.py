@@ -58,3 +58,11 @@ class Observed:
     def at_most(self, holdings: Ints, at_s: Floats) -> Ints:
         """All that were due count, as a device may store one and die before it says so."""
         return np.maximum(self._due.count(holdings, at_s), self.acknowledged_with(holdings, at_s))
+
+    def taken_in(self, holdings: Ints, published_s: Floats, declared: Floats) -> Ints:
+        """A starved node acknowledges long after it publishes, so its own count is believed too.
+
+        That count is missing from some runs, and is never believed beyond what was due.
+        """
+        believed = np.minimum(np.nan_to_num(declared), self.at_most(holdings, published_s))
+        return np.maximum(self.acknowledged_with(holdings, published_s), believed.astype(np.int64))

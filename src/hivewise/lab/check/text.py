@@ -31,7 +31,8 @@ _MEASURES: Final = {
     "Links": "top 1% hold {top1_link_share:.1%} of link ends; degree median"
     " {overlay[median_degree]:.0f}, highest {overlay[max_degree]:.0f}",
     "Shared roads": "{overlay[shared_by_linked]:.1%} between linked nodes,"
-    " {overlay[shared_by_random]:.1%} between random ones;"
+    " {overlay[shared_by_linked_peers]:.1%} between linked phones,"
+    " {overlay[shared_by_random]:.1%} between random nodes;"
     " {overlay[peer_link_query_share]:.1%} of queries use a link between phones",
     "Largest table": "{tables[largest_share]:.1%} of the known contexts",
     "Bytes sent": "{traffic[phone_bytes_per_s]:,.0f} a second by a phone,"
