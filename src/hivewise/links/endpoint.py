@@ -9,7 +9,7 @@ import msgspec
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
-from hivewise.links.wire import Address, Session, Wire
+from hivewise.links.wire import DIAL_TIMEOUT_S, Address, Session, Wire
 
 L = TypeVar("L", bound=Link)
 L_contra = TypeVar("L_contra", bound=Link, contravariant=True)
@@ -17,7 +17,8 @@ L_contra = TypeVar("L_contra", bound=Link, contravariant=True)
 SWEEP_S: Final = 5.0
 IDLE_S: Final = 14.0
 """The dialler probes after this much silence, which also keeps its NAT's mapping open."""
-_CROSSED_S: Final = 2.0
+_CROSSED_S: Final = DIAL_TIMEOUT_S + 0.1
+"""Crossed dials open no further apart than this. With less, the two ends could choose apart."""
 _ENCODER: Final = msgspec.msgpack.Encoder()
 
 

@@ -28,6 +28,8 @@ SUSPECT_TRIES: Final = 3
 DEAD_S: Final = 8.0
 _DEAD_TRIES: Final = 8
 """Tries are made only while this node runs, so its own stall cannot condemn a neighbour."""
+_UNREADABLE: Final = msgspec.MsgspecError, UnicodeError, RecursionError
+_split: Final = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
 class Link:
@@ -142,8 +144,8 @@ class Link:
         if kind == 0:
             try:
                 messages = endpoint.decode_many(payload[1:])
-            except (msgspec.MsgspecError, UnicodeError, RecursionError):
-                endpoint.malformed += 1
+            except _UNREADABLE:
+                self._salvage(payload[1:])
                 return
             for message in messages:
                 if self.open:
@@ -171,10 +173,16 @@ class Link:
         if self._backlog is None:
             self._backlog = bytearray()
             agenda.at(agenda.now, self._fill_window)  # later, so that a burst shares packets
+        elif len(self._backlog) > MAX_BACKLOG_BYTES:
+            return  # the link is about to be dropped
         self._backlog += len(body).to_bytes(4) + body
+        if len(self._backlog) > MAX_BACKLOG_BYTES:
+            agenda.at(agenda.now, self.lost)  # later, since the caller may be going over links
 
     def _fill_window(self) -> None:
         backlog = self._backlog
+        if backlog and len(backlog) > MAX_BACKLOG_BYTES:
+            return
         while backlog and self._numbered < self._acked + _WINDOW:
             self._launch(bytes(backlog[:_CHUNK_BYTES]))
             del backlog[:_CHUNK_BYTES]
@@ -215,7 +223,7 @@ class Link:
     def _given_up(self, now: float) -> bool:
         if not self.open:
             return self._tries > SUSPECT_TRIES
-        if len(self._backlog or b"") > MAX_BACKLOG_BYTES or self._tries > 5 * _DEAD_TRIES:
+        if self._tries > 5 * _DEAD_TRIES:
             return True  # it may still be heard, but it does not hear us
         since = self.suspect_since
         return since is not None and self._tries >= _DEAD_TRIES and now - since > DEAD_S
@@ -250,7 +258,7 @@ class Link:
         early = self._early or {}
         if number >= self._expected:
             early[number] = payload[_DATA.size :]
-        inbox = self._inbox or bytearray()
+        inbox = self._inbox = self._inbox or bytearray()
         while self._expected in early:
             inbox += early.pop(self._expected)
             self._expected += 1
@@ -271,9 +279,24 @@ class Link:
                 return
             body = inbox[4:end]
             del inbox[:end]
-            try:
-                message = endpoint.decode(body)
-            except (msgspec.MsgspecError, UnicodeError, RecursionError):
-                endpoint.malformed += 1  # perhaps a later release's message: skip it
-            else:
-                endpoint.handlers[type(message)](self, message)
+            self._handle(body)
+
+    def _salvage(self, array: bytes) -> None:
+        """One unreadable cast must not cost the others that share its packet."""
+        try:
+            bodies = _split(array)
+        except _UNREADABLE:
+            self._endpoint.malformed += 1
+            return
+        for body in bodies:
+            if self.open:
+                self._handle(body)
+
+    def _handle(self, body: bytearray | msgspec.Raw) -> None:
+        endpoint = self._endpoint
+        try:
+            message = endpoint.decode(body)
+        except _UNREADABLE:
+            endpoint.malformed += 1  # perhaps a later release's message: skip it
+        else:
+            endpoint.handlers[type(message)](self, message)
