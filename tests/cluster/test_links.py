@@ -87,8 +87,10 @@ async def test_only_the_busier_end_holds_what_it_sends(board):
 
 
 async def test_a_phone_takes_over_the_delay_from_a_fog_box_started_by_hand(board):
-    board.unshimmed[STATIONS[FOG].number] = True
-    assert statistics.median(End(PHONE, board).delays_from(FOG)) == pytest.approx(0.022, rel=0.1)
+    phone = End(PHONE, board)
+    assert phone.hears(FOG, at=0.0)
+    board.set_unshimmed(STATIONS[FOG].number, True)
+    assert statistics.median(phone.delays_from(FOG)) == pytest.approx(0.022, rel=0.1)
 
 
 async def test_an_undialable_device_hears_only_those_it_sent_to_lately(board):
@@ -119,7 +121,7 @@ async def test_overlapping_partitions_hold_until_each_is_healed(board):
 
 
 async def test_an_impaired_device_is_slow_and_lossy(board):
-    board.extra_delay_s[1], board.extra_loss[1] = 0.1, 0.5
+    board.impair(STATIONS[PHONE].number, delay_s=0.1, loss=0.5)
     delays = End(PHONE, board).delays_from(FOG)
     assert set(delays) == {0.1}
     assert 800 < len(delays) < 1200

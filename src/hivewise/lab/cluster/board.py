@@ -14,9 +14,11 @@ class Board:
     def __init__(self, path: Path, devices: int) -> None:
         self._path, self._devices = path, devices
         with path.open("a+b") as file:
-            file.truncate(8 * (_COLUMNS * devices + 1))
+            file.truncate(8 * (_COLUMNS * devices + 2))
             self._cells = cells = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
         columns = (cells[n * devices : (n + 1) * devices] for n in range(_COLUMNS))
+        self.changes = cells[-2:-1]
+        """One cell, which counts the changes to the next four columns."""
         self.side = next(columns)
         """Two devices can reach each other if they are on the same side."""
         self.unshimmed = next(columns)
@@ -30,6 +32,14 @@ class Board:
 
     def __reduce__(self) -> tuple[type, tuple[Path, int]]:
         return Board, (self._path, self._devices)
+
+    def set_unshimmed(self, device: int, unshimmed: bool) -> None:
+        self.unshimmed[device] = unshimmed
+        self.changes[0] += 1
+
+    def impair(self, device: int, delay_s: float, loss: float) -> None:
+        self.extra_delay_s[device], self.extra_loss[device] = delay_s, loss
+        self.changes[0] += 1
 
     @property
     def zero(self) -> float:
@@ -63,3 +73,4 @@ class Cuts:
         for device in devices:
             inside = frozenset(cut for cut in self._cuts if device in cut)
             self._board.side[device] = self._sides.setdefault(inside, len(self._sides))
+        self._board.changes[0] += 1

@@ -102,8 +102,7 @@ class Cluster:
 
     def impair(self, name: str, *, delay_s: float = 0.0, loss: float = 0.0) -> None:
         """Adds delay and loss to all of a device's packets, each way. The defaults undo it."""
-        number = self.nodes[name].number
-        self.board.extra_delay_s[number], self.board.extra_loss[number] = delay_s, loss
+        self.board.impair(self.nodes[name].number, delay_s, loss)
 
     def signal_all(self, signum: signal.Signals) -> None:
         for name in self.running:

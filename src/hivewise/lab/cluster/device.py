@@ -29,6 +29,12 @@ from hivewise.routing.interface import Router, RouterFactory
 SNAPSHOT: Final = signal.SIGUSR1
 PROBE: Final = signal.SIGUSR2
 
+CROWD: Final = 200
+PHONE_NICENESS: Final = 15
+"""A real fog box has a processor to itself. A fair scheduler would give it the same share as each
+of a crowd of phones, and so starve the hubs first. Small clusters keep their priority, since they
+compete with other programs more than among themselves."""
+
 
 @dataclass(frozen=True)
 class Stage:
@@ -62,7 +68,10 @@ def run_device(name: str, address: Address, config: Path, log: Path) -> None:
     with log.open("ab") as file:
         os.dup2(file.fileno(), 1)
         os.dup2(file.fileno(), 2)
-    hooks = _LabHooks(name, _stage.stations[address], _stage)
+    station = _stage.stations[address]
+    if station.kind == "phone" and len(_stage.stations) > CROWD:
+        os.nice(PHONE_NICENESS)
+    hooks = _LabHooks(name, station, _stage)
     runtime.run(load_config(config), router=_stage.router, hooks=hooks)
 
 

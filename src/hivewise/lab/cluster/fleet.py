@@ -36,7 +36,7 @@ class Fleet:
         self._calls = asyncio.Semaphore(_CALLS_AT_ONCE)
 
     async def start(self, node: Node) -> None:
-        self._board.unshimmed[node.number] = False
+        self._board.set_unshimmed(node.number, False)
         job = partial(run_device, node.name, node.address, node.config, node.log)
         self.children[node.name] = child = await self._forker.spawn(job)
         self.live.add(node.name)
@@ -104,7 +104,7 @@ class Fleet:
         self.children[name].send(signum)
 
     def _ended(self, node: Node, child: Child) -> None:
-        self._board.unshimmed[node.number] = True
+        self._board.set_unshimmed(node.number, True)
         if node.name in self.live:
             self._end(node.name, signal.SIGKILL)
             said = node.log.read_text(errors="replace").splitlines() if node.log.exists() else []

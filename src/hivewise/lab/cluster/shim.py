@@ -52,6 +52,9 @@ class Shim:
         self._send, self._receive, self._turn = send, receive, turn
         self._uniform = Random().random
         self._nat: dict[Address, float] | None = None if me.dialable else {}
+        self._changes, self._changes_seen = board.changes, board.changes[0]
+        self._plain: set[Address] = set()
+        """Peers whose packets this end leaves alone, until the board next changes."""
         self._held: list[tuple[float, bool, bytes, Address]] = []
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -60,7 +63,8 @@ class Shim:
     def send(self, data: bytes, address: Address) -> None:
         if self._nat is not None:
             self._nat[address] = time.time() + NAT_EXPIRY_S
-        delay_s = self._delay_s(address)
+        plain = address in self._plain and self._changes[0] == self._changes_seen
+        delay_s = 0.0 if plain else self._delay_s(address)
         if not delay_s:
             self._send(data, address)
         elif delay_s < LOST:
@@ -70,7 +74,8 @@ class Shim:
         """The delay counts from `arrived`, so a wait in the socket's queue is not paid twice."""
         if self._nat is not None and arrived > self._nat.get(address, 0.0):
             return
-        delay_s = self._delay_s(address)
+        plain = address in self._plain and self._changes[0] == self._changes_seen
+        delay_s = 0.0 if plain else self._delay_s(address)
         due = arrived + delay_s
         if not delay_s or due <= time.time():
             self._receive(data, address, due)
@@ -81,6 +86,9 @@ class Shim:
         """This end's part of a packet's delay, or `LOST`."""
         number, kind, _, rank = self._me
         board = self._board
+        if (changes := self._changes[0]) != self._changes_seen:
+            self._changes_seen = changes
+            self._plain.clear()
         delay_s: float = board.extra_delay_s[number]
         if (loss := board.extra_loss[number]) and self._uniform() < loss:
             return LOST
@@ -91,6 +99,8 @@ class Shim:
             return LOST
         if self._city and (peer.rank < rank or board.unshimmed[peer.number]):
             return delay_s + citylinks.delay_s(kind, peer.kind, self._uniform)
+        if not (delay_s or loss):
+            self._plain.add(address)
         return delay_s
 
     def _hold(self, due: float, outbound: bool, data: bytes, address: Address) -> None:
