@@ -89,7 +89,7 @@ class Asker:
         self._reconnect_at = 0.0
         self._unsent: list[stream.Ask] = []
         self._pending: dict[int, tuple[Callable[[Reply], None], float]] = {}
-        self._throttle = Throttle()
+        self._throttle = Throttle(self._random)
         self._endings: list[tuple[float, int]] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
@@ -188,7 +188,8 @@ class Asker:
                     connection.transport.abort()
                     raise
         except (OSError, ValueError) as error:
-            self.failure = Unavailable(f"cannot reach a node at {url.geturl()}: {error!r}")
+            cause = str(error) or "it is silent"
+            self.failure = Unavailable(f"cannot reach a node at {url.geturl()}: {cause}")
         except HivewiseError as error:
             self.failure = error
         else:
@@ -219,7 +220,7 @@ class Asker:
             if isinstance(item, Reply):
                 self._end(item, now)
             else:
-                self._throttle.starved(now)
+                self._throttle.starved(now, item)
 
     def _end(self, reply: Reply, now: float) -> None:
         if (pending := self._pending.pop(reply.id, None)) is None:

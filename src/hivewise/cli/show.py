@@ -40,8 +40,8 @@ def describe_reply(reply: Reply) -> str:
     if reply.path:
         lines.append(f"  path: {' -> '.join(reply.path)}")
     for step in reply.steps or ():
-        action = f"chose {step.chose}, expecting {step.expected:.2f}" if step.chose else "replied"
-        lines.append(f"    {step.node} {action}: {step.why}")
+        action = f"chose {step.chose}, expecting {step.expected:.2f}: it " if step.chose else ""
+        lines.append(f"    {step.node} {action}{step.why}")
     return "\n".join(map(_printable, lines))
 
 

@@ -31,7 +31,7 @@ def status(
     names = sorted(now.neighbours)
     more = " ..." if len(names) > NEIGHBOURS_SHOWN else ""
     rows = {
-        "node": f"{now.node} ({now.kind}, {now.role})",
+        "node": f"{now.node} ({', '.join(dict.fromkeys((now.kind, now.role)))})",
         "ready": "yes" if now.ready else "no",
         "dialled at": now.advertised or "nowhere: it only dials out",
         "neighbours": f"{len(names)}  {' '.join(names[:NEIGHBOURS_SHOWN])}{more}",

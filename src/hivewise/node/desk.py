@@ -16,6 +16,7 @@ from hivewise.api import stream
 from hivewise.api.errors import BadRequest
 from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, inside, time_of_day
 from hivewise.api.replies import Reply, Trip
+from hivewise.api.throttle import EASE_FROM_S, STARVED_S
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, Weather, context_of
@@ -25,7 +26,6 @@ from hivewise.routing.interface import MAX_DEADLINE_S, Observer, Outcome, Reason
 
 WAIT_BUCKETS_S: Final = (0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0)
 MAX_PENDING: Final = 20_000
-STARVED_S: Final = 0.004
 
 _DECODER: Final = msgspec.msgpack.Decoder(list[stream.Ask])
 
@@ -172,6 +172,8 @@ class AskStream(stream.Frames[stream.Ask]):
                 waited_s = 0.0 if ask.sent is None else max(0.0, now - ask.sent)
                 left_s = min(MAX_DEADLINE_S, ask.left_s)
                 desk.ask(ask.id, context, left_s, ask.hop_limit, ask.explain, self._reply, waited_s)
+            if desk.driver.usual_lag_s > EASE_FROM_S and not self._unsent:
+                desk.driver.after_turn.append(self._flush)  # the client must hear that at once
 
     def _check(self, ask: stream.Ask) -> Context:
         if not 0 <= ask.id < 1 << 63 or self._desk.is_pending(ask.id):

@@ -17,6 +17,7 @@ import msgspec
 import hivewise
 from hivewise.api.device import Controls, Erasure, Shared, Status, Switches
 from hivewise.api.errors import BadRequest
+from hivewise.files.times import city_time
 from hivewise.links.agenda import Agenda
 from hivewise.links.certs import CertificateError, Credentials, date_text
 from hivewise.links.secure import SecureWire
@@ -133,10 +134,13 @@ class Device:
         if erasure.area is not None:
             inside = set(erasure.area.segments(self.city))
             segments = inside if segments is None else segments & inside
-        since, until = (
-            when.astimezone(self.zone).replace(tzinfo=None) if when and when.tzinfo else when
-            for when in (erasure.since, erasure.until)
-        )
+        try:
+            since, until = (
+                when and city_time(when.isoformat(), self.zone)
+                for when in (erasure.since, erasure.until)
+            )
+        except ValueError as error:
+            raise BadRequest(str(error)) from None
         erase = self.archive.store.erase
         return await self.archive.change(
             partial(erase, ids=erasure.ids, segments=segments, since=since, until=until)

@@ -27,7 +27,7 @@ RECEIVE_BUFFER_BYTES: Final = 4 << 20
 _TICK_S: Final = 0.001  # the loop's timers are no finer
 _LATE_S: Final = 0.01
 _QUIET_S: Final = 0.002
-_MAX_SAMPLE_S: Final = 0.025  # one stall, or a step of the clock, is not starvation
+_MAX_SAMPLE_S: Final = 0.1  # one stall, or a step of the clock, is not starvation
 _SO_TIMESTAMP: Final = 29 if sys.platform == "linux" else 0x400  # the socket module lacks it
 _TIMEVAL: Final = struct.Struct("li")
 
@@ -90,7 +90,7 @@ class Driver:
 
     def behind(self, lag_s: float) -> None:
         """The rest of this turn's input has waited this long."""
-        self.usual_lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.usual_lag_s) / 8
+        self.usual_lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.usual_lag_s) / 4
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
             self.router.behind(lag_s)
