@@ -7,7 +7,7 @@ from hivewise.model.context import Context
 from hivewise.routing.far import FarTable
 from hivewise.routing.interface import Host
 from hivewise.routing.keeper import Keeper
-from hivewise.routing.messages import Confidences, Find, Found
+from hivewise.routing.messages import MAX_FOUND, Confidences, Find, Found
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 from hivewise.routing.recent import Recent
@@ -43,7 +43,7 @@ class Finder:
         if own is not None and find.zone in self._keeper.zones:
             fellows = [
                 h.card for h in self._overlay.present_hubs() if h.card and h.keeps(find.zone)
-            ]
+            ][: MAX_FOUND - 1]
             bars = ((context, near.bar(context)) for context, _ in find.contexts.pairs())
             done(Found(find.id, [own, *fellows], Confidences.of(bar for bar in bars if bar[1])))
             return

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from math import isfinite
 from random import Random
 from typing import Final, Literal, Protocol, TypeAlias
 
@@ -50,6 +51,12 @@ class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     node: str
     version: int
     estimate: Estimate
+
+    def __post_init__(self) -> None:
+        """Also run by the decoder, so that no peer can hand an app what JSON cannot carry."""
+        e = self.estimate
+        if not isfinite(e.seconds + e.low_s + e.high_s + e.confidence + e.variance + e.entropy):
+            raise ValueError("an answer's figures must be finite")
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):

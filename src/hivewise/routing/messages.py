@@ -4,7 +4,7 @@ Confidences are whole thousandths. Times are durations, since no two clocks agre
 """
 
 from collections.abc import Iterable, Iterator
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Final, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
@@ -12,6 +12,8 @@ from msgspec import Meta
 from hivewise.model.citymap import LINE, ZONES
 from hivewise.model.context import SLOTS, Context, context_of
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
+
+MAX_FOUND: Final = 32
 
 Thousandths: TypeAlias = Annotated[int, Meta(ge=0, le=1000)]
 Millis: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 40)]
@@ -21,8 +23,11 @@ Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
 Capacity: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 40)]
 Hops: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_HOP_LIMIT)]
 Path: TypeAlias = Annotated[list[str], Meta(max_length=MAX_HOP_LIMIT + 1)]
+_OCTET: Final = r"(25[0-5]|(2[0-4]|1[0-9]|[1-9])?[0-9])"
+_NUMERIC_HOST: Final = rf"^({_OCTET}(\.{_OCTET}){{3}}|[0-9a-fA-F]*:[0-9a-fA-F:.]+)\Z"
+"""A socket would take anything else for a name, and stall the node while it looked that up."""
 Dialable: TypeAlias = tuple[
-    Annotated[str, Meta(pattern=r"^[0-9a-fA-F]*[:.][0-9a-fA-F:.]+$", max_length=45)],
+    Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
     Annotated[int, Meta(ge=1, le=65535)],
 ]
 Span: TypeAlias = tuple[Zone, Zone]
@@ -132,7 +137,7 @@ class Find(Message, tag=5):
 
 class Found(Message, tag=6):
     id: int
-    keepers: list[Card]
+    keepers: Annotated[list[Card], Meta(max_length=MAX_FOUND)]
     bars: Confidences
 
 

@@ -18,7 +18,7 @@ from typing import Final
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
 from hivewise.routing.far import FarTable
-from hivewise.routing.interface import MAX_DEADLINE_S, Answer, Host, Outcome, Reason
+from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Answer, Host, Outcome, Reason
 from hivewise.routing.keeper import Keeper, close_enough
 from hivewise.routing.leases import Lease, Leases
 from hivewise.routing.load import Load
@@ -31,6 +31,7 @@ from hivewise.routing.search import MAX_TRIES, SUSPECT_AT_TRY, Call, Search
 
 SPREAD: Final = 0.95
 """Experts within this share of the best take turns."""
+_SPREAD_UNDER_LOAD: Final = 0.905
 MAX_LAG_S: Final = 0.15
 STALE_S: Final = 0.45
 """What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
@@ -41,6 +42,8 @@ _TRUSTED_RTT_S: Final = 0.1
 """A longer round trip may be an old stall, so it is no reason to give up without trying."""
 _SLOW_S: Final = 0.13
 _HOPELESS_S: Final = 0.24
+_GATHER_FROM: Final = 50
+_GATHER_S: Final = 0.2
 _DISTRUSTED: Final = 0.6
 _DOUBTS: Final = ("expert_lost", "catching_up")
 
@@ -101,9 +104,10 @@ class Queries:
             self._reply(sender, Reply(query.id, self._load.percent, None, "no_route"))
         else:
             deadline = now + min(query.left_ms / 1000, MAX_DEADLINE_S) - self.lag_s
+            hops_left = min(query.hops_left, MAX_HOP_LIMIT + 1 - len(query.visited))
             search = Search(
                 query.id, context, zone, sender, now, deadline,
-                query.hops_left, query.visited, query.have, query.explain,
+                hops_left, query.visited, query.have, query.explain,
             )  # fmt: skip
             self._begin(search, lease)
 
@@ -237,10 +241,10 @@ class Queries:
     def _heard_hub(self, search: Search, call: Call, reply: Reply) -> None:
         hub, reason = call.to, reply.reason
         self._judge(call, reply.held_ms / 1000, let_down=False)
-        spent = reply.reached + reply.silent
+        spent = (reply.reached + reply.silent)[: search.hops_left]  # only a liar names more
         search.visited += spent
-        search.silent += reply.silent
-        search.hops_left = max(search.hops_left - len(spent), 0)
+        search.silent += spent[len(reply.reached) :]
+        search.hops_left -= len(spent)
         search.relays, search.nearby = reply.relays + 1, reply.nearby or search.nearby
         if search.steps is not None and reply.steps:
             search.steps += reply.steps
@@ -344,8 +348,8 @@ class Queries:
     def _ask_expert(self, search: Search, untried: list[tuple[int, Neighbour]]) -> None:
         now = self._agenda.now
         promised, expert = untried[0]
-        if len(untried) > 1 and untried[1][0] >= SPREAD * promised:
-            floor = SPREAD * promised
+        floor = promised * (SPREAD if expert.load <= _GATHER_FROM else _SPREAD_UNDER_LOAD)
+        if len(untried) > 1 and untried[1][0] >= floor:
             promised, expert = max(
                 (entry for entry in untried if entry[0] >= floor),
                 key=lambda entry: entry[1].appeal(now) * (0.5 + self._random()),
@@ -353,6 +357,8 @@ class Queries:
         if not search.calls and self._too_late(search, expert):
             search.why = "timeout"
             self._conclude(search)
+            return
+        if expert.load > _GATHER_FROM and not search.calls and self._gather(search, expert):
             return
         if search.steps is not None:
             why = "is a hedge" if search.calls else "offers the best confidence, or nearly"
@@ -362,6 +368,20 @@ class Queries:
         search.hops_left -= 1
         ask = Ask(search.id, search.target >> 8, search.target & 255)
         self._call(search, expert, ask, promised, expert.resend_s)
+
+    def _gather(self, search: Search, expert: Neighbour) -> bool:
+        """Wait before asking an expert that is filling up, so that more questions merge."""
+        now = self._agenda.now
+        if search.held_until or now - expert.judged_at > 1.0:
+            return False
+        pressure = min((expert.load - _GATHER_FROM) / (100 - _GATHER_FROM), 1.0)
+        wait_s = min(pressure * _GATHER_S, search.deadline - now - 2.5 * expert.rtt_s)
+        if wait_s <= 0:
+            return False
+        search.held_until = now + wait_s
+        cancel(search.timer)
+        search.timer = self._agenda.at(search.held_until, partial(self._consult, search))
+        return True
 
     def _heard_expert(self, search: Search, call: Call, reply: Reply) -> None:
         expert, answer = call.to, reply.answer

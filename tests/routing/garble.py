@@ -1,0 +1,87 @@
+"""Random messages that decode, made from the message types themselves so that none is left out."""
+
+from functools import cache
+from math import inf, nan
+
+import msgspec
+from msgspec import inspect
+
+from hivewise.routing import messages
+from hivewise.routing.interface import Answer
+
+KINDS = [k for k in messages.Message.__subclasses__() if k.__module__ == messages.__name__]
+type_info = cache(inspect.type_info)
+
+
+def decodes(message):
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message))
+    except msgspec.ValidationError:
+        return False
+    return True
+
+
+class Garbler:
+    """Favours values that mean something in the story, and the ends of each range."""
+
+    def __init__(self, story):
+        self._story, self._random = story, story.random
+        self.ids = [0]
+
+    def message(self):
+        return self._value(type_info(self._random.choice(KINDS)))
+
+    def altered(self, message):
+        """The same with one field, at any depth, made up."""
+        fields = type_info(type(message)).fields
+        if not fields:
+            return message
+        field = self._random.choice(fields)
+        old = getattr(message, field.name)
+        deeper = isinstance(old, messages.Part) and self._random.random() < 0.8
+        new = self.altered(old) if deeper else self._value(field.type, field.name)
+        return msgspec.structs.replace(message, **{field.name: new})
+
+    def _value(self, kind, name=""):
+        random, choice = self._random, self._random.choice
+        match kind:
+            case inspect.StructType():
+                values = [self._value(field.type, field.name) for field in kind.fields]
+                return values if kind.cls is Answer else kind.cls(*values)  # past its own check
+            case inspect.UnionType():
+                return self._value(choice(kind.types), name)
+            case inspect.TupleType():
+                return tuple(self._value(item) for item in kind.item_types)
+            case inspect.ListType():
+                length = min(choice([0, 1, 1, 2, 3, 13, 13]), kind.max_length or 13)
+                return [self._value(kind.item_type, name) for _ in range(length)]
+            case inspect.LiteralType():
+                return choice(kind.values)
+            case inspect.IntType():
+                return choice(self.ids[-8:]) if name == "id" else self._integer(kind)
+            case inspect.FloatType():
+                return choice([0.5, 0.9, 1.0, 30.0] * 8 + [0.0, -1.0, 1e-9, 1e308, inf, nan])
+            case inspect.StrType() if kind.pattern:
+                return choice([device.address[0] for device in self._story.devices.values()])
+            case inspect.StrType():
+                return choice([*self._story.devices, "", "nobody", "é" * 60])
+            case inspect.BytesType():
+                return bytes(choice([32, 32, 36, 0, 191, 255]) for _ in range(choice([0, 1, 13])))
+            case inspect.BoolType():
+                return random.random() < 0.5
+            case inspect.NoneType():
+                return None
+        raise NotImplementedError(kind)
+
+    def _integer(self, kind):
+        random, story = self._random, self._story
+        low = -(2**63) if kind.ge is None else kind.ge
+        high = kind.le or (kind.lt - 1 if kind.lt else 2**64 - 1)
+        meaningful = [
+            *random.choices(story.network.city.zones, k=6),
+            *(37 * random.randrange(7) for _ in range(4)),
+            32,
+            story.devices["f0"].address[1],
+        ]
+        others = [low, low + 1, high, random.randint(low, high)]
+        return random.choice([value for value in meaningful if low <= value <= high] + others)
