@@ -13,6 +13,9 @@ FOUND_A_BUG = {
     110: "the first resend to a phone hub comes too late",
     153: "a keeper at a new address is not dialled",
     197: "runners-up stay silent when every expert is wiped",
+    494: "a bar outlives both its experts and its keepers",
+    531: "a keeper with no answer gives up before it must",
+    645: "an expert that has roamed never redials a keeper",
 }
 
 
