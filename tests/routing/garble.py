@@ -13,6 +13,18 @@ KINDS = [k for k in messages.Message.__subclasses__() if k.__module__ == message
 type_info = cache(inspect.type_info)
 
 
+def fields_within(*kinds):
+    """Each field of these types, at any depth, with the name of the struct that has it."""
+    for kind in (type_info(kind) if isinstance(kind, type) else kind for kind in kinds):
+        for field in getattr(kind, "fields", ()):
+            yield kind.cls.__name__, field
+            yield from fields_within(field.type)
+        yield from fields_within(*getattr(kind, "types", ()), *getattr(kind, "item_types", ()))
+        for part in "item_type", "key_type", "value_type":
+            if hasattr(kind, part):
+                yield from fields_within(getattr(kind, part))
+
+
 def decodes(message):
     try:
         msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message))

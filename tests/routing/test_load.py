@@ -17,7 +17,7 @@ def test_no_second_holds_more_than_a_tenth_over_capacity(capacity, seed):
         now += random.choice([0.001, 0.05, 0.0999, 0.1, 0.5, 0.999, 1.0, 1.1, 1e4])
         for _ in range(random.choice([1, capacity // 3, 2 * capacity])):
             now += random.random() * 1e-4
-            served += [now] * load.admit(now)
+            served += [now] * load.admit(now, merged=random.random() < seed / 2)
     fullest = max(bisect_right(served, at + 1) - index for index, at in enumerate(served))
     assert capacity <= fullest <= 1.1 * capacity
 

@@ -1,0 +1,25 @@
+"""The protocol's page gives every message's tag, and its fields in their order on the wire."""
+
+import re
+from pathlib import Path
+
+from tests.routing.garble import KINDS, fields_within
+
+PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text(encoding="utf-8")
+
+
+def documented():
+    """From each heading such as "### `Ask` (2)": the tag, and the first column of its table."""
+    sections = re.findall(r"^### `(\w+)`(?: \((\d+)\))?\n(.*?)(?=^#|\Z)", PAGE, re.M | re.S)
+    for name, tag, text in sections:
+        cells = re.findall(r"^\| (`[^|]+) \|", text, re.M)
+        yield name, (int(tag) if tag else None, re.findall(r"`(\w+)`", "".join(cells)))
+
+
+def test_the_page_has_every_message_and_part_as_it_is_sent():
+    actual = {kind.__name__: (kind.__struct_config__.tag, []) for kind in KINDS}
+    for name, field in fields_within(*KINDS):
+        _, fields = actual.setdefault(name, (None, []))
+        if field.name not in fields:
+            fields.append(field.name)
+    assert dict(documented()) == actual
