@@ -19,7 +19,8 @@ EASE_FROM_S: Final = 0.025
 EASE_TO_S: Final = 0.06
 """A query waits at three phones, so at this lag it has little time left for the links."""
 LEAST_SHARE: Final = 0.05
-REPORT_HOLDS_S: Final = 1.0
+REPORT_HOLDS_S: Final = 1.5
+"""A report fades over this time. If it ended at once, all clients would come back together."""
 
 SLOW_S: Final = 0.3
 """A reply is slow if it takes longer, or says that the nodes were busy or ran out of time."""
@@ -57,4 +58,7 @@ class Throttle:
                 self._credit += forgiven + 1
                 return False
             self._credit = 0.0
-        return now >= self._starved_until or self._random.random() < self._share
+        if now >= self._starved_until:
+            return True
+        force = (self._starved_until - now) / REPORT_HOLDS_S
+        return self._random.random() >= (1 - self._share) * force
