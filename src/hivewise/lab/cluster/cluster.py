@@ -24,8 +24,8 @@ from hivewise.links.authority import Authority
 from hivewise.node.database import stored_ids
 from hivewise.routing.interface import NEW_NETWORK_S
 
-WAVE_S: Final = 3.0
-"""The longest that phones are kept waiting for the founder, and then for the other hubs."""
+HUBS_FIRST_S: Final = 3.0
+"""The longest that phones are kept waiting for the hubs to be ready."""
 SNAPSHOT_S: Final = 0.5
 """Time enough for a thousand nodes to write a snapshot each."""
 
@@ -207,13 +207,13 @@ class Cluster:
         for node in founder:
             site.configure(node, lease_ms, founding=True)
         self._started = time.time()
-        for wave in (founder, hubs):
-            await asyncio.gather(*map(self.fleet.start, wave))
-            await self.fleet.wait_for(wave, "ready", time.time() + WAVE_S)
-        await asyncio.gather(*(self.fleet.start(node) for node in others if node not in hubs))
-        await self.fleet.wait_for(founder, "ready", until)
+        await asyncio.gather(*map(self.fleet.start, founder))
+        await self.fleet.wait_for(founder, "up", until)
         for node in founder:
             site.configure(node, lease_ms)  # when it starts again, the network will have a past
+        await asyncio.gather(*map(self.fleet.start, hubs))
+        await self.fleet.wait_for(hubs, "ready", time.time() + HUBS_FIRST_S)
+        await asyncio.gather(*(self.fleet.start(node) for node in others if node not in hubs))
         self._write_nodes()
         return present
 

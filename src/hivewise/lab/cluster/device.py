@@ -14,6 +14,7 @@ from typing import Final
 from hivewise.files.maps import read_map
 from hivewise.lab.citylinks import Links
 from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.processes import schedule_apart
 from hivewise.lab.cluster.samples import write_sample
 from hivewise.lab.cluster.shim import Shim, Station
 from hivewise.lab.records import Recorder
@@ -69,7 +70,9 @@ def run_device(name: str, address: Address, config: Path, log: Path) -> None:
         os.dup2(file.fileno(), 1)
         os.dup2(file.fileno(), 2)
     station = _stage.stations[address]
-    if station.kind == "phone" and len(_stage.stations) > CROWD:
+    if station.kind == "fog":
+        schedule_apart()
+    elif len(_stage.stations) > CROWD:
         os.nice(PHONE_NICENESS)
     hooks = _LabHooks(name, station, _stage)
     runtime.run(load_config(config), router=_stage.router, hooks=hooks)

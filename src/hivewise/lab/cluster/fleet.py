@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from functools import partial
-from typing import Final
+from typing import Final, Literal, TypeAlias
 
 from hivewise.api.device import Status
 from hivewise.api.errors import HivewiseError
@@ -16,6 +16,8 @@ from hivewise.lab.cluster.device import run_device
 from hivewise.lab.cluster.options import ClusterError
 from hivewise.lab.cluster.processes import Child, Forker, confine
 from hivewise.lab.cluster.site import Node
+
+State: TypeAlias = Literal["up", "ready", "settled"]
 
 LEAVE_S: Final = 10.0
 """A node that has not stopped this long after being asked to is killed."""
@@ -75,18 +77,19 @@ class Fleet:
         async with self._calls, Client(node.api, node.token) as client:
             return await client.status()
 
-    async def lacking(self, nodes: Iterable[Node], state: str) -> list[Node]:
-        """Those that do not report themselves `ready`, or `settled`, just now."""
+    async def lacking(self, nodes: Iterable[Node], state: State) -> list[Node]:
+        """Those that do not report the state just now."""
 
         async def lacks(node: Node) -> Node | None:
             with suppress(HivewiseError):
-                if getattr(await self.status(node), state):
+                status = await self.status(node)
+                if {"up": True, "ready": status.ready, "settled": status.settled}[state]:
                     return None
             return node
 
         return [node for node in await asyncio.gather(*map(lacks, nodes)) if node is not None]
 
-    async def wait_for(self, nodes: Collection[Node], state: str, until: float) -> list[Node]:
+    async def wait_for(self, nodes: Collection[Node], state: State, until: float) -> list[Node]:
         """Waits for each to report the state, at most `until`. Returns those that never did."""
         waiting, reported = list(nodes), time.time()
         while (waiting := await self.lacking(waiting, state)) and time.time() < until:

@@ -22,6 +22,7 @@ from hivewise.api.questions import DEADLINE_MS
 from hivewise.api.replies import Reply
 from hivewise.client import Client
 from hivewise.lab.cluster.board import Board
+from hivewise.lab.cluster.processes import schedule_apart
 from hivewise.lab.cluster.site import Node
 from hivewise.lab.records import ReplyLog
 from hivewise.lab.world import Ints, Observations, Questions, World
@@ -50,6 +51,7 @@ class Apps:
     work: Questions | Observations
 
     def __call__(self) -> None:
+        schedule_apart()
         uvloop.run(self._play())
 
     async def _play(self) -> None:

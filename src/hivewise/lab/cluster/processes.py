@@ -129,6 +129,12 @@ def confine(pid: int, cpus: frozenset[int]) -> None:
             os.sched_setaffinity(int(thread), cpus)
 
 
+def schedule_apart() -> None:
+    """Linux may share processors among sessions, and only then among each one's processes."""
+    if sys.platform == "linux":  # elsewhere, its group is the last way to reach a stray child
+        os.setsid()
+
+
 def raise_open_file_limit() -> None:
     """As far as is allowed. Children inherit it."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
