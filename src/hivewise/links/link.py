@@ -138,8 +138,8 @@ class Link:
         endpoint = self._endpoint
         self.heard_at = endpoint.agenda.now
         if self.suspect_since is not None and self.open:
-            self.suspect_since = None
             endpoint.owner.recovered(self)
+            self.suspect_since = None
         kind = payload[0] if payload else None
         if kind == 0:
             try:

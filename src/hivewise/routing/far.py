@@ -10,7 +10,7 @@ from typing import Final, TypeAlias
 
 from hivewise.model.citymap import LINE
 from hivewise.routing.interface import Host
-from hivewise.routing.line import distance, holds
+from hivewise.routing.line import distance, holds, width
 from hivewise.routing.messages import Card
 from hivewise.routing.neighbour import FADE_S, Neighbour
 from hivewise.routing.overlay import Overlay
@@ -119,12 +119,8 @@ class FarTable:
         ways = self._keepers.get(zone)
         if ways is None:
             ways = self._keepers[zone] = [
-                (hub, self._weight(hub.card))
+                (hub, (hub.card.capacity + 1) / (width(hub.card.serves, self._city) + 1))
                 for hub in self._overlay.hubs.values()
                 if hub.card and self.summary(hub.card, zone, False) == SERVES
             ]
         return ways
-
-    def _weight(self, card: Card) -> float:
-        first, end = (self._city.place_of.get(zone, 0) for zone in card.serves)
-        return (card.capacity + 1) / ((end - first) % LINE or LINE)

@@ -55,7 +55,8 @@ class Gossip:
             self._swap()
 
     def greeted(self, neighbour: Neighbour) -> None:
-        if neighbour.card is None and self._overlay.card is not None:
+        own = self._overlay.card
+        if neighbour.card is None and own is not None and own.role != "helper":
             self.on_swap(neighbour, Swap())
 
     def card_changed(self, hub: Neighbour, old: Card | None) -> None:
@@ -64,7 +65,7 @@ class Gossip:
             return
         if old is None:
             self.on_swap(hub, Swap())
-        if any(
+        if own.role != "helper" and any(
             line.holds(own.span, zone) and not (old and line.holds(old.span, zone))
             for zone in self._city.zones_between(*card.span)
         ):
@@ -106,7 +107,6 @@ class Gossip:
         overlay.dial_hubs(self.wanted.values())
         members = (hub for hub in linked if hub.role != "helper")
         adjacent = line.nearest(card.place, members, 1)
-        adjacent += (hub for hub in close.values() if hub.role == "helper")
         self._adjacent = [overlay.hubs[hub.name] for hub in adjacent]
 
     def _swap(self) -> None:

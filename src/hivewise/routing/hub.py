@@ -60,7 +60,7 @@ class Hub:
         self._since = self._calm_at = self._needed_at = self._agenda.now
         self._view = None
         if overlay.born_at is None:
-            overlay.born_at = self._agenda.now
+            overlay.network, overlay.born_at = self._life, self._agenda.now
         identity = settings.name, self._life, settings.address, settings.capacity
         overlay.card = Card(*identity, role, place % LINE, NOTHING, NOTHING)
         overlay.announce()

@@ -5,6 +5,7 @@ from typing import Final
 
 from hivewise.links.wire import Address
 from hivewise.model.citymap import LINE
+from hivewise.routing import line
 from hivewise.routing.hub import Hub
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Apply, Card, Cards
@@ -13,7 +14,10 @@ from hivewise.routing.overlay import MAX_LOST, Memory, Overlay
 from hivewise.routing.society import Society
 
 HOME_HUBS: Final = 2
+FEW_HUBS: Final = 32
+"""If the line has fewer members than this, a link to each is cheaper than going by way of one."""
 MAX_ASKING_LINKS: Final = 96
+_DIALS_AT_ONCE: Final = 2
 _VOLUNTEER_S: Final = 0.6
 _PATIENCE_S: Final = 4.0
 """How long a stranded node waits for a stronger neighbour to volunteer."""
@@ -32,6 +36,8 @@ class Joining:
         self._company_at = inf
         self._apply_at = -inf
         self._rescued_at = -inf
+        self._city = host.city
+        self.lacks_links = False
 
     def memory(self) -> bytes:
         overlay = self._overlay
@@ -40,7 +46,8 @@ class Joining:
         hubs = [(card.name, card.address) for card in overlay.present_cards()][:MAX_LOST]
         hubs += [(name, address) for address, (name, _) in overlay.lost.items()]
         place = overlay.card.place if overlay.card and overlay.card.role == "fog" else self._place
-        return Memory(1, place, sorted(hubs[:MAX_LOST]), self._society.standbys).dump()
+        standbys = self._society.standbys
+        return Memory(1, place, sorted(hubs[:MAX_LOST]), standbys, overlay.network).dump()
 
     def tick(self) -> None:
         overlay, now = self._overlay, self._agenda.now
@@ -60,15 +67,23 @@ class Joining:
                 overlay.dial(seed, pause_s=6.0)
 
     def home_hubs(self, others: set[str], asking: bool) -> list[str]:
-        """The hubs to keep beside `others`: two in all, or many for a node that asks often."""
+        """The hubs to keep beside `others`: two in all, or many if they are few or it asks often."""
         overlay = self._overlay
         seeds = self._settings.seeds
         hubs = sorted(overlay.present_cards(), key=lambda hub: hub.address in seeds)
         heard = [card for card, _, _ in reversed(overlay.heard.values())]
-        if asking:
-            if len(hubs) < MAX_ASKING_LINKS and len(overlay.endpoint.dialling) < 4:
-                overlay.dial_hubs(self._random.sample(heard, min(len(heard), 2)))
-            return [hub.name for hub in hubs[:MAX_ASKING_LINKS]]
+        members = [line.width(hub.serves, self._city) for hub in hubs if hub.role != "helper"]
+        few = line.KEEPERS * LINE * len(members) < FEW_HUBS * sum(members)
+        if asking or few:
+            if not asking:
+                hubs = [hub for hub in hubs if hub.role != "helper"]
+                heard = [hub for hub in heard if hub.role != "helper"]
+            budget = MAX_ASKING_LINKS if asking else FEW_HUBS
+            self.lacks_links = bool(heard) and len(hubs) < budget
+            if self.lacks_links and len(overlay.endpoint.dialling) < _DIALS_AT_ONCE:
+                overlay.dial_hubs([self._random.choice(heard)])  # paced: all phones do this at once
+            return [hub.name for hub in hubs[:budget]]
+        self.lacks_links = False
         lacking = max(HOME_HUBS - sum(hub.name in others for hub in hubs), 0)
         spare = [hub for hub in hubs if hub.name not in others][:lacking]
         settled = sum(hub.address not in seeds for hub in spare)

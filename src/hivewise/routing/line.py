@@ -46,6 +46,13 @@ def holds(span: Span, zone: int) -> bool:
     return first <= zone < end if first <= end else zone >= first or zone < end
 
 
+def width(span: Span, city: CityMap) -> int:
+    if span == NOTHING:
+        return 0
+    first, end = (city.place_of.get(zone, 0) for zone in span)
+    return (end - first) % LINE or LINE
+
+
 def overlap(one: Span, other: Span) -> bool:
     return NOTHING not in (one, other) and (holds(one, other[0]) or holds(other, one[0]))
 

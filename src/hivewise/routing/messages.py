@@ -97,6 +97,8 @@ class Ask(Message, tag=2):
     id: int
     segment: int
     slot: Slot
+    merged: bool = False
+    """Other questions wait for this answer too, so it is the last to be refused."""
 
 
 class Reply(Message, tag=3):
@@ -159,6 +161,8 @@ class Hello(Message, tag=8):
     """Whether it would be a hub if asked."""
     network_age_ms: Millis | None
     card: Card | None
+    network: int = 0
+    """Its founder's `life`. It tells a network founded apart from this one grown older."""
 
 
 class Cards(Message, tag=9):

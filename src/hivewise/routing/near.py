@@ -123,7 +123,12 @@ class NearTable:
         return by_zone
 
     def doubted_names(self) -> list[str]:
-        return sorted({name for doubts in self._doubts.values() for name in doubts} - {BAR})
+        """Those who may hold something better than the best first-hand offer."""
+        names: set[str] = set()
+        for context, doubts in self._doubts.items():
+            best = self.rows[context][0][0] if context in self.rows else 0
+            names.update(name for name, (confidence, _) in doubts.items() if confidence > best)
+        return sorted(names - {BAR})
 
     def drop(self, zone_of: dict[int, int], zones: Container[int]) -> None:
         for context in [c for c in self.rows if zone_of[c >> 8] in zones]:

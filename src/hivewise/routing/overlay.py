@@ -8,8 +8,9 @@ import msgspec
 
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import DIAL_TIMEOUT_S, Address
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import NEW_NETWORK_S, Host
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
+from hivewise.routing.near import DOUBT_S
 from hivewise.routing.neighbour import Neighbour
 
 MAX_HEARD: Final = 192
@@ -28,7 +29,7 @@ class Events(Protocol):
 
     def went_silent(self, neighbour: Neighbour) -> None: ...
 
-    def turned_away(self) -> None: ...
+    def missed_offers(self) -> None: ...
 
     def wake(self) -> None:
         """Something changed that the next tick should see soon."""
@@ -52,6 +53,7 @@ class Overlay:
         self.relay = host.settings.relay
         self.born_at = -inf if host.memory else None
         """When the network began, if known."""
+        self.network = Memory.load(host.memory).network
         self.changes = 0
         """Counts changes to the linked hubs, so that others can tell when to think again."""
         self.leaving = False
@@ -151,8 +153,7 @@ class Overlay:
         if card is not None and card.name != neighbour.name:
             card = None
         if hello.network_age_ms is not None:
-            born_at = self.agenda.now - hello.network_age_ms / 1000
-            self.born_at = born_at if self.born_at is None else min(self.born_at, born_at)
+            self._meet_network(hello.network, hello.network_age_ms / 1000)
         neighbour.capacity, neighbour.address = hello.capacity, hello.address
         neighbour.willing, neighbour.card = hello.willing, card
         if hello.address is not None:
@@ -193,7 +194,7 @@ class Overlay:
         if self.leaving:
             self.part(link)
         elif len(self.neighbours) > self._link_budget and not link.owned:
-            self._events.turned_away()
+            self._events.missed_offers()
             self.part(link)
         else:
             link.send(self._hello())
@@ -208,15 +209,36 @@ class Overlay:
 
     def recovered(self, link: Neighbour) -> None:
         del self.suspects[link.name]
+        if link.absent(self.agenda.now):
+            link.fault = 0.0  # it was away, which is not the same as being unreliable
         self.heard.pop(link.name, None)
         if link.card is not None:
             self._events.wake()
 
+    def _meet_network(self, network: int, age_s: float) -> None:
+        """Wiped nodes may found a network while cut off. It was wrong to think it had no past."""
+        now = self.agenda.now
+        if self.born_at is None:
+            self.network, self.born_at = network, now - age_s
+            return
+        own_age_s = min(now - self.born_at, _ANCIENT_S)
+        self.born_at = min(self.born_at, now - age_s)
+        if network == self.network or age_s < own_age_s - NEW_NETWORK_S:
+            return
+        older = age_s > own_age_s + NEW_NETWORK_S
+        if older and own_age_s < DOUBT_S + NEW_NETWORK_S:
+            self._events.missed_offers()
+        if older or network < self.network:
+            self.network = network
+            self.announce()
+
     def _hello(self) -> Hello:
-        age_ms = None
+        settings, age_ms = self.settings, None
         if self.born_at is not None:
             age_ms = int(1000 * min(self.agenda.now - self.born_at, _ANCIENT_S))
-        return Hello(self.settings.capacity, self.settings.address, self.willing, age_ms, self.card)
+        return Hello(
+            settings.capacity, settings.address, self.willing, age_ms, self.card, self.network
+        )
 
     def _close(self, neighbour: Neighbour) -> None:
         self.endpoint.close(neighbour)
@@ -244,6 +266,7 @@ class Memory(msgspec.Struct):
     place: int | None = None
     hubs: list[tuple[str, Address]] = []
     standbys: list[Address] = []
+    network: int = 0
 
     @classmethod
     def load(cls, stored: bytes) -> "Memory":

@@ -165,6 +165,7 @@ class Peer:
             "timers": len(self._agenda),
             "demand_per_second": self.load.demand(now),
         }
+        quiet &= not self.joining.lacks_links
         return Status(
             ready=ready,
             settled=ready and (placed or not (card or overlay.hubs or overlay.seeds)) and quiet,
@@ -199,7 +200,7 @@ class Peer:
                 overlay.probe_all(overlay.hubs.values())  # two at once is rarely only two
             self.wake()
 
-    def turned_away(self) -> None:
+    def missed_offers(self) -> None:
         self.keeper.start_over()
 
     def wake(self) -> None:
@@ -238,7 +239,9 @@ class Peer:
             self._expert_at = self.expert.tick()
             self._tend_links()
         self._note_readiness()
-        unsettled = restless or overlay.endpoint.dialling or overlay.stranded()
+        unsettled = (
+            restless or self.joining.lacks_links or overlay.endpoint.dialling or overlay.stranded()
+        )
         due = min(self._chores_at, self._expert_at, self.society.meet_at)
         if overlay.card is not None or unsettled:
             self._stirred |= overlay.card is None

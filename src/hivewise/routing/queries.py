@@ -112,7 +112,7 @@ class Queries:
             self._begin(search, lease)
 
     def on_ask(self, sender: Neighbour, ask: Ask) -> None:
-        if self._admit(sender, ask.id):
+        if self._admit(sender, ask.id, ask.merged):
             answer = self._own_answer(ask.segment << 8 | ask.slot)
             self._reply(sender, Reply(ask.id, self._load.percent, answer, None))
 
@@ -140,7 +140,7 @@ class Queries:
             relayed: Reason = "timeout" if search.calls and search.ways else "no_route"
             self._finish(search, "unavailable" if callable(search.origin) else relayed)
 
-    def _admit(self, sender: Neighbour, query_id: int) -> bool:
+    def _admit(self, sender: Neighbour, query_id: int, merged: bool = False) -> bool:
         """Deal with a repeat or with having no room. True if the query is to be served."""
         if self.lag_s > STALE_S:
             return False
@@ -152,7 +152,8 @@ class Queries:
         if search is not None and search.origin is sender:
             sender.cast(Working(query_id))
             return False
-        served = self.lag_s < MAX_LAG_S and search is None and self._load.admit(self._agenda.now)
+        able = self.lag_s < MAX_LAG_S and search is None
+        served = able and self._load.admit(self._agenda.now, merged)
         if self._observer is not None:
             self._observer.visited(query_id, served)
         self.counts["served" if served else "busy"] += 1
@@ -259,7 +260,7 @@ class Queries:
         if reason is None and search.doubter is not None:
             search.doubter.feedback(self._agenda.now, 1.0)
             self._retries += 1  # a retry that finds the answer was no waste
-        if self._worth_retrying(search, reason, bool(spent)):
+        if self._worth_retrying(search, reason, bool(spent or reply.held_ms)):
             search.doubter = hub if reason in _DOUBTS else None
             self._retries -= 1
             self.counts["retried"] += 1
@@ -366,7 +367,7 @@ class Queries:
         self.counts["hedged" if search.calls else "consulted"] += 1
         search.visited.append(expert.name)
         search.hops_left -= 1
-        ask = Ask(search.id, search.target >> 8, search.target & 255)
+        ask = Ask(search.id, search.target >> 8, search.target & 255, bool(search.followers))
         self._call(search, expert, ask, promised, expert.resend_s)
 
     def _gather(self, search: Search, expert: Neighbour) -> bool:

@@ -42,6 +42,7 @@ class Search:
         "followers",
         "given",
         "handed",
+        "held_until",
         "hops_left",
         "id",
         "leader",
@@ -87,6 +88,8 @@ class Search:
         self.nearby: tuple[int, Answer] | None = None
         self.why: Reason = "no_route"
         """What to say if the search ends with nobody vouching."""
+        self.held_until = 0.0
+        """Set once, if it waits for identical questions to gather before it asks an expert."""
         self.calls: list[Call] = []
         self.silent: list[str] = []
         self.followers: list[Search] | None = None
