@@ -17,13 +17,20 @@ def cancel(timer: Timer | None) -> None:
 class Agenda:
     """The driver sets `now` before each input, and calls `run` once `due()` has come."""
 
-    __slots__ = ("_count", "_timers", "now")
+    __slots__ = ("_count", "_timers", "lag_s", "now")
 
     def __init__(self, now: float) -> None:
         self.now = now
         """Seconds on a clock that never steps and keeps running through a pause."""
+        self.lag_s = 0.0
+        """How long this node's input has lately waited for the processor."""
         self._timers: list[Timer] = []
         self._count = 0
+
+    @property
+    def starved(self) -> bool:
+        """If so, a peer's silence may be this node's own fault, and upkeep can wait."""
+        return self.lag_s > 0.02
 
     def at(self, when: float, action: Callable[[], None]) -> Timer:
         self._count += 1

@@ -124,7 +124,9 @@ class Link:
 
     def suspect(self) -> None:
         """Count the peer as silent until it is next heard."""
-        if self.open and self.suspect_since is None:
+        if self._endpoint.agenda.starved:
+            self.probe()
+        elif self.open and self.suspect_since is None:
             self.suspect_since = self._endpoint.agenda.now
             self.probe()
             self._endpoint.owner.suspected(self)

@@ -91,6 +91,7 @@ class Driver:
     def behind(self, lag_s: float) -> None:
         """The rest of this turn's input has waited this long."""
         self.usual_lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.usual_lag_s) / 4
+        self.agenda.lag_s = self.usual_lag_s
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
             self.router.behind(lag_s)

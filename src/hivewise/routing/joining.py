@@ -21,6 +21,8 @@ _DIALS_AT_ONCE: Final = 2
 _VOLUNTEER_S: Final = 0.6
 _PATIENCE_S: Final = 4.0
 """How long a stranded node waits for a stronger neighbour to volunteer."""
+SPARE_LAG_S: Final = 0.002
+"""A shortcut costs a handshake, so it is dialled only while there is processor time to spare."""
 
 
 class Joining:

@@ -73,5 +73,5 @@ class Neighbour(Link):
             return 1.0
         load = self.load * min(1.0, 2.0 / (now - self.judged_at + 1e-9))
         room = min(1.0, (_SPILL_ALL - load) / (_SPILL_ALL - _SPILL_FROM))
-        health = min(1.0, 1.2 - 2 * self.blame(now))
+        health = min(1.0, 1.35 - 3 * self.blame(now))
         return max(room, _LEAST_APPEAL) * max(health, _LEAST_APPEAL)

@@ -19,7 +19,7 @@ from hivewise.routing.finder import Finder
 from hivewise.routing.gossip import Gossip
 from hivewise.routing.hub import Hub
 from hivewise.routing.interface import MAX_DEADLINE_S, Host, Outcome, Status
-from hivewise.routing.joining import Joining
+from hivewise.routing.joining import SPARE_LAG_S, Joining
 from hivewise.routing.keeper import Keeper
 from hivewise.routing.load import Load
 from hivewise.routing.neighbour import Neighbour
@@ -29,6 +29,7 @@ from hivewise.routing.society import Society
 
 TICK_S: Final = 0.2
 _SOON_S: Final = 0.05
+_STARVED_TICK_S: Final = 1.0
 _CHORES_S: Final = MAX_DEADLINE_S + 0.5
 """Replies are remembered for at least this long, which outlasts any caller's resends."""
 _READY_S: Final = 3.2
@@ -205,7 +206,7 @@ class Peer:
 
     def wake(self) -> None:
         self._stirred = True
-        soon = self._agenda.now + _SOON_S
+        soon = self._agenda.now + (_STARVED_TICK_S if self._agenda.starved else _SOON_S)
         if self._timer[0] > soon + TICK_S * bool(self.overlay.card) and not self.overlay.leaving:
             cancel(self._timer)
             self._timer = self._agenda.at(soon, self._tick)
@@ -247,7 +248,8 @@ class Peer:
             self._stirred |= overlay.card is None
             due = now
         cancel(self._timer)
-        self._timer = self._agenda.at(max(due, now + TICK_S), self._tick)
+        tick_s = _STARVED_TICK_S if self._agenda.starved and not overlay.card else TICK_S
+        self._timer = self._agenda.at(max(due, now + tick_s), self._tick)
 
     def _tend_links(self) -> None:
         overlay, queries, now = self.overlay, self.queries, self._agenda.now
@@ -259,7 +261,12 @@ class Peer:
         needed.update(overlay.suspects)
         if self.expert.delivered or now - self._started_at > 10.0:
             overlay.release_unless(needed)
-        if asking and queries.detour_zone is not None and now >= self._detour_at:
+        if (
+            asking
+            and self._agenda.lag_s < SPARE_LAG_S
+            and queries.detour_zone is not None
+            and now >= self._detour_at
+        ):
             self.finder.find(queries.detour_zone, (), lambda _: None)
             self._detour_at, queries.detour_zone = now + 0.5, None
 
