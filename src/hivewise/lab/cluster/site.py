@@ -5,7 +5,7 @@ import shutil
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from datetime import date
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Final
 from urllib.parse import quote
@@ -52,7 +52,7 @@ class Node:
     def api(self) -> str:
         return f"http://{LOOPBACK}:{self.address[1]}"
 
-    @property
+    @cached_property
     def token(self) -> str:
         return Folder(self.data).token()
 
