@@ -72,6 +72,11 @@ class Expert:
         for neighbour in self._overlay.neighbours.values():
             if news := [change for zone in neighbour.offered for change in changes.get(zone, ())]:
                 neighbour.send(Offers(Confidences.of(news)))
+        for zone in changes:
+            if zone in self._zones and not self._zones[zone].found:
+                for hub in self._overlay.hubs.values():
+                    if hub.keeps(zone) and zone not in hub.offered:
+                        self._offer(hub, [zone])  # already linked: quicker than asking for the bar
 
     def card_changed(self, hub: Neighbour) -> None:
         """A hub forgets the offers in a zone when it gives the zone up."""
