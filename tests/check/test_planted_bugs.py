@@ -15,6 +15,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
 from hivewise.model import publishing
+from hivewise.routing import choice
 from hivewise.routing.keeper import Keeper
 from hivewise.routing.messages import Message
 from hivewise.routing.peer import Peer
@@ -146,12 +147,12 @@ def test_quality_a_keeper_that_never_doubts_is_caught(play, monkeypatch):
 
 
 def test_quality_settling_for_the_worst_expert_is_caught_even_if_labelled(play, monkeypatch):
-    untried = Queries._untried
+    untried = choice.untried
 
-    def worst_only(queries, search, row, *rest):
-        return untried(queries, search, row[-1:], *rest)
+    def worst_only(row, *rest):
+        return untried(row[-1:], *rest)
 
-    monkeypatch.setattr(Queries, "_untried", worst_only)
+    monkeypatch.setattr(choice, "untried", worst_only)
     report = play()
     assert broken(report) == ["quality"] and "poor_stable_period" in faults(report)
 

@@ -5,7 +5,7 @@ distance along the line, and is corrected by what replies show.
 """
 
 from collections.abc import Container
-from math import exp, log, log2
+from math import exp, inf, log, log2
 from typing import Final, TypeAlias
 
 from hivewise.model.citymap import LINE
@@ -23,6 +23,7 @@ _UNTRIED: Final = 0.9
 _PER_RELAY: Final = 0.95
 _DEAD_END: Final = 0.3
 _EXPLORE: Final = 0.02
+_LAST: Final = 100.0 * LINE
 MAX_ZONES: Final = 512
 
 Way: TypeAlias = tuple[Neighbour, float]
@@ -46,21 +47,21 @@ class FarTable:
         All nodes rank a context's keepers alike, so that its questions meet one lease. Each
         keeper passes traffic down the ranking as it fills up or lets senders down.
         """
-        ranked = [
-            (-log(((hash((context, hub.salt)) >> 8 & 0xFFFF) + 0.5) / 65536) / weight, n, hub)
-            for n, (hub, weight) in enumerate(self._keepers_of(zone))
-            if hub.suspect_since is None and hub.name not in visited
-        ]
-        if not ranked:
-            return None
-        ranked.sort()
-        now, spurned = self._agenda.now, []
-        for _, _, hub in ranked:
-            appeal = hub.appeal(now)
-            if appeal >= 1.0 or self._random() < appeal:
-                return hub
-            spurned.append((-log(1.0 - self._random()) / (appeal * (hub.capacity + 1)), hub))
-        return min(spurned, key=lambda draw: draw[0])[1]
+        ways = self._keepers.get(zone)
+        if ways is None or self._changes_seen != self._overlay.changes:
+            ways = self._keepers_of(zone)
+        now, chosen, first = self._agenda.now, None, inf
+        for hub, weight in ways:
+            if hub.suspect_since is None and hub.name not in visited:
+                rank = -log(((hash((context, hub.salt)) >> 8 & 0xFFFF) + 0.5) / 65536) / weight
+                if rank < first:
+                    appeal = hub.appeal(now)
+                    if appeal < 1.0 and self._random() >= appeal:
+                        # Behind every keeper that is willing, and among the rest by its room.
+                        rank = _LAST * (1 - log(1 - self._random()) / (appeal * (hub.capacity + 1)))
+                    if rank < first:
+                        chosen, first = hub, rank
+        return chosen
 
     def relay(self, zone: int, visited: Container[str]) -> Way | None:
         """The unvisited hub with the highest estimate, discounted for load and unreliability.

@@ -10,41 +10,31 @@ A hub is called only while no other call is open, and one that stays silent is n
 since it may have passed the query on. Experts cannot forward, so several may be asked at once.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Final
 
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
+from hivewise.routing import choice
+from hivewise.routing.call import MAX_TRIES, SLOW_S, Call, spare_ms
 from hivewise.routing.far import FarTable
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Answer, Host, Outcome, Reason
 from hivewise.routing.keeper import Keeper, close_enough
 from hivewise.routing.leases import Lease, Leases
 from hivewise.routing.load import Load
 from hivewise.routing.messages import Ask, Query, Reply, Working
-from hivewise.routing.near import Entry
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 from hivewise.routing.recent import Recent
-from hivewise.routing.search import MAX_TRIES, SUSPECT_AT_TRY, Call, Search
+from hivewise.routing.search import Search
 
-SPREAD: Final = 0.95
-"""Experts within this share of the best take turns."""
-_SPREAD_UNDER_LOAD: Final = 0.905
 MAX_LAG_S: Final = 0.15
 STALE_S: Final = 0.45
 """What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
 _RETRIES_PER_QUERY: Final = 0.1
 _RETRY_BURST: Final = 5.0
-_EXPERT_RTT_S: Final = 0.05
-_TRUSTED_RTT_S: Final = 0.1
-"""A longer round trip may be an old stall, so it is no reason to give up without trying."""
-_SLOW_S: Final = 0.13
-_HOPELESS_S: Final = 0.24
-_GATHER_FROM: Final = 50
-_GATHER_S: Final = 0.2
-_DISTRUSTED: Final = 0.6
 _DOUBTS: Final = ("expert_lost", "catching_up")
 
 
@@ -60,7 +50,7 @@ class Queries:
         self.leases = Leases(host.settings.lease_s, keeper.stale)
         self.pending: dict[int, Search] = {}
         self.replied: Recent[tuple[Neighbour, bytes]] = Recent()
-        self.counts: Counter[str] = Counter()
+        self.counts: defaultdict[str, int] = defaultdict(int)
         self.lag_s = 0.0
         self.busy_zone: int | None = None
         """The zone of the latest query served: a sample of where the demand is."""
@@ -200,7 +190,9 @@ class Queries:
             self._forward(search, *way, "leads toward the zone's keepers")
 
     def _forward(self, search: Search, hub: Neighbour, expected: float, why: str) -> None:
-        if self._too_late(search, hub):
+        now = self._agenda.now
+        left_ms = spare_ms(hub, search.deadline - now)
+        if left_ms < 0:
             self._finish(search, search.why if search.ways else "timeout")
             return
         if search.steps is not None:
@@ -210,38 +202,23 @@ class Queries:
         search.visited.append(hub.name)
         search.hops_left -= 1
         query = Query(
-            search.id, search.context >> 8, search.context & 255, self._left_ms(search, hub),
+            search.id, search.context >> 8, search.context & 255, left_ms,
             search.hops_left, search.visited, search.have, search.steps is not None,
         )  # fmt: skip
-        wait_s = max(hub.resend_s, min(hub.resend_s + _EXPERT_RTT_S, _SLOW_S))
-        self._call(search, hub, query, 0, wait_s)
-
-    def _too_late(self, search: Search, neighbour: Neighbour) -> bool:
-        return search.deadline - self._agenda.now < 0.7 * min(neighbour.rtt_s, _TRUSTED_RTT_S)
-
-    def _left_ms(self, search: Search, hub: Neighbour) -> int:
-        """The time that a hub may take, leaving enough for its reply to come back."""
-        left_s = search.deadline - self._agenda.now - 0.85 * min(hub.rtt_s, _TRUSTED_RTT_S)
-        return max(int(left_s * 1000), 0)
-
-    def _call(
-        self, search: Search, to: Neighbour, message: Query | Ask, promised: int, wait_s: float
-    ) -> None:
-        now = self._agenda.now
-        to.cast(message)
-        search.calls.append(Call(to, message, promised, now, now + wait_s, wait_s))
+        search.calls.append(Call(hub, query, 0, now))
         self._arm(search)
 
     def _arm(self, search: Search) -> None:
         when = search.ends_at
         for call in search.calls:
-            when = min(when, call.resend_at)
+            if call.resend_at < when:
+                when = call.resend_at
         cancel(search.timer)
         search.timer = self._agenda.at(when, partial(self._on_timer, search))
 
     def _heard_hub(self, search: Search, call: Call, reply: Reply) -> None:
         hub, reason = call.to, reply.reason
-        self._judge(call, reply.held_ms / 1000, let_down=False)
+        call.replied(self._agenda.now, reply.held_ms / 1000)
         spent = (reply.reached + reply.silent)[: search.hops_left]  # only a liar names more
         search.visited += spent
         search.silent += spent[len(reply.reached) :]
@@ -260,18 +237,20 @@ class Queries:
         if reason is None and search.doubter is not None:
             search.doubter.feedback(self._agenda.now, 1.0)
             self._retries += 1  # a retry that finds the answer was no waste
-        if self._worth_retrying(search, reason, bool(spent or reply.held_ms)):
+        if reason is not None and self._worth_retrying(
+            search, reason, bool(spent or reply.held_ms)
+        ):
             search.doubter = hub if reason in _DOUBTS else None
             self._retries -= 1
             self.counts["retried"] += 1
-            search.why = reason or search.why
+            search.why = reason
             self._advance(search)
         else:
             self._finish(search, reason)
 
-    def _worth_retrying(self, search: Search, reason: Reason | None, went_on: bool) -> bool:
+    def _worth_retrying(self, search: Search, reason: Reason, went_on: bool) -> bool:
         """Only the asker retries, and from a budget: free retries turn overload into collapse."""
-        if reason is None or not search.hops_left or not callable(search.origin):
+        if not search.hops_left or not callable(search.origin):
             return False
         if reason == "no_route" or (reason == "busy" and not went_on):
             return self._retries >= 1
@@ -280,7 +259,7 @@ class Queries:
             reason in _DOUBTS
             and search.ways == 1
             and self._retries >= _RETRY_BURST - 1
-            and search.deadline - self._agenda.now > 1.5 * _SLOW_S
+            and search.deadline - self._agenda.now > 1.5 * SLOW_S
             and self._far.keeper(search.context, search.zone, search.visited) is not None
         )
 
@@ -295,43 +274,25 @@ class Queries:
                 search.consider(own, now)
         have, calls = search.have, search.calls
         awaited = max([call.promised for call in calls]) if calls else 0
-        untried = self._untried(search, rows.get(search.target, []), have, now)
-        best = max(awaited, untried[0][0] if untried else 0)
+        row = rows.get(search.target, ())
+        untried = choice.untried(row, self._neighbours, search.visited, have, now)
+        best = untried[0][0] if untried and untried[0][0] > awaited else awaited
         first = len(search.visited) == search.handed
-        if have >= SPREAD * best or (not first and close_enough(have, best)):
+        if have >= choice.SPREAD * best or (not first and close_enough(have, best)):
             self._conclude(search)
         elif not calls and self._follow(search):
             self._arm(search)
-        elif untried and search.hops_left and self._should_ask(calls, untried[0][0], best):
+        elif (
+            untried
+            and search.hops_left
+            and (not calls or choice.should_hedge(calls[-1], untried[0][0], best))
+        ):
             self._ask_expert(search, untried)
         elif calls:
             self._arm(search)
         else:
             search.why = "hop_limit"
             self._conclude(search)
-
-    def _untried(
-        self, search: Search, row: list[Entry], have: int, now: float
-    ) -> list[tuple[int, Neighbour]]:
-        untried, distrusted = [], []
-        for confidence, name in row:
-            expert = self._neighbours.get(name)
-            if confidence <= have or expert is None or name in search.visited:
-                continue
-            if expert.suspect_since is not None:
-                continue
-            if expert.fault > _DISTRUSTED and expert.blame(now) > _DISTRUSTED:
-                distrusted.append((confidence, expert))
-            else:
-                untried.append((confidence, expert))
-        return untried or distrusted[: not have]
-
-    @staticmethod
-    def _should_ask(calls: list[Call], confidence: int, best: int) -> bool:
-        """Hedge with an equal after one resend, and with anyone after two."""
-        if not calls:
-            return True
-        return calls[-1].tries > (1 if close_enough(confidence, best) else 2)
 
     def _follow(self, search: Search) -> bool:
         """Merge with an identical question in flight. Only the answer is shared."""
@@ -346,21 +307,16 @@ class Queries:
         leader.followers.append(search)
         return True
 
-    def _ask_expert(self, search: Search, untried: list[tuple[int, Neighbour]]) -> None:
+    def _ask_expert(self, search: Search, untried: list[choice.Candidate]) -> None:
         now = self._agenda.now
-        promised, expert = untried[0]
-        floor = promised * (SPREAD if expert.load <= _GATHER_FROM else _SPREAD_UNDER_LOAD)
-        if len(untried) > 1 and untried[1][0] >= floor:
-            promised, expert = max(
-                (entry for entry in untried if entry[0] >= floor),
-                key=lambda entry: entry[1].appeal(now) * (0.5 + self._random()),
-            )
-        if not search.calls and self._too_late(search, expert):
-            search.why = "timeout"
-            self._conclude(search)
-            return
-        if expert.load > _GATHER_FROM and not search.calls and self._gather(search, expert):
-            return
+        promised, expert = choice.pick(untried, now, self._random)
+        if not search.calls:
+            if spare_ms(expert, search.deadline - now) < 0:
+                search.why = "timeout"
+                self._conclude(search)
+                return
+            if expert.load > choice.FILLING and self._gather(search, expert):
+                return
         if search.steps is not None:
             why = "is a hedge" if search.calls else "offers the best confidence, or nearly"
             search.note(self._name, expert.name, promised / 1000, why)
@@ -368,20 +324,16 @@ class Queries:
         search.visited.append(expert.name)
         search.hops_left -= 1
         ask = Ask(search.id, search.target >> 8, search.target & 255, bool(search.followers))
-        self._call(search, expert, ask, promised, expert.resend_s)
+        search.calls.append(Call(expert, ask, promised, now))
+        self._arm(search)
 
     def _gather(self, search: Search, expert: Neighbour) -> bool:
-        """Wait before asking an expert that is filling up, so that more questions merge."""
         now = self._agenda.now
-        if search.held_until or now - expert.judged_at > 1.0:
+        if search.gathered or (wait_s := choice.gather_s(expert, now, search.deadline)) <= 0:
             return False
-        pressure = min((expert.load - _GATHER_FROM) / (100 - _GATHER_FROM), 1.0)
-        wait_s = min(pressure * _GATHER_S, search.deadline - now - 2.5 * expert.rtt_s)
-        if wait_s <= 0:
-            return False
-        search.held_until = now + wait_s
+        search.gathered = True
         cancel(search.timer)
-        search.timer = self._agenda.at(search.held_until, partial(self._consult, search))
+        search.timer = self._agenda.at(now + wait_s, partial(self._consult, search))
         return True
 
     def _heard_expert(self, search: Search, call: Call, reply: Reply) -> None:
@@ -391,25 +343,12 @@ class Queries:
             delivered = search.consider(answer, call.sent_at)
         busy = reply.reason == "busy"
         short = not busy and not close_enough(delivered, call.promised)
-        self._judge(call, 0.0, let_down=short)
+        call.replied(self._agenda.now, 0.0, let_down=short)
         if busy:
             search.why = "busy"
         elif delivered < call.promised:
             self._keeper.near.lower(expert.name, search.target, call.promised, delivered)
         self._consult(search)
-
-    def _judge(self, call: Call, held_s: float, let_down: bool) -> None:
-        now, neighbour = self._agenda.now, call.to
-        took_s = max(now - call.sent_at - held_s, 0.001)
-        if call.tries == 1 or took_s < call.first_wait_s:  # else it may answer a resend
-            neighbour.measured(took_s)
-        elif took_s > neighbour.rtt_s:
-            neighbour.measured(1.25 * neighbour.rtt_s)
-        if let_down or took_s > _SLOW_S:
-            slowness = min((took_s - _SLOW_S) / (_HOPELESS_S - _SLOW_S), 1.0)
-            neighbour.feedback(now, 1.0 if let_down else slowness)
-        else:
-            neighbour.feedback(now, 0.0)
 
     def _on_timer(self, search: Search) -> None:
         now = self._agenda.now
@@ -422,32 +361,20 @@ class Queries:
             return
         for call in search.calls:
             if call.resend_at <= now:
-                self._resend(search, call)
+                self.counts["resent"] += 1
+                call.resend(now, search.deadline)
         if search.calls and search.calls[0].promised:
             search.why = "timeout"
-            for call in [call for call in search.calls if call.tries > SUSPECT_AT_TRY + 1]:
+            for call in [call for call in search.calls if call.tries >= MAX_TRIES]:
                 self._abandon(search, call)
             self._consult(search)
         else:
             self._arm(search)
 
-    def _resend(self, search: Search, call: Call) -> None:
-        now, to = self._agenda.now, call.to
-        call.tries += 1
-        call.resend_at = now + max(to.rtt_s, 0.03)
-        if call.tries >= SUSPECT_AT_TRY and to.heard_at <= call.sent_at and self.lag_s < MAX_LAG_S:
-            to.suspect()
-        if call.tries <= MAX_TRIES and to.open:
-            self.counts["resent"] += 1
-            if isinstance(call.message, Query):
-                call.message.left_ms = self._left_ms(search, to)
-            to.cast(call.message)
-
     def _abandon(self, search: Search, call: Call) -> None:
         search.calls.remove(call)
         search.silent.append(call.to.name)
-        if self._agenda.now - call.sent_at > _SLOW_S:
-            call.to.feedback(self._agenda.now, 1.0)
+        call.abandon(self._agenda.now)
 
     def _conclude(self, search: Search) -> None:
         """End a search that has been through the near table."""

@@ -1,31 +1,12 @@
-"""One query's state at one node, and the calls that it has made."""
+"""One query's state at one node."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Final
 
 from hivewise.links.agenda import Timer
 from hivewise.model.context import Context
+from hivewise.routing.call import Call
 from hivewise.routing.interface import Answer, Outcome, Reason, Step
-from hivewise.routing.messages import Ask, Query
 from hivewise.routing.neighbour import Neighbour
-
-SUSPECT_AT_TRY: Final = 4
-MAX_TRIES: Final = 6
-
-
-@dataclass(slots=True)
-class Call:
-    """A query sent to one neighbour. It is resent on that link alone, which drops the repeats."""
-
-    to: Neighbour
-    message: Query | Ask
-    promised: int
-    """An expert's offered confidence. Zero in a call to a hub."""
-    sent_at: float
-    resend_at: float
-    first_wait_s: float
-    tries: int = 1
 
 
 class Search:
@@ -40,9 +21,9 @@ class Search:
         "deadline",
         "doubter",
         "followers",
+        "gathered",
         "given",
         "handed",
-        "held_until",
         "hops_left",
         "id",
         "leader",
@@ -88,8 +69,8 @@ class Search:
         self.nearby: tuple[int, Answer] | None = None
         self.why: Reason = "no_route"
         """What to say if the search ends with nobody vouching."""
-        self.held_until = 0.0
-        """Set once, if it waits for identical questions to gather before it asks an expert."""
+        self.gathered = False
+        """Whether it has waited for identical questions before asking an expert."""
         self.calls: list[Call] = []
         self.silent: list[str] = []
         self.followers: list[Search] | None = None
