@@ -141,7 +141,10 @@ def test_privacy_a_new_kind_of_message_is_caught(play):
 
 
 def test_quality_a_keeper_that_never_doubts_is_caught(play, monkeypatch):
-    monkeypatch.setattr(Keeper, "label", lambda *_: None)
+    def vouch_for_any_answer(keeper, context, zone, confidence, why):
+        return None if confidence else why
+
+    monkeypatch.setattr(Keeper, "label", vouch_for_any_answer)
     report = play(CUT)
     assert broken(report) == ["quality"] and "missing_label" in faults(report)
 
