@@ -37,7 +37,7 @@ PLAIN = {
     "Found": "id keepers",
     "Card": "name life address capacity role place span serves",
     "Gone": "name",
-    "Hello": "capacity address willing network_age_ms card",
+    "Hello": "capacity address willing network_age_ms card network",
     "Cards": "cards",
     "Reopen": "zones",
     "CatchUp": "zones only_if_sure about",

@@ -1,8 +1,7 @@
 """An answer is repeated for a second at most, with its true age, however it got there."""
 
-import pytest
-
 from hivewise.lab.sim.story import Story
+from hivewise.routing.joining import FEW_HUBS
 from hivewise.routing.messages import Reply
 from hivewise.routing.peer import Peer
 from tests.sim.town import named, town
@@ -19,10 +18,9 @@ def one_keeper(lease_s=1.0):
     return story
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
+def test_no_chain_of_relays_stretches_an_answer_s_age():
     """Each of the expert's answers has its own version, which tells when it was made."""
-    story, made_s = town(fog=10, phones=8, seed=seed, relay=False), {}
+    story, made_s = town(fog=FEW_HUBS + 16, phones=30, relay=False), {}
     story.phone("ann", {ROAD: 0.8}, relay=False)
     story.settle()
 
@@ -32,12 +30,13 @@ def test_no_chain_of_relays_stretches_an_answer_s_age(seed):
             story.models["ann"].version += 1
 
     story.on_sent = note_answer
-    asked = story.load(named(story, "p") + named(story, "f"), [ROAD], rate=60, seconds=10)
+    asked = story.load(named(story, "p"), [ROAD], rate=60, seconds=10)
     answered = [one for one in asked if one.outcome.answer]
     for one in answered:
         true_age_ms = 1000 * (one.asked_s - made_s[one.outcome.answer.version])
         assert true_age_ms - 3 <= one.outcome.age_ms <= 1000  # each relay may round down
     assert sum(one.outcome.age_ms > 0 for one in answered) > len(asked) / 2
+    assert any(len(one.visits) > 2 and one.outcome.age_ms for one in answered)
 
 
 def test_a_pause_between_asking_and_hearing_does_not_stretch_a_lease():

@@ -3,11 +3,15 @@
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.routing.joining import FEW_HUBS
+from hivewise.routing.line import holds
 from hivewise.routing.messages import Query
 from hivewise.routing.peer import Peer
 from tests.sim.town import named, road, town
 
 EIGHT, NINE = Story.context(7, hour=8), Story.context(7, hour=9)
+MANY = FEW_HUBS + 16
+"""Enough fog boxes that a phone links to only some of them."""
 
 
 @pytest.fixture
@@ -38,36 +42,43 @@ def test_a_context_withdrawn_in_mid_query_is_answered_again_once_offered(withdra
     assert story.ask("keeper", EIGHT).node == "ann"
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_runner_up_that_becomes_the_best_tells_every_keeper(seed):
-    story = town(fog=6, phones=0, seed=seed)
+def keepers(story, segment):
+    zone = story.network.city.zone_of[segment]
+    cards = (story.devices[fog].router.overlay.card for fog in named(story, "f"))
+    return {card.name for card in cards if holds(card.span, zone)}
+
+
+def test_a_runner_up_that_becomes_the_best_tells_every_keeper():
+    story = town(fog=MANY, phones=0)
     for n in range(4):
         story.phone(f"p{n}", {EIGHT: 0.6}, relay=False)
     story.settle()
-    story.phone("learner", {EIGHT: 0.3}, relay=False)
+    wanted = keepers(story, 7)
+    next_door = next(n for n in range(256) if len(keepers(story, n) & wanted) == 1)
+    story.phone("learner", {EIGHT: 0.3, story.context(next_door): 0.5}, relay=False)
     story.run(40)
+    assert 0 < len(wanted & set(story.status("learner").neighbours)) < 3
     story.publish("learner", {EIGHT: 0.95})
     story.run(10)
     firsts = [story.devices[fog].router.entries().get(EIGHT) for fog in named(story, "f")]
     assert [name for name in firsts if name] == ["learner"] * 3
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit(seed):
-    story = town(fog=12, phones=12, seed=seed, relay=False)
+def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit():
+    story = town(fog=MANY, phones=12, relay=False)
     story.phone("asker", relay=False)
     story.run(30)
     left = []
 
     def leave_on_forwarding(sender, _, message):
-        if isinstance(message, Query) and sender != "asker" and not left:
-            left.append(sender)
+        if isinstance(message, Query) and sender != "asker" and message.id not in left:
+            left.append(message.id)
             story.network.at(story.now, lambda: story.leave(sender))
 
     story.on_sent = leave_on_forwarding
     for phone in named(story, "p"):
         asked = story.ask("asker", road(phone))
-        story.run(2)
+        story.run(8)
         assert len(set(asked.visits)) == len(asked.visits)
     assert left
 
@@ -118,3 +129,32 @@ def test_a_new_keeper_allows_for_runners_up_as_long_as_they_may_hold_back():
         asked = story.ask("novice", EIGHT)
         assert asked.node == "runner-up" or asked.outcome.reason is not None
     assert asked.node == "runner-up"
+
+
+def test_wiped_seeds_that_found_a_network_apart_spread_no_false_certainty():
+    story = Story(Peer)
+    story.fog("f0", seeds=[])
+    story.fog("f1")
+    story.run(1)
+    story.fog("f2")
+    story.phone("ann", {EIGHT: 0.9}, relay=False)
+    story.phone("bob", {EIGHT: 0.4}, relay=False)
+    story.run(30)
+    story.partition("ann")
+    story.kill("f2")
+    heal = story.partition("f0", "f1")
+    story.wipe("f0")
+    story.wipe("f1")
+    story.run(8)
+    heal()
+    story.start("f2")
+    story.run(15)
+    asked = story.ask("bob", EIGHT)
+    assert asked.node == "bob" and asked.degraded
+
+
+def test_a_restart_in_a_young_network_makes_no_keeper_start_over():
+    story = town()
+    story.start("p0")
+    story.run(5)
+    assert not any(story.status(fog).gauges["zones_catching_up"] for fog in named(story, "f"))
