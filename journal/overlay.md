@@ -1,0 +1,69 @@
+# The overlay and the tables
+
+## The problem
+
+In a throw-away static model, exactly one device was good enough for 83% of rush-hour contexts among
+1,000 devices, and for 35% among 2 million. Far from that device there is no slope for a greedy
+search to climb, and the deadline allows four round trips. The product's own worlds agree: one good
+device for 65% of questions.
+
+## Options
+
+| Design | Outcome |
+| --- | --- |
+| Greedy climb over per-neighbour estimates | Built, in `bench/rivals/textbook`. See [the rivals](rivals.md). |
+| An index in a DHT | Built, in `bench/rivals/dht`. |
+| Keepers along a line, which hold the best few offers first-hand | Chosen. One hop to a keeper and one to the expert. |
+
+The same throw-away model sized the tables. With 2 million phones, 1% of what phones know is among
+the best four of its context. Keeping 1, 2 or 4 offers left 79, 95 or 99.8% good after five minutes
+of churn with no repair. Hubs were 4.1 hops apart with 24 far links and 2.4 with 128. The product's
+figures are in [keepers](keepers.md) and [scale](scale.md).
+
+## Where the product departs from the first design
+
+These were decided by argument unless a figure is given.
+
+**A hub declares its span.** The first design had every node work out a zone's keepers from places
+and strengths. But two nodes with different views then disagree, and an expert may offer to three
+hubs while a fourth believes that it keeps the zone and vouches for the wrong answer. With declared
+spans, a view decides only what its owner claims. Everyone else just reads the claims.
+
+**Helpers add to the keepers.** In a throw-away event model, volunteers as equals of fog boxes gave
+71% and weighted ones 99%. A declared span goes further: a helper displaces nobody, and senders give
+it only what its replies say that it can take.
+
+**Places are spread evenly, and not where a box's own knowledge lies.** Fog boxes die with their
+neighbours on the map. If those are also their neighbours on the line, a zone loses all three keepers
+at once, nobody is left to catch up from, and its answers are labelled for two minutes. The cost is
+that a link to a hub says nothing about shared roads: linked phones share 19% of their roads and
+random pairs 1.4%, but all links together only 3%. [Keepers](keepers.md) has the comparison.
+
+**Offers travel on a reliable stream.** The first design sent deltas and repaired them with periodic
+digests. A stream for each link needs neither digests nor versions in the table, since a new link
+starts with everything. It also leaves an idle phone with nothing to send but probes.
+
+**Far entries have no weather.** A keeper keeps every weather of its zones, so the entry would be
+the same four times over. Rain changes which row is read, and no table has to turn.
+
+**The query carries a confidence and not an answer.** The node that holds the best answer so far
+keeps it. That is fewer bytes, and the asker's own estimate stays on the asker.
+
+**Zones are 500 m.** With thousands of hubs each zone has its own three keepers, so a phone's links
+grow with the number of zones on its commute.
+
+## What failed
+
+- *Shortcut links on demand.* A phone linked to a keeper once it asked there often. When load began,
+  1,000 phones opened 12,700 links together, and at 10,000 questions a second the good share went
+  77, 4, 13, 27, 67, 96%. With few hubs, phones now link to all of them before they report settled.
+  With many, they dial one at a time, and only with processor time to spare.
+- *A smoothed round trip.* One burst at start-up left estimates at 0.6 s. Nodes then refused at once
+  for lack of time, and so never measured again: 13% of the first two seconds' questions. The
+  estimate now rises a step at a time and falls at once, and a long one is no reason not to try.
+- *Handing an unneeded link to its other end* made two phones pass it back and forth for ever, at
+  ten messages a second. The second release now closes it.
+- *Relaying to the best hub whatever its distance.* While a zone had no keeper, queries wandered
+  until the hop limit. A hub now relays only to one that is better placed.
+- *Similar peers as a route.* They carry no queries in a healthy network, because only a keeper can
+  vouch. They matter when no hub can be reached, and as the way that a cut-off group hears of one.
