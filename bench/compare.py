@@ -43,6 +43,7 @@ from hivewise.lab.generate import SCENARIOS, generate
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
+from hivewise.routing.peer import Peer
 
 PEAK: Final = 20_000
 LADDER: Final = (2500, 5000, 7500, 10_000, PEAK, 30_000, 40_000, 50_000, 60_000, 80_000)
@@ -90,7 +91,7 @@ def _simulate(world_dir: Path, run: Path, options: Options, seed: int, processes
         for at_s in range(0, round(city.world.duration_s), PROBE_EVERY_S) if options.probe else ():
             city.at(at_s, partial(sample, city, at_s))
 
-    design = {"router": options.router, "lease_ms": options.lease_ms}
+    design = {"router": options.router or Peer, "lease_ms": options.lease_ms}
     simulate(world_dir, run, seed=seed, processes=processes, script=script, **design)
 
 

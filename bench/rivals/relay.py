@@ -22,6 +22,7 @@ BURST_S: Final = 0.1
 """A node may serve this much of a second's capacity ahead of time."""
 ONWARD_S: Final = 0.06
 """A relay's reply takes about a phone's round trip longer than an expert's."""
+BEHIND_S: Final = 0.05
 PAIRS_PER_MESSAGE: Final = 2000
 
 
@@ -180,6 +181,8 @@ class Relay(ABC, Generic[L]):
             if body := self._replies.get(query.id) or self._older_replies.get(query.id):
                 link.recast(body)
             return
+        if self._lag_s > BEHIND_S and query.left_ms < 1000 * self._lag_s:
+            return  # it waited for the processor until its asker had given up
         self._replies[query.id] = None
         served = self._admit()
         self._observer.visited(query.id, served)
@@ -233,7 +236,8 @@ class Relay(ABC, Generic[L]):
             final,
         )
         call = self._calls[search.id] = _Call(search, link, link.cast(query), now, then)
-        self._wait(call, link.resend_s + (0 if self.answers_at_once(link, final) else ONWARD_S))
+        onward_s = 0 if self.answers_at_once(link, final) else ONWARD_S
+        self._wait(call, link.resend_s + onward_s + 2 * self.agenda.lag_s)
 
     def _wait(self, call: _Call, wait_s: float) -> None:
         when = min(self.agenda.now + wait_s, call.search.deadline)
@@ -245,10 +249,11 @@ class Relay(ABC, Generic[L]):
             self._give_up(call)
             return
         call.tries += 1
-        if call.tries >= SUSPECT_TRIES and link.heard_at < call.sent_at:
+        lag_s = self.agenda.lag_s  # a node that is short of processor time must not add to its work
+        if call.tries >= SUSPECT_TRIES and link.heard_at < call.sent_at and lag_s < BEHIND_S:
             link.suspect()
         link.recast(call.body)
-        self._wait(call, link.resend_s)
+        self._wait(call, link.resend_s + 2 * lag_s)
 
     def _give_up(self, call: _Call) -> None:
         search = call.search
