@@ -16,6 +16,7 @@ FOUND_A_BUG = {
     494: "a bar outlives both its experts and its keepers",
     531: "a keeper with no answer gives up before it must",
     645: "an expert that has roamed never redials a keeper",
+    1168: "wiped seeds found a new network, and pass its sureness on to the old",
 }
 
 
