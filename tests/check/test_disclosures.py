@@ -35,7 +35,7 @@ PLAIN = {
     "Working": "id",
     "Find": "id zone hops_left",
     "Found": "id keepers",
-    "Card": "name life address capacity role place span serves retiring",
+    "Card": "name life address capacity role place span serves retiring retiring",
     "Gone": "name",
     "Hello": "capacity address willing network_age_ms card network",
     "Cards": "cards",

@@ -17,7 +17,7 @@ def cancel(timer: Timer | None) -> None:
 class Agenda:
     """The driver sets `now` before each input, and calls `run` once `due()` has come."""
 
-    __slots__ = ("_count", "_timers", "lag_s", "now")
+    __slots__ = ("_count", "_phase", "_timers", "lag_s", "now")
 
     def __init__(self, now: float) -> None:
         self.now = now
@@ -26,6 +26,7 @@ class Agenda:
         """How long this node's input has lately waited for the processor."""
         self._timers: list[Timer] = []
         self._count = 0
+        self._phase = now  # so that nodes which share a clock do not beat together
 
     @property
     def starved(self) -> bool:
@@ -37,6 +38,13 @@ class Agenda:
         timer = [when, self._count, action]
         heappush(self._timers, timer)
         return timer
+
+    def beat(self, period_s: float) -> float:
+        """The next beat of a period that is at least half of the period away.
+
+        Timers set for a beat share one wake-up, which costs more than all that they do.
+        """
+        return self._phase + (self.now - self._phase + 1.5 * period_s) // period_s * period_s
 
     def due(self) -> float:
         """When the next timer falls due: infinity if there is none."""

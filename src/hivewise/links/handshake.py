@@ -16,7 +16,6 @@ import os
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
-from random import uniform
 from typing import Final, Protocol
 
 from hivewise.links.agenda import Agenda, Timer, cancel
@@ -30,7 +29,7 @@ VERSION: Final = 1
 ID_BYTES: Final = 8
 HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16
-RESEND_S: Final = (0.2, 0.25)
+RESEND_S: Final = 0.25
 """A range, so that a crowd that started together spreads out."""
 MAX_ANSWERING: Final = 512
 """Handshakes that await their FINISH. Each holds an OpenSSL object."""
@@ -146,7 +145,7 @@ class Dial:
 
     def _transmit(self) -> None:
         agenda = self._host.agenda
-        self._timer = agenda.at(min(agenda.now + uniform(*RESEND_S), self._deadline), self._silence)
+        self._timer = agenda.at(min(agenda.beat(RESEND_S), self._deadline), self._silence)
         self._host.send(self._packet, self.address)
 
     def _silence(self) -> None:

@@ -25,6 +25,7 @@ _WINDOW: Final = 16
 MAX_MESSAGE_BYTES: Final = 8 << 20
 MAX_BACKLOG_BYTES: Final = 64 << 20
 SUSPECT_TRIES: Final = 3
+_SLOW_RESEND_S: Final = 0.75
 DEAD_S: Final = 8.0
 _DEAD_TRIES: Final = 8
 """Tries are made only while this node runs, so its own stall cannot condemn a neighbour."""
@@ -220,7 +221,9 @@ class Link:
             self._transmit(number, chunk)
         self._tries += 1
         backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)
-        self._timer = agenda.at(agenda.now + min(self.resend_s * backoff, 0.7), self._resend)
+        wait_s = self.resend_s * backoff
+        when = agenda.now + wait_s if wait_s < _SLOW_RESEND_S / 2 else agenda.beat(_SLOW_RESEND_S)
+        self._timer = agenda.at(when, self._resend)
 
     def _given_up(self, now: float) -> bool:
         if not self.open:

@@ -27,7 +27,9 @@ class Segment(msgspec.Struct, frozen=True, gc=False):
 
 def zone_at(x: float, y: float) -> int:
     """The zone's index along a Hilbert curve. It depends on the coordinates alone."""
-    return _hilbert((int(x // ZONE_M) + _SIDE // 2) % _SIDE, (int(y // ZONE_M) + _SIDE // 2) % _SIDE)
+    return _hilbert(
+        (int(x // ZONE_M) + _SIDE // 2) % _SIDE, (int(y // ZONE_M) + _SIDE // 2) % _SIDE
+    )
 
 
 @lru_cache(maxsize=4096)
@@ -39,6 +41,12 @@ def _hilbert(column: int, row: int) -> int:
         if not north:
             column, row = (~row, ~column) if east else (row, column)
     return index
+
+
+def between(zones: list[int], first: int, end: int) -> list[int]:
+    """Of some sorted zones, those from `first` up to but not including `end`, round the end."""
+    start, stop = bisect_left(zones, first), bisect_left(zones, end)
+    return zones[start:stop] if first <= end else zones[start:] + zones[:stop]
 
 
 class CityMap:
@@ -61,6 +69,4 @@ class CityMap:
         return self.zones[bisect_left(self._places, place % LINE) % len(self.zones)]
 
     def zones_between(self, first: int, end: int) -> list[int]:
-        """The zones from `first` up to but not including `end`, going round the end."""
-        start, stop = bisect_left(self.zones, first), bisect_left(self.zones, end)
-        return self.zones[start:stop] if first <= end else self.zones[start:] + self.zones[:stop]
+        return between(self.zones, first, end)

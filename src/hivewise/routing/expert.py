@@ -84,30 +84,30 @@ class Expert:
             hub.offered = tuple(zone for zone in hub.offered if hub.keeps(zone))
 
     def lost(self, hub: Neighbour) -> None:
-        """A keeper's link broke. If the keeper lives, it must hear these offers again."""
+        """A keeper's link broke. If the keeper lives, it must be found and told again."""
         if hub.card is not None and hub.offered:
-            self._overlay.hear([hub.card], hub.name)
             for zone in self._zones.keys() & hub.offered:
-                self._zones[zone].find_at, self._zones[zone].tries = self._agenda.now + 1.0, 0
+                self._zones[zone].find_at, self._zones[zone].tries = self._agenda.beat(2.0), 0
 
     def tick(self) -> float:
         """Returns when there will next be something to do, if nothing happens meanwhile."""
         now, overlay = self._agenda.now, self._overlay
-        hubs = [(hub, hub.card.span) for hub in overlay.present_hubs() if hub.card]
-        heard = [card for card, _, _ in overlay.heard.values()]
+        hubs, zones = overlay.present_hubs(), sorted(self._zones)
+        linked = line.by_zone(zones, [(hub.card.span, hub) for hub in hubs if hub.card])
+        heard = line.by_zone(zones, [(card.span, card) for card, _, _ in overlay.heard.values()])
         joined = bool(hubs) or overlay.card is not None
         due: dict[Neighbour, list[int]] = {}
         self.keepers, self.delivered, finds, wake_at = set(), True, 0, inf
         for zone, state in self._zones.items():
-            keepers = [hub for hub, span in hubs if line.holds(span, zone)]
+            keepers = linked[zone]
             own = overlay.card is not None and line.holds(overlay.card.span, zone)
             self._count_keepers(zone, state, len(keepers) + own)
             if state.active:
-                missing = [card for card in heard if line.holds(card.span, zone)]
-                overlay.dial_hubs(missing)
-                self.delivered &= bool(state.keepers) and not (
-                    missing and overlay.endpoint.dialling
-                )
+                if missing := heard[zone]:
+                    overlay.dial_hubs(missing)
+                    wake_at = min(wake_at, now + 1.0)
+                if not state.keepers or (missing and overlay.endpoint.dialling):
+                    self.delivered = False
                 for hub in keepers:
                     self.keepers.add(hub.name)
                     if zone not in hub.offered:
@@ -117,8 +117,8 @@ class Expert:
                 self._find(zone, state)
             self.delivered &= state.found
             wake_at = min(wake_at, state.find_at, state.bars_until)
-        for hub, zones in due.items():
-            self._offer(hub, zones)
+        for hub, unoffered in due.items():
+            self._offer(hub, unoffered)
         return wake_at
 
     def on_bars(self, neighbour: Neighbour, message: Bars) -> None:
@@ -150,8 +150,13 @@ class Expert:
     def _count_keepers(self, zone: int, state: _Zone, keepers: int) -> None:
         now = self._agenda.now
         lost_some = keepers < min(state.keepers, line.KEEPERS)
-        if lost_some or (now >= state.bars_until and state.find_at > now + 10):
-            state.find_at, state.tries = now + (0.5 if keepers else 0.0), 0
+        if lost_some:  # a keeper that is left will name the new ones, so ask only if it does not
+            state.find_at, state.tries = (
+                self._agenda.beat(3.0 if keepers else 1.5),
+                int(state.active),
+            )
+        if now >= state.bars_until and state.find_at > now + 10:
+            state.find_at, state.tries = now, 0
         if now >= state.bars_until + 0.05 * BAR_S:
             self._set_bars(zone, state, ())  # no keeper has renewed them
         state.keepers = keepers
@@ -161,7 +166,7 @@ class Expert:
         if linked and self._agenda.now < state.bars_until:
             state.find_at, state.tries = self._agenda.now + _RECHECK_S, 0
             return
-        pause_s = min(0.4 * 1.5 ** min(state.tries, 20), 60.0 if state.keepers else 4.0)
+        pause_s = min(0.4 * 2 ** min(state.tries, 20), 60.0 if state.keepers else 4.0)
         state.find_at = self._agenda.now + pause_s * (1 + 0.3 * self._random.random())
         state.tries += 1
         asked = list(state.bars if state.found else state.contexts)[:_MAX_BARS_ASKED]

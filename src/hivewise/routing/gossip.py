@@ -12,6 +12,7 @@ from hivewise.routing.overlay import Overlay
 
 FAR_PER_OCTAVE: Final = 6
 _SLOWEST_SWAP_S: Final = 30.0
+_PROBATION_S: Final = 1.5
 _QUIET_S: Final = 2.0
 _BUSY_QUIET_S: Final = 0.1
 """How long the next hub on the line may be silent. Under load, each moment costs queries."""
@@ -24,7 +25,8 @@ class Gossip:
         self.wanted: dict[str, Card] = {}
         self._close: dict[str, Card] = {}
         self._adjacent: list[Neighbour] = []
-        self._news: dict[str, Card] = {}
+        self._news: dict[str, float] = {}
+        """Hubs that have come to share this one's zones, and when to tell its phones."""
         self._view: object = None
         self._swap_at, self._swap_s = -inf, 0.5
         self._mourned: dict[str, float] = {}
@@ -42,8 +44,7 @@ class Gossip:
             self._view = view
             self._choose_links(card)
         if self._news:
-            overlay.broadcast(Cards(list(self._news.values())))
-            self._news = {}
+            self._tell_news()
         if any(name in self._mourned for name in absent) and now >= self._roll_call_at:
             self._roll_call_at = now + 20.0
             overlay.probe_all(overlay.neighbours.values())  # it may be this node that is cut off
@@ -69,7 +70,9 @@ class Gossip:
             line.holds(own.span, zone) and not (old and line.holds(old.span, zone))
             for zone in self._city.zones_between(*card.span)
         ):
-            self._news[card.name] = card  # this hub's experts should offer to that one too
+            # After a partition heals, most volunteers retire before they are worth a mention.
+            wait_s = _PROBATION_S if old is None and card.role != "fog" else 0.0
+            self._news.setdefault(card.name, self._agenda.now + wait_s)
 
     def went_silent(self, hub: Neighbour) -> None:
         now = self._agenda.now
@@ -84,12 +87,27 @@ class Gossip:
         own, theirs = self._overlay.card, neighbour.card
         if own is None:
             return
-        hubs = [hub for hub in self._overlay.present_cards() if hub.name != neighbour.name]
+        hubs = [
+            hub
+            for hub in self._overlay.present_cards()
+            if hub.name != neighbour.name and (theirs or self._worth_telling(hub))
+        ]
         chosen = line.close_hubs(theirs, hubs) if theirs else {}
         chosen |= {hub.name: hub for hub in hubs if line.overlap(hub.span, own.span)}
         chosen |= {hub.name: hub for hub in self._random.sample(hubs, min(len(hubs), 3))}
         if chosen:
             neighbour.send(Cards(list(chosen.values())))
+
+    def _worth_telling(self, hub: Card) -> bool:
+        return not hub.retiring and self._news.get(hub.name, -inf) <= self._agenda.now
+
+    def _tell_news(self) -> None:
+        """This hub's experts should offer to its fellow keepers too."""
+        hubs, now = self._overlay.hubs, self._agenda.now
+        due = [hubs[name].card for name, at in self._news.items() if at <= now and name in hubs]
+        self._news = {name: at for name, at in self._news.items() if at > now}
+        if cards := [card for card in due if card and not card.retiring]:
+            self._overlay.broadcast(Cards(cards))
 
     def _choose_links(self, card: Card) -> None:
         overlay = self._overlay

@@ -26,6 +26,7 @@ _LOOK_AROUND_S: Final = 0.7
 _OVERLOADED: Final = 0.8
 _UNDERUSED: Final = 0.15
 _STEP_DOWN_S: Final = 20.0
+_HOPE_S: Final = 40.0
 _MAX_KEEPERS: Final = 12
 _WHOLE_VIEW: Final = 64
 """With more hubs than this in view, there are probably others out of it."""
@@ -40,6 +41,8 @@ class Hub:
         self._target = self._claimed = self._served = NOWHERE
         self._slice: Reach | None = None
         self._since = self._changed_at = self._calm_at = self._needed_at = self._recruit_at = -inf
+        self._widened_at = -inf
+        self._met_fog = False
         self._view: tuple[int, int] | None = None
         self._given: list[tuple[int, float]] = []
 
@@ -59,6 +62,7 @@ class Hub:
         self._slice = Reach(width // 2, width // 2) if role == "helper" else None
         self._since = self._calm_at = self._needed_at = self._agenda.now
         self._view = None
+        self._met_fog = any(hub.role == "fog" for hub in overlay.present_cards())
         if overlay.born_at is None:
             overlay.network, overlay.born_at = self._life, self._agenda.now
         identity = settings.name, self._life, settings.address, settings.capacity
@@ -70,7 +74,7 @@ class Hub:
         card = self._overlay.card
         if card is not None and card.role != "fog" and self._slice != NOWHERE:
             self._slice = NOWHERE
-            self._overlay.card = replace(card, role="helper")
+            self._overlay.card = replace(card, role="helper", retiring=True)
             self._overlay.announce()
 
     def tick(self, busy_zone: int | None) -> None:
@@ -81,6 +85,9 @@ class Hub:
         absent = sum(hub.absent(now) for hub in overlay.suspects.values() if hub.card)
         if self._view != (overlay.changes, absent):
             self._view = overlay.changes, absent
+            if card.role != "fog" and self._relieved(card):
+                self.step_down()
+                card = overlay.card or card
             self._aim(self._slice or line.fair_reach(card, overlay.present_cards()))
         if now - self._changed_at > SETTLE_S:
             self._served = self._target
@@ -122,6 +129,8 @@ class Hub:
 
     def _aim(self, target: Reach) -> None:
         if target != self._target:
+            if self._served != NOWHERE and target.width > self._target.width:
+                self._widened_at = self._agenda.now
             self._target, self._changed_at = target, self._agenda.now
             self._claimed, self._served = self._claimed.union(target), self._served.within(target)
 
@@ -143,7 +152,7 @@ class Hub:
             self._needed_at = now
         if now - self._calm_at > 0.9:
             self._recruit_helper(card, usage, busy_zone)
-        elif card.role != "helper" and now - self._changed_at > 0.3:
+        elif card.role != "helper" and now - self._changed_at > 0.3 and not self._hopeful(card):
             members = [hub for hub in self._overlay.present_cards() if hub.role != "helper"]
             place = line.place_to_fill(card.place, [hub.place for hub in members])
             if place is not None and (phone := self._pick_phone()) is not None:
@@ -151,6 +160,17 @@ class Hub:
                 self._recruit_at = now + 1.0
         if card.role != "fog" and now - self._needed_at > _STEP_DOWN_S and self._surplus(card):
             self.step_down()
+
+    def _hopeful(self, card: Card) -> bool:
+        """A fog box can carry a lost neighbour's zones for a while, and it may well come back."""
+        return card.role == "fog" and self._agenda.now - self._widened_at < _HOPE_S
+
+    def _relieved(self, card: Card) -> bool:
+        """Whether fog boxes have turned up to do what this phone volunteered for."""
+        boxes = [hub.place for hub in self._overlay.present_cards() if hub.role == "fog"]
+        if card.role == "helper":
+            return bool(boxes) and not self._met_fog
+        return line.widest_around(card.place, boxes) < line.WIDEST
 
     def _recruit_helper(self, card: Card, usage: float, zone: int | None) -> None:
         """A helper joins the keepers of a slice that it can carry, and displaces nobody."""

@@ -1,10 +1,13 @@
 """Arithmetic on the line: who keeps what, and which hubs are worth a link."""
 
+from bisect import bisect_left
 from collections.abc import Iterable
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
-from hivewise.model.citymap import LINE, ZONES, CityMap
+from hivewise.model.citymap import LINE, ZONES, CityMap, between
 from hivewise.routing.messages import Card, Span
+
+T = TypeVar("T")
 
 KEEPERS: Final = 3
 WIDEST: Final = 3 * LINE // 10
@@ -32,7 +35,7 @@ class Reach(NamedTuple):
     def span(self, place: int, city: CityMap) -> Span:
         first, end = city.zone_from(place - self.before), city.zone_from(place + self.after)
         holds_first = (city.place_of[first] - place + self.before) % LINE < self.width
-        if first == end and holds_first or self.width >= LINE:
+        if (first == end and holds_first) or self.width >= LINE:
             return 0, ZONES
         return NOTHING if first == end else (first, end)
 
@@ -44,6 +47,22 @@ EVERYWHERE: Final = Reach(LINE, LINE)
 def holds(span: Span, zone: int) -> bool:
     first, end = span
     return first <= zone < end if first <= end else zone >= first or zone < end
+
+
+def by_zone(zones: list[int], spans: Iterable[tuple[Span, T]]) -> dict[int, list[T]]:
+    """For each of some sorted zones, the items whose spans hold it."""
+    found: dict[int, list[T]] = {zone: [] for zone in zones}
+    for span, item in spans:
+        for zone in between(zones, *span):
+            found[zone].append(item)
+    return found
+
+
+def held(span: Span, zones: list[int]) -> list[int]:
+    """Those of these sorted zones that the span holds."""
+    first, end = span
+    start, stop = bisect_left(zones, first), bisect_left(zones, end)
+    return zones[start:stop] if first <= end else zones[start:] + zones[:stop]
 
 
 def width(span: Span, city: CityMap) -> int:

@@ -53,6 +53,7 @@ class Card(Part, frozen=True):
     """Where it wants offers."""
     serves: Span
     """The part of `span` whose experts have had time to send them."""
+    retiring: bool = False
 
 
 class Confidences(Part, frozen=True):

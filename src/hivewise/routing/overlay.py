@@ -11,7 +11,7 @@ from hivewise.links.wire import DIAL_TIMEOUT_S, Address
 from hivewise.routing.interface import NEW_NETWORK_S, Host
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
 from hivewise.routing.near import DOUBT_S
-from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbour import ABSENT_S, Neighbour
 
 MAX_HEARD: Final = 192
 MAX_LOST: Final = 32
@@ -81,6 +81,13 @@ class Overlay:
         now = self.agenda.now
         return all(hub.absent(now) for hub in self.hubs.values())
 
+    def next_absence(self) -> float:
+        """When the next suspect hub will count as absent."""
+        times = (
+            n.suspect_since + ABSENT_S for n in self.suspects.values() if n.card and n.suspect_since
+        )
+        return min((at for at in times if at >= self.agenda.now), default=inf) + 0.01
+
     def dial(self, address: Address, name: str | None = None, pause_s: float = 0.5) -> None:
         now = self.agenda.now
         known_as = name or self.endpoint.name_at.get(address)
@@ -124,15 +131,19 @@ class Overlay:
 
     def hear(self, cards: Iterable[Card], source: str) -> None:
         for card in cards:
+            if card.retiring:
+                self.heard.pop(card.name, None)
+                continue
             linked = self.hubs.get(card.name)
             if linked is not None and linked.card is not None:
                 if linked.card.life == card.life:
                     continue
                 linked.suspect()  # it has restarted, unless this is old news
             if card.name != self.settings.name:
-                self.heard.pop(card.name, None)
+                known = self.heard.pop(card.name, None)
                 self.heard[card.name] = card, source, self.agenda.now
-                self._events.wake()
+                if known is None or known[0] != card:
+                    self._events.wake()
         while len(self.heard) > MAX_HEARD:
             del self.heard[next(iter(self.heard))]
 
@@ -169,7 +180,8 @@ class Overlay:
         if card != old:
             self.changes += 1
             self._events.card_changed(neighbour, old)
-        self._events.wake()
+        if card is None or old is None or card.span != old.span:
+            self._events.wake()
 
     def on_cards(self, neighbour: Neighbour, message: Cards) -> None:
         self.hear(message.cards, neighbour.name)

@@ -83,7 +83,7 @@ class Peer:
         self._timer: Timer = host.agenda.at(now, self._tick)
         self._stirred = True
         self._chores_at = now + _CHORES_S * host.random.random()
-        self._expert_at = self._asking_until = self._detour_at = -inf
+        self._rested_at = self._expert_at = self._asking_until = self._detour_at = -inf
         self._started_at = now
         self._asked_before = self._chores = 0
         self._was_ready = False
@@ -206,8 +206,8 @@ class Peer:
 
     def wake(self) -> None:
         self._stirred = True
-        soon = self._agenda.now + (_STARVED_TICK_S if self._agenda.starved else _SOON_S)
-        if self._timer[0] > soon + TICK_S * bool(self.overlay.card) and not self.overlay.leaving:
+        soon = max(self._agenda.now + _SOON_S, self._rested_at)
+        if self._timer[0] > soon and not self.overlay.leaving:
             cancel(self._timer)
             self._timer = self._agenda.at(soon, self._tick)
 
@@ -227,7 +227,6 @@ class Peer:
 
     def _tick(self) -> None:
         overlay, now = self.overlay, self._agenda.now
-        restless = not self._was_ready or any(n.card for n in overlay.suspects.values())
         if now >= self._chores_at:
             self._do_chores()
         self.joining.tick()
@@ -235,21 +234,19 @@ class Peer:
         self.keeper.tick()
         self.gossip.tick()
         self.society.tick()
-        if self._stirred or restless or now >= self._expert_at:
+        if self._stirred or now >= self._expert_at:
             self._stirred = False
-            self._expert_at = self.expert.tick()
+            self._expert_at = min(self.expert.tick(), overlay.next_absence())
             self._tend_links()
+            if self.joining.lacks_links or overlay.endpoint.dialling:
+                self._expert_at = min(self._expert_at, now + 1.0)
         self._note_readiness()
-        unsettled = (
-            restless or self.joining.lacks_links or overlay.endpoint.dialling or overlay.stranded()
-        )
-        due = min(self._chores_at, self._expert_at, self.society.meet_at)
-        if overlay.card is not None or unsettled:
-            self._stirred |= overlay.card is None
-            due = now
+        starved = self._agenda.starved and overlay.card is None
+        self._rested_at = due = now + (_STARVED_TICK_S if starved else TICK_S)
+        if overlay.card is None and self._was_ready and not (self._stirred or overlay.stranded()):
+            due = max(due, min(self._chores_at, self._expert_at, self.society.meet_at))
         cancel(self._timer)
-        tick_s = _STARVED_TICK_S if self._agenda.starved and not overlay.card else TICK_S
-        self._timer = self._agenda.at(max(due, now + tick_s), self._tick)
+        self._timer = self._agenda.at(due, self._tick)
 
     def _tend_links(self) -> None:
         overlay, queries, now = self.overlay, self.queries, self._agenda.now

@@ -146,7 +146,7 @@ class SimWire:
                 self.listener.dial_failed(call.address)
             return
         self._send_flight(call.address, call.their_id, call.flight, call.id)
-        again = now + RESEND_S[0] + (RESEND_S[1] - RESEND_S[0]) * self.station.uniform()
+        again = now + RESEND_S * (0.5 + self.station.uniform())
         call.timer = self._agenda.at(min(again, call.gives_up_at), lambda: self._push(call))
 
     def _advance(self, sender: Station, packet: Packet) -> None:
