@@ -78,8 +78,8 @@ class FarTable:
             if hub.card is None or hub.name in visited or hub.absent(now):
                 continue
             estimate = self.summary(hub.card, zone, hub.name in leads) or self.guess(hub.card, zone)
-            if estimate < floor:
-                continue
+            if estimate < floor or (best is not None and estimate <= best[1]):
+                continue  # the discounts below can only lower it
             if hub.card.role != "fog" and estimate < _CLAIMS:
                 estimate *= _PHONE_RELAY
             correction, at = learnt.get(hub.name, (_UNTRIED, now))

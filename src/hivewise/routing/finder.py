@@ -7,6 +7,7 @@ from hivewise.model.context import Context
 from hivewise.routing.far import FarTable
 from hivewise.routing.interface import Host
 from hivewise.routing.keeper import Keeper
+from hivewise.routing.line import holds
 from hivewise.routing.messages import MAX_FOUND, Confidences, Find, Found
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
@@ -41,11 +42,9 @@ class Finder:
     def _pass_on(self, find: Find, done: Callable[[Found], object], came: tuple[str, ...]) -> None:
         own, near = self._overlay.card, self._keeper.near
         if own is not None and find.zone in self._keeper.zones:
-            fellows = [
-                h.card for h in self._overlay.present_hubs() if h.card and h.keeps(find.zone)
-            ][: MAX_FOUND - 1]
+            keepers = [own, *(hub for hub in self._overlay.fellows() if holds(hub.span, find.zone))]
             bars = ((context, near.bar(context)) for context, _ in find.contexts.pairs())
-            done(Found(find.id, [own, *fellows], Confidences.of(bar for bar in bars if bar[1])))
+            done(Found(find.id, keepers[:MAX_FOUND], Confidences.of(bar for bar in bars if bar[1])))
             return
         if not find.hops_left or self.waiting.get(find.id) or len(self.waiting) > _MAX_WAITING:
             return

@@ -7,10 +7,14 @@ from hivewise.routing import line
 from hivewise.routing.interface import Host
 from hivewise.routing.load import Load
 from hivewise.routing.messages import Card, Cards, Gone, Swap
+from hivewise.routing.near import NearTable
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 
 FAR_PER_OCTAVE: Final = 6
+_MANY_LINKS: Final = 64
+_TRIAL_S: Final = 5.0
+"""A newcomer needs its first links for this long, to find its place and offer what it knows."""
 _SLOWEST_SWAP_S: Final = 30.0
 _PROBATION_S: Final = 1.5
 _QUIET_S: Final = 2.0
@@ -19,9 +23,9 @@ _BUSY_QUIET_S: Final = 0.1
 
 
 class Gossip:
-    def __init__(self, host: Host, overlay: Overlay, load: Load) -> None:
+    def __init__(self, host: Host, overlay: Overlay, near: NearTable, load: Load) -> None:
         self._agenda, self._city, self._random = host.agenda, host.city, host.random
-        self._overlay, self._load = overlay, load
+        self._overlay, self._near, self._load = overlay, near, load
         self.wanted: dict[str, Card] = {}
         self._close: dict[str, Card] = {}
         self._adjacent: list[Neighbour] = []
@@ -39,10 +43,11 @@ class Gossip:
             self.wanted, self._close, self._adjacent = {}, {}, []
             return
         absent = [name for name, hub in overlay.suspects.items() if hub.card and hub.absent(now)]
-        view = overlay.changes, next(reversed(overlay.heard.values()), None), absent
+        view = card, len(overlay.hubs), next(reversed(overlay.heard.values()), None), absent
         if view != self._view:
             self._view = view
             self._choose_links(card)
+            self._shed_links()
         if self._news:
             self._tell_news()
         if any(name in self._mourned for name in absent) and now >= self._roll_call_at:
@@ -64,7 +69,10 @@ class Gossip:
         own, card = self._overlay.card, hub.card
         if own is None or card is None:
             return
-        if old is None:
+        if old is None or old.role != card.role or line.overlap(card.span, own.span):
+            self._view = None
+        # In a large city, the answers to a hub's own dials would only repeat what it knows.
+        if old is None and not (hub.owned and len(self._overlay.hubs) > _MANY_LINKS):
             self.on_swap(hub, Swap())
         if own.role != "helper" and any(
             line.holds(own.span, zone) and not (old and line.holds(old.span, zone))
@@ -84,17 +92,17 @@ class Gossip:
             self._overlay.probe_all(self._overlay.hubs.values())
 
     def on_swap(self, neighbour: Neighbour, _: Swap) -> None:
-        own, theirs = self._overlay.card, neighbour.card
-        if own is None:
+        overlay, now, theirs = self._overlay, self._agenda.now, neighbour.card
+        if overlay.card is None:
             return
-        hubs = [
-            hub
-            for hub in self._overlay.present_cards()
-            if hub.name != neighbour.name and (theirs or self._worth_telling(hub))
-        ]
-        chosen = line.close_hubs(theirs, hubs) if theirs else {}
-        chosen |= {hub.name: hub for hub in hubs if line.overlap(hub.span, own.span)}
-        chosen |= {hub.name: hub for hub in self._random.sample(hubs, min(len(hubs), 3))}
+        drawn = self._random.sample(list(overlay.hubs.values()), min(len(overlay.hubs), 3))
+        hubs = overlay.fellows() + [hub.card for hub in drawn if hub.card and not hub.absent(now)]
+        if theirs is None:
+            chosen = {hub.name: hub for hub in hubs if self._worth_telling(hub)}
+        else:
+            others = [hub for hub in overlay.present_cards() if hub.name != theirs.name]
+            chosen = line.close_hubs(theirs, others) | {hub.name: hub for hub in hubs}
+            chosen.pop(theirs.name, None)
         if chosen:
             neighbour.send(Cards(list(chosen.values())))
 
@@ -126,6 +134,21 @@ class Gossip:
         members = (hub for hub in linked if hub.role != "helper")
         adjacent = line.nearest(card.place, members, 1)
         self._adjacent = [overlay.hubs[hub.name] for hub in adjacent]
+
+    def _shed_links(self) -> None:
+        """The hubs that came first are heard of most. Those who are sent away choose others."""
+        overlay, now = self._overlay, self._agenda.now
+        surplus = len(overlay.hubs) - max(_MANY_LINKS, 3 * len(self.wanted) // 2)
+        if surplus <= 0:
+            return
+        idle = [
+            hub
+            for name, hub in overlay.hubs.items()
+            if name not in self.wanted and not hub.offered and name not in self._near.held
+            if now - hub.opened_at > _TRIAL_S and now - hub.heard_at > 0.5
+        ]
+        for hub in self._random.sample(idle, min(len(idle), surplus)):
+            overlay.part(hub)
 
     def _swap(self) -> None:
         hubs = self._overlay.hubs

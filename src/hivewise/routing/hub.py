@@ -150,9 +150,10 @@ class Hub:
             self._calm_at = now
         if usage > _UNDERUSED:
             self._needed_at = now
+        wide = card.role != "helper" and self._target.width > line.WIDEST // line.KEEPERS
         if now - self._calm_at > 0.9:
             self._recruit_helper(card, usage, busy_zone)
-        elif card.role != "helper" and now - self._changed_at > 0.3 and not self._hopeful(card):
+        elif wide and now - self._changed_at > 0.3 and not self._hopeful(card):
             members = [hub for hub in self._overlay.present_cards() if hub.role != "helper"]
             place = line.place_to_fill(card.place, [hub.place for hub in members])
             if place is not None and (phone := self._pick_phone()) is not None:

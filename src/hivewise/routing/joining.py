@@ -6,9 +6,10 @@ from typing import Final
 from hivewise.links.wire import Address
 from hivewise.model.citymap import LINE
 from hivewise.routing import line
+from hivewise.routing.finder import Finder
 from hivewise.routing.hub import Hub
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Apply, Card, Cards
+from hivewise.routing.messages import Apply, Card, Cards, Found
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import MAX_LOST, Memory, Overlay
 from hivewise.routing.society import Society
@@ -17,6 +18,7 @@ HOME_HUBS: Final = 2
 FEW_HUBS: Final = 32
 """If the line has fewer members than this, a link to each is cheaper than going by way of one."""
 MAX_ASKING_LINKS: Final = 96
+"""The same for a node that asks often. Among more hubs, its shortcuts would rarely be used."""
 _DIALS_AT_ONCE: Final = 2
 _VOLUNTEER_S: Final = 0.6
 _PATIENCE_S: Final = 4.0
@@ -26,7 +28,9 @@ SPARE_LAG_S: Final = 0.002
 
 
 class Joining:
-    def __init__(self, host: Host, overlay: Overlay, hub: Hub, society: Society) -> None:
+    def __init__(
+        self, host: Host, overlay: Overlay, hub: Hub, society: Society, finder: Finder
+    ) -> None:
         self._agenda, self._settings, self._random = host.agenda, host.settings, host.random
         self._overlay, self._hub, self._society = overlay, hub, society
         memory = Memory.load(host.memory)
@@ -38,8 +42,9 @@ class Joining:
         self._company_at = inf
         self._apply_at = -inf
         self._rescued_at = -inf
-        self._city = host.city
-        self.lacks_links = False
+        self._city, self._finder = host.city, finder
+        self._home_at = -inf
+        self.lacks_links = self.links_to_all = False
 
     def memory(self) -> bytes:
         overlay = self._overlay
@@ -69,14 +74,16 @@ class Joining:
                 overlay.dial(seed, pause_s=6.0)
 
     def home_hubs(self, others: set[str], asking: bool) -> list[str]:
-        """The hubs to keep beside `others`: two in all, or many if they are few or it asks often."""
+        """The hubs to keep beside `others`: every hub if they are few, or else two in all."""
         overlay = self._overlay
         seeds = self._settings.seeds
         hubs = sorted(overlay.present_cards(), key=lambda hub: hub.address in seeds)
         heard = [card for card, _, _ in reversed(overlay.heard.values())]
         members = [line.width(hub.serves, self._city) for hub in hubs if hub.role != "helper"]
         few = line.KEEPERS * LINE * len(members) < FEW_HUBS * sum(members)
-        if asking or few:
+        within_reach = line.KEEPERS * LINE * len(members) <= MAX_ASKING_LINKS * sum(members)
+        self.links_to_all = few or (asking and within_reach)
+        if self.links_to_all:
             if not asking:
                 hubs = [hub for hub in hubs if hub.role != "helper"]
                 heard = [hub for hub in heard if hub.role != "helper"]
@@ -89,8 +96,21 @@ class Joining:
         lacking = max(HOME_HUBS - sum(hub.name in others for hub in hubs), 0)
         spare = [hub for hub in hubs if hub.name not in others][:lacking]
         settled = sum(hub.address not in seeds for hub in spare)
-        overlay.dial_hubs(heard[: lacking - settled])
+        if lacking > settled and self._agenda.now >= self._home_at:
+            self._seek_home(lacking - settled, heard if len(hubs) < HOME_HUBS else [])
         return [hub.name for hub in spare]
+
+    def _seek_home(self, count: int, heard: list[Card]) -> None:
+        """Try a random zone's keepers, or a whole city would settle on the seeds' neighbours."""
+
+        def dial(found: Found) -> None:
+            keepers = self._random.sample(found.keepers, min(count, len(found.keepers)))
+            self._overlay.dial_hubs(keepers)
+
+        if self._home_at > self._agenda.now - 10.0:  # the last try failed: any hub will do
+            self._overlay.dial_hubs(heard[:count])
+        self._home_at = self._agenda.now + 1.0
+        self._finder.find(self._random.choice(self._city.zones), (), dial)
 
     def greeted(self, neighbour: Neighbour) -> None:
         """Point a phone that may be stranded at a hub."""

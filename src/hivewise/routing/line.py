@@ -1,6 +1,5 @@
 """Arithmetic on the line: who keeps what, and which hubs are worth a link."""
 
-from bisect import bisect_left
 from collections.abc import Iterable
 from typing import Final, NamedTuple, TypeVar
 
@@ -56,13 +55,6 @@ def by_zone(zones: list[int], spans: Iterable[tuple[Span, T]]) -> dict[int, list
         for zone in between(zones, *span):
             found[zone].append(item)
     return found
-
-
-def held(span: Span, zones: list[int]) -> list[int]:
-    """Those of these sorted zones that the span holds."""
-    first, end = span
-    start, stop = bisect_left(zones, first), bisect_left(zones, end)
-    return zones[start:stop] if first <= end else zones[start:] + zones[:stop]
 
 
 def width(span: Span, city: CityMap) -> int:

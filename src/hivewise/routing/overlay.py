@@ -9,6 +9,7 @@ import msgspec
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import DIAL_TIMEOUT_S, Address
 from hivewise.routing.interface import NEW_NETWORK_S, Host
+from hivewise.routing.line import NOTHING, overlap
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
 from hivewise.routing.near import DOUBT_S
 from hivewise.routing.neighbour import ABSENT_S, Neighbour
@@ -57,6 +58,7 @@ class Overlay:
         self.changes = 0
         """Counts changes to the linked hubs, so that others can tell when to think again."""
         self.leaving = False
+        self._fellows: tuple[int, list[Neighbour]] = -1, []
         self._dial_after: dict[Address, float] = {}
         self._link_budget = 1024 + 8 * host.settings.capacity
 
@@ -76,6 +78,15 @@ class Overlay:
 
     def present_cards(self) -> list[Card]:
         return [hub.card for hub in self.present_hubs() if hub.card]
+
+    def fellows(self) -> list[Card]:
+        """The hubs present that keep some zone with this one."""
+        if self._fellows[0] != self.changes:
+            span = self.card.span if self.card else NOTHING
+            hubs = [hub for hub in self.hubs.values() if hub.card and overlap(hub.card.span, span)]
+            self._fellows = self.changes, hubs
+        now = self.agenda.now
+        return [hub.card for hub in self._fellows[1] if hub.card and not hub.absent(now)]
 
     def stranded(self) -> bool:
         now = self.agenda.now

@@ -49,9 +49,9 @@ class Peer:
         self.finder = Finder(host, overlay, self.far, self.keeper)
         self.expert = Expert(host, overlay, self.finder)
         self.hub = Hub(host, overlay, self.keeper, self.load)
-        self.gossip = Gossip(host, overlay, self.load)
+        self.gossip = Gossip(host, overlay, self.keeper.near, self.load)
         self.society = Society(host, overlay, self.keeper, self.expert)
-        self.joining = Joining(host, overlay, self.hub, self.society)
+        self.joining = Joining(host, overlay, self.hub, self.society, self.finder)
         self.queries = Queries(host, overlay, self.far, self.keeper, self.load)
         overlay.endpoint.handle(
             {
@@ -260,6 +260,7 @@ class Peer:
             overlay.release_unless(needed)
         if (
             asking
+            and self.joining.links_to_all
             and self._agenda.lag_s < SPARE_LAG_S
             and queries.detour_zone is not None
             and now >= self._detour_at

@@ -53,11 +53,13 @@ def simulate(
     processes: int = 1,
     script: Callable[[City], object] | None = None,
     progress: Callable[[str], None] | None = None,
+    world: World | None = None,
 ) -> list[object]:
     """The run has the same rows for any number of `processes`. Raises ValueError for bad input.
 
     `script` is called in each process at the world's time 0, to schedule further faults or
     measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
+    A caller that holds the `world` already can pass it, to save reading `world_dir`.
     """
     if processes < 1 or lease_ms < 0:
         raise ValueError("processes must be at least 1, and the lease at least 0")
@@ -66,8 +68,9 @@ def simulate(
     if out.exists() and any(out.iterdir()):
         raise ValueError(f"{out} is not empty: choose a new folder for the run")
     say = progress or (lambda _: None)
-    say("reading the world")
-    world = read_world(world_dir)
+    if world is None:
+        say("reading the world")
+        world = read_world(world_dir)
     run = _Run(world, out, seed, links, lease_ms, router, script, say)
     with _rare_collections():
         results = in_shards(processes, run.play)
