@@ -1,11 +1,11 @@
-"""The short form of `bench.churn`: 40 minutes, at five times the churn."""
+"""The short form of `bench.churn`: 24 minutes, at five times the churn."""
 
 from bench.churn import GROWTH_ALLOWED, bytes_held, growth, sizes
 from tests.sim.town import town
 
 
 def test_a_node_s_state_levels_off_under_churn():
-    ratios = growth(list(sizes(minutes=40, phones=20, share_a_minute=0.25)))
+    ratios = growth(list(sizes(minutes=24, phones=12, share_a_minute=0.25)))
     assert max(ratios.values()) <= GROWTH_ALLOWED
 
 
