@@ -12,6 +12,7 @@ import argparse
 import asyncio
 import csv
 import datetime as dt
+import gc
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ import uvloop
 
 from bench.worlds import best_of, offers_at
 from hivewise import Client, Reply, Unavailable
+from hivewise.api.questions import TRIP_DEADLINE_MS
 from hivewise.api.trips import CORRELATION, ask_trip, total
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
@@ -144,6 +146,7 @@ async def wait(args: argparse.Namespace) -> None:
         Client(n["api"], n["token"]) for n in Random(1).sample(phones, min(200, len(phones)))
     ]
     await asyncio.gather(*(client.wait_until_ready() for client in clients))
+    gc.freeze()  # collecting the generated city would be scored as a slow trip
     waits_ms, legs, start = [], Counter(), time.monotonic()
 
     async def one(number: int) -> None:
@@ -174,7 +177,7 @@ def main() -> None:
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("coverage")
     command.set_defaults(measure=coverage)
-    command.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3])
+    command.add_argument("--seeds", type=int, nargs="*", default=[4, 5, 6])
     command.add_argument("--observations", type=Path)
     command.add_argument("--map", type=Path, help="the map of those observations")
     command = commands.add_parser("wait")
@@ -184,7 +187,7 @@ def main() -> None:
     command.add_argument("--legs", type=int, default=60)
     command.add_argument("--rate", type=float, default=20)
     command.add_argument("--seconds", type=float, default=30)
-    command.add_argument("--deadline-ms", type=int, default=400)
+    command.add_argument("--deadline-ms", type=int, default=TRIP_DEADLINE_MS)
     args = parser.parse_args()
     uvloop.run(args.measure(args))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime as dt
+import math
 import ssl
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -12,13 +13,14 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
-from hivewise.api.asker import RETURN_S, Asker
+from hivewise.api.asker import Asker
 from hivewise.api.device import Controls, Erased, Erasure, Failure, Shared, Status, Stored, Switches
 from hivewise.api.errors import BadRequest, HivewiseError, NotAllowed, Unavailable
 from hivewise.api.questions import (
     DEADLINE_MS,
     HOP_LIMIT,
     MARGIN_S,
+    TRIP_DEADLINE_MS,
     Route,
     check_question,
     inside,
@@ -161,15 +163,14 @@ class Client:
         weather: Weather,
         *,
         date: dt.date | None = None,
-        deadline_ms: int = DEADLINE_MS,
+        deadline_ms: int = TRIP_DEADLINE_MS,
         hop_limit: int = HOP_LIMIT,
     ) -> Trip:
         """A route that departs at `time`. If the node is silent, raises `Unavailable` in time."""
         check_question(weather, deadline_ms, hop_limit)
-        # The node keeps a margin of its own, so it is given the deadline less only the way back.
-        node_ms = max(1, round((inside(deadline_ms, self._margin_s + RETURN_S) + MARGIN_S) * 1000))
-        route = Route(list(segments), time, weather, date, min(node_ms, deadline_ms), hop_limit)
-        return await self._call("POST", "trip", Trip, route, inside(deadline_ms, self._margin_s))
+        wait_s = inside(deadline_ms, self._margin_s)
+        route = Route(list(segments), time, weather, date, math.ceil(wait_s * 1000), hop_limit)
+        return await self._call("POST", "trip", Trip, route, wait_s)
 
     async def observe(self, observations: Iterable[Observation | Mapping[str, Any]]) -> Stored:
         """Returns once all are on the disk. Give each an `id`, and a retry is harmless."""

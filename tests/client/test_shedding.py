@@ -37,10 +37,12 @@ def test_a_starved_node_that_fails_is_sent_a_trickle_until_it_recovers():
 
 
 @pytest.mark.parametrize(("lag_s", "share"), [(0.02, 1), (0.0425, 0.5), (0.5, 0.05)])
-def test_the_longer_a_node_waits_for_the_processor_the_less_it_is_sent(lag_s, share):
+def test_the_longer_a_node_waits_for_the_processor_the_less_it_is_sent_for_a_while(lag_s, share):
     throttle = Throttle(Random(1))
-    assert admitted_share(throttle, lambda _: True, lag_s) == pytest.approx(share, abs=0.04)
-    assert throttle.admits(10 + REPORT_HOLDS_S)
+    throttle.starved(0, lag_s)
+    for now, expected in [(0, share), (REPORT_HOLDS_S / 2, (1 + share) / 2), (REPORT_HOLDS_S, 1)]:
+        admitted = sum(throttle.admits(now) for _ in range(4000))
+        assert admitted / 4000 == pytest.approx(expected, abs=0.03)
 
 
 async def test_a_node_that_is_kept_from_running_makes_its_client_refuse_unsent(box):

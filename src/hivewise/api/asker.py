@@ -137,6 +137,7 @@ class Asker:
     def close(self) -> None:
         if self._connecting is not None:
             self._connecting.cancel()
+            self._connecting = None
         if self._connection is not None:
             self._connection.transport.close()
         if self._timer is not None:
@@ -162,14 +163,15 @@ class Asker:
             self._start_connecting()
             return
         asks, self._unsent = self._unsent, []
-        if not self._connection.shares_clock:
-            now = time.monotonic()
-            for ask in asks:
-                ask.left_s, ask.sent = ask.left_s - (now - (ask.sent or now)), None
+        now = time.monotonic()
+        sent = now if self._connection.shares_clock else None
+        for ask in asks:  # time spent here shortens the deadline, but is no lag of the node's
+            ask.left_s -= now - (ask.sent or now)
+            ask.sent = sent
         self._connection.send(asks)
 
     def _start_connecting(self) -> asyncio.Task[None]:
-        if self._connecting is None:
+        if self._connecting is None or self._connecting.done():
             self._connecting = asyncio.create_task(self._connect())
         return self._connecting
 
@@ -194,8 +196,6 @@ class Asker:
             self.failure = error
         else:
             self.failure, self._connection = None, connection
-        finally:
-            self._connecting = None
         if self._connection is None:
             self._reconnect_at = time.monotonic() + RECONNECT_S
             self._give_up()

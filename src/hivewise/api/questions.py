@@ -12,6 +12,8 @@ from hivewise.model.context import WEATHERS, Weather
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
 
 DEADLINE_MS: Final = 400
+TRIP_DEADLINE_MS: Final = 350
+"""A trip waits for its slowest leg, so it often takes all the time that it is given."""
 HOP_LIMIT: Final = 8
 MAX_LEGS: Final = 500
 MARGIN_S: Final = 0.025
@@ -37,7 +39,7 @@ class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time: str
     weather: Weather
     date: dt.date | None = None
-    deadline_ms: int = DEADLINE_MS
+    deadline_ms: int = TRIP_DEADLINE_MS
     hop_limit: int = HOP_LIMIT
 
 

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
+from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT, TRIP_DEADLINE_MS
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
@@ -66,7 +66,7 @@ def trip(
     time: Time,
     weather: Weather,
     date: Date = None,
-    deadline_ms: Deadline = DEADLINE_MS,
+    deadline_ms: Deadline = TRIP_DEADLINE_MS,
     hop_limit: HopLimit = HOP_LIMIT,
     as_json: JsonOption = False,
     config: ConfigOption = None,

@@ -172,7 +172,7 @@ class AskStream(stream.Frames[stream.Ask]):
                 waited_s = 0.0 if ask.sent is None else max(0.0, now - ask.sent)
                 left_s = min(MAX_DEADLINE_S, ask.left_s)
                 desk.ask(ask.id, context, left_s, ask.hop_limit, ask.explain, self._reply, waited_s)
-            if desk.driver.usual_lag_s > EASE_FROM_S and not self._unsent:
+            if desk.driver.agenda.lag_s > EASE_FROM_S and not self._unsent:
                 desk.driver.after_turn.append(self._flush)  # the client must hear that at once
 
     def _check(self, ask: stream.Ask) -> Context:
@@ -188,7 +188,7 @@ class AskStream(stream.Frames[stream.Ask]):
 
     def _flush(self) -> None:
         replies, self._unsent = self._unsent, []
-        lag_s = self._desk.driver.usual_lag_s
+        lag_s = self._desk.driver.agenda.lag_s
         self.send([lag_s, *replies] if lag_s > STARVED_S else replies)
 
     def pause_writing(self) -> None:

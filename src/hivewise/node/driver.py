@@ -59,8 +59,6 @@ class Driver:
         self.agenda = Agenda(clock())
         self.router: Router | None = None
         self.counters: Counter[str] = Counter(send_errors=0, receive_errors=0)
-        self.usual_lag_s = 0.0
-        """How long input has waited for the processor, over the last few turns."""
         self.after_turn: list[Callable[[], None]] = []
         """Each is called once, when the current turn ends."""
         self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
@@ -90,8 +88,7 @@ class Driver:
 
     def behind(self, lag_s: float) -> None:
         """The rest of this turn's input has waited this long."""
-        self.usual_lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.usual_lag_s) / 4
-        self.agenda.lag_s = self.usual_lag_s
+        self.agenda.lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.agenda.lag_s) / 4
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
             self.router.behind(lag_s)

@@ -28,7 +28,7 @@ class _Metrics(Collector):
         for name, meaning, value in (
             ("ready", "1 once joined, with this device's offers delivered.", status.ready),
             ("neighbours", "Linked peers.", len(status.neighbours)),
-            ("lag_seconds", "Input's wait for the processor.", device.driver.usual_lag_s),
+            ("lag_seconds", "Input's wait for the processor.", device.driver.agenda.lag_s),
             ("observations", "Observations on the disk.", status.observations),
             ("contexts", "Contexts that this device publishes.", status.contexts),
             (

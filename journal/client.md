@@ -1,0 +1,72 @@
+# The client and its node
+
+The figures here come from one-off experiments during the design, on a 32-core AMD EPYC that other
+work shared, with `rush-hour` and city links. Current figures are in `docs/`.
+
+## The problem
+
+The app must get one reply inside its deadline even when its node is dead or paused, so the last
+timer has to live in the app's process. The same client carries the lab's load, 40,000 questions a
+second to 1,000 processes, so its cost and the node's decide what the machine can show.
+
+## How questions travel
+
+| Option | For | Against |
+| --- | --- | --- |
+| An HTTP request each | Needed anyway, for curl | A task, a parse and a busy connection for each question; the node cannot tell how long one has waited |
+| A WebSocket | Standard | A task wakes for each message, and framing is in the way of sending once a turn |
+| **An upgrade to length-prefixed MessagePack** | One port and one token; a read and a write for a whole batch; each question carries its send time | A format of our own, 80 lines |
+
+Only the last was built and measured. A load generator spends about 100 µs on a question, its own
+records included.
+
+The guess was that system calls would dominate a phone's cost. They do not. `strace` shows three or
+four for each wake-up, and `perf` puts 23% of the time in the kernel and 60% in the interpreter. A
+wake-up costs about 200 µs, and a question takes nearly four of them, with no function standing out.
+The likely cause is that a process that wakes 100 times a second, among 1,000 others, finds nothing in
+the caches. So shaving code buys little, and waking less buys much: a phone that waits for the
+processor handles several packets at once, and gets cheaper as the load grows. That works only if the
+hubs do not wait in the same queue, which is why the lab runs phones at a lower priority.
+
+## Shedding load
+
+With 1,000 nodes confined to 4 cores, the cluster holds about 4,000 questions a second. A surge
+offers 11,000 to 12,000 for 10 s. Each row is one run.
+
+| Who sheds, and on what sign | Good answers a second in the surge | Afterwards |
+| --- | --- | --- |
+| The node refuses questions that have waited half their time (96 nodes on one core) | under 70 | No recovery in 7 s |
+| The client too, after slow replies | under 100 by the fourth second | No recovery in 7 s |
+| The client, in proportion to the lag that the node reports; a starved node suspects nobody | 2,200 | Normal in 3 s |
+| The same, and a starved node dials no shortcuts | 3,100, swinging from 1,400 to 4,400 | Normal in 3 s |
+| **The same with paced dials, and a report fades instead of ending** | 4,400, and 3,300 in the worst second | Normal in 3 s |
+
+Refusing in the node fails because the wake-up is the cost. Shedding after slow replies fails because
+it comes too late: by then starved nodes suspect their hubs, probe them and redial, and that upkeep
+alone fills the cores, with under 800 questions a second still let in. Lag is the earliest sign, and
+the node knows it exactly, from the kernel's stamp on a packet and the client's stamp on a question.
+
+Slow replies still count, for hubs that starve before their phones do, but only while the node
+reports some lag. Otherwise a dead hub would make a client refuse questions bound for live ones.
+
+## Trips
+
+A leg's hour depends on the answers before it, and asking in turn would take a round trip a leg. So
+all legs go out at once, each for the hour that free-flow speed would reach and for the hour that 2.5
+times as long would. A second round is needed only outside that range.
+
+A trip waits for its slowest leg, so the p99 of 60 legs is about the p99.98 of one. With a 400 ms
+deadline at 20,000 questions a second, that p99 was 372 ms, and 2 trips in 400 came back too late for
+the client's timer. Hence a default of 350 ms, and a wider margin between the node's timer and the
+client's. A leg that is cut short is filled and counted like any other refusal.
+
+The interval treats the sum as log-normal, with one correlation between any two legs. It was chosen
+on seeds 1 to 3 and the Aarhus data, and `docs/api.md` reports other seeds.
+
+| Correlation | 60 generated legs, clear | 10 Aarhus legs |
+| --- | --- | --- |
+| 0: independent | 30 to 33% | 69% |
+| 0.1 | 65 to 68% | 79% |
+| **0.2** | 79 to 82% | 84% |
+| 0.3 | 87 to 88% | 88% |
+| 1: add the legs' bounds | 98 to 99% | 95% |
