@@ -110,7 +110,7 @@ class Crowd(Hooks):
         return asked, self.waits_s, self.packets
 
     def judge(self, context, due, outcome):
-        """Right is the very estimate of an expert within 10% of the best, unlabelled and in time."""
+        """Right is the very estimate of an expert within 10% of the best, vouched for in time."""
         self.ended += 1
         answer, known, wait_s = outcome.answer, self.knowledge[context], clock() - due
         if (

@@ -6,6 +6,8 @@ acknowledgements. It is resent on its own link only, whose other end recognises 
 
 from typing import Final
 
+import msgspec
+
 from hivewise.routing.messages import Ask, Query
 from hivewise.routing.neighbour import Neighbour
 
@@ -23,6 +25,13 @@ def spare_ms(to: Neighbour, left_s: float) -> int:
     """How long a neighbour may take if its reply is to be back in time. Negative if too late."""
     rtt_s = to.rtt_s
     return int((left_s - 0.8 * (rtt_s if rtt_s < _TRUSTED_RTT_S else _TRUSTED_RTT_S)) * 1000)
+
+
+class SentReply(msgspec.Struct, gc=False):
+    """Kept for repeats. A hub holds a hundred thousand, which the collector must not walk."""
+
+    to: str
+    body: bytes
 
 
 class Call:

@@ -26,10 +26,11 @@ def untried(
     have: int,
     now: float,
 ) -> list[Candidate]:
-    """Those who could improve on `have`, best first. The unreliable count only as a last resort."""
-    trusted, distrusted = [], []
+    """The best who could improve on `have`, best first. The unreliable are only a last resort."""
+    trusted: list[Candidate] = []
+    distrusted: list[Candidate] = []
     for confidence, name in row:
-        if confidence <= have:
+        if confidence <= have or (trusted and confidence < trusted[0][0] * _SPREAD_UNDER_LOAD):
             break
         expert = neighbours.get(name)
         if expert is None or expert.suspect_since is not None or name in visited:

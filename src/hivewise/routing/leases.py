@@ -1,6 +1,8 @@
 """Answers that this node may repeat for a moment, with their original tags and label."""
 
-from typing import Final, NamedTuple
+from typing import Final
+
+import msgspec
 
 from hivewise.model.context import Context
 from hivewise.routing.interface import Answer, Reason
@@ -10,7 +12,7 @@ from hivewise.routing.search import Search
 _DEGRADED_SHARE: Final = 0.25
 
 
-class Lease(NamedTuple):
+class Lease(msgspec.Struct, gc=False):
     until: float
     born_at: float
     answer: Answer | None
@@ -29,7 +31,7 @@ class Leases:
             self.void_stale()
         held = self.held
         lease = held.new.get(context) or held.old.get(context)
-        return lease if lease is not None and now < lease[0] else None
+        return lease if lease is not None and now < lease.until else None
 
     def void_stale(self) -> None:
         for context in self._stale:

@@ -18,7 +18,7 @@ from typing import Final
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
 from hivewise.routing import choice
-from hivewise.routing.call import MAX_TRIES, SLOW_S, Call, spare_ms
+from hivewise.routing.call import MAX_TRIES, SLOW_S, Call, SentReply, spare_ms
 from hivewise.routing.far import FarTable
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Answer, Host, Outcome, Reason
 from hivewise.routing.keeper import Keeper, close_enough
@@ -49,7 +49,7 @@ class Queries:
         self._load = load
         self.leases = Leases(host.settings.lease_s, keeper.stale)
         self.pending: dict[int, Search] = {}
-        self.replied: Recent[tuple[Neighbour, bytes]] = Recent()
+        self.replied: Recent[SentReply] = Recent()
         self.counts: defaultdict[str, int] = defaultdict(int)
         self.lag_s = 0.0
         self.busy_zone: int | None = None
@@ -86,9 +86,8 @@ class Queries:
         lease = self.leases.get(context, now)
         if lease is not None and not query.explain:
             self.counts["repeated"] += 1
-            _, born_at, answer, reason, nearby = lease
-            age_ms = int((now - born_at) * 1000) or 1
-            reply = Reply(query.id, self._load.percent, answer, reason, age_ms, nearby=nearby)
+            age_ms, load = int((now - lease.born_at) * 1000) or 1, self._load.percent
+            reply = Reply(query.id, load, lease.answer, lease.reason, age_ms, nearby=lease.nearby)
             self._reply(sender, reply)
         elif zone is None:
             self._reply(sender, Reply(query.id, self._load.percent, None, "no_route"))
@@ -135,8 +134,8 @@ class Queries:
         if self.lag_s > STALE_S:
             return False
         replied = self.replied.new.get(query_id) or self.replied.old.get(query_id)
-        if replied is not None and replied[0] is sender:
-            sender.recast(replied[1])
+        if replied is not None and replied.to == sender.name:
+            sender.recast(replied.body)
             return False
         search = self.pending.get(query_id)
         if search is not None and search.origin is sender:
@@ -152,7 +151,7 @@ class Queries:
         return served
 
     def _reply(self, to: Neighbour, reply: Reply) -> None:
-        self.replied.new[reply.id] = to, to.cast(reply)
+        self.replied.new[reply.id] = SentReply(to.name, to.cast(reply))
 
     def _own_answer(self, context: Context) -> Answer | None:
         estimate = self._model.estimates.get(context)
@@ -209,10 +208,11 @@ class Queries:
         self._arm(search)
 
     def _arm(self, search: Search) -> None:
-        when = search.ends_at
+        """Resends allow for this node's lag, since the reply may be waiting in its own socket."""
+        when, lag_s = search.ends_at, self._agenda.lag_s
         for call in search.calls:
-            if call.resend_at < when:
-                when = call.resend_at
+            if call.resend_at + lag_s < when:
+                when = call.resend_at + lag_s
         cancel(search.timer)
         search.timer = self._agenda.at(when, partial(self._on_timer, search))
 
@@ -348,7 +348,11 @@ class Queries:
             search.why = "busy"
         elif delivered < call.promised:
             self._keeper.near.lower(expert.name, search.target, call.promised, delivered)
-        self._consult(search)
+        row = self._keeper.near.rows.get(search.target)
+        if row and not search.calls and close_enough(search.have, row[0][0]):
+            self._conclude(search)
+        else:
+            self._consult(search)
 
     def _on_timer(self, search: Search) -> None:
         now = self._agenda.now
