@@ -51,6 +51,7 @@ _GUESS: Final = (
     "shipped no-guess three-links no-guess+three-links no-guess+three-links+wrong-tables "
     "no-guess+three-links+no-feedback no-guess+three-links+wrong-tables+no-feedback"
 )
+_THIN: Final = " ".join(f"{name}+thin-hubs" for name in _GUESS.split() if "three-links" in name)
 _LEARNING: Final = "shipped no-feedback no-summaries frozen"
 _LEASES: Final = "shipped lease-500 lease-250 lease-0"
 _CROWD: Final = "no-merging no-gathering no-spill lease-0+no-gathering lease-0+no-merging"
@@ -60,6 +61,7 @@ _KEEPERS: Final = "shipped keepers-2 keepers-4"
 
 STUDIES: Final = {
     "guess": [Case("rush-hour", 5000, 30, _GUESS, fog) for fog in (20, 200, 500)],
+    "thin-hubs": [Case("rush-hour", 5000, 30, _THIN, 300)],
     "storm": [Case("storm", 2000, 300, _LEARNING), Case("storm", 20_000, 40, _LEARNING)],
     "sick-hubs": [Case("rush-hour", 5000, 45, "sick-hubs sick-hubs+no-feedback")],
     "leases": [

@@ -4,12 +4,12 @@ A patch holds for its whole process, so every run needs a fresh one. Real nodes 
 """
 
 from collections import Counter
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 from hivewise.model import citymap
-from hivewise.routing import choice, joining, line, near, neighbour
+from hivewise.routing import choice, gossip, joining, line, near, neighbour
 from hivewise.routing.call import Call, spare_ms
 from hivewise.routing.far import FarTable
 from hivewise.routing.hub import Hub
@@ -26,6 +26,7 @@ Patch = tuple[object, str, object]
 
 _keeper, _relay, _guess, _begin = FarTable.keeper, FarTable.relay, FarTable.guess, Hub.begin
 _on_timer, _heard_hub, _feedback = Queries._on_timer, Queries._heard_hub, Neighbour.feedback
+_take = Keeper._take
 
 
 class Variant(NamedTuple):
@@ -91,6 +92,11 @@ def _begin_at_home(hub: Hub, place: int, width: int = 0) -> None:
     _begin(hub, place, width)
 
 
+def _take_own(keeper: Keeper, name: str, offers: Iterable[tuple[int, int]]) -> None:
+    if name == keeper._name:
+        _take(keeper, name, offers)
+
+
 def _set(*patches: Patch) -> Variant:
     return Variant(patches)
 
@@ -100,7 +106,6 @@ _NO_FEEDBACK: Final = (
     (FarTable, "feedback", _nothing),
     (NearTable, "lower", _nothing),
 )
-_NO_OFFERS: Final = ((Keeper, "on_offers", _nothing),)
 
 VARIANTS: Final[dict[str, Variant]] = {
     "shipped": Variant(),
@@ -112,9 +117,10 @@ VARIANTS: Final[dict[str, Variant]] = {
         (FarTable, "keeper", lambda far, c, zone, seen: _keeper(far, c, zone, _barred(far, seen))),
         (FarTable, "relay", lambda far, zone, seen: _relay(far, zone, _barred(far, seen))),
     ),
+    "thin-hubs": _set((gossip, "FAR_PER_OCTAVE", 1)),
     "no-feedback": Variant(_NO_FEEDBACK),
     "sick-hubs": Variant(sick=True),
-    "no-summaries": Variant(later=_NO_OFFERS),
+    "no-summaries": Variant(later=((Keeper, "_take", _take_own),)),
     "frozen": Variant(
         later=(*_NO_FEEDBACK, (NearTable, "offer", _nothing), (NearTable, "part", _nothing))
     ),

@@ -37,10 +37,10 @@ def test_every_study_names_known_variants():
     assert names == VARIANTS.keys()
 
 
-def test_frozen_tables_miss_the_storm_s_new_experts():
-    runs = "[Run('storm', 100, 6, 4, variant, 1, 30) for variant in ('shipped', 'frozen')]"
+def test_tables_without_summaries_miss_the_storm_s_new_experts():
+    runs = "[Run('storm', 100, 6, 4, variant, 1, 30) for variant in ('shipped', 'no-summaries')]"
     script = f"from bench.ablations import Run, measure_all; measure_all({runs}, 1, 1)"
     root = Path(__file__).parents[2]
     printed = subprocess.check_output([sys.executable, "-c", script], cwd=root, text=True)
-    shipped, frozen = (json.loads(line)["good"] for line in printed.splitlines())
-    assert frozen < shipped - 0.05
+    shipped, deaf = (json.loads(line)["good"] for line in printed.splitlines())
+    assert deaf < shipped - 0.05
