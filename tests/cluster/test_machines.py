@@ -1,10 +1,13 @@
 """One world over several machines, here as addresses on loopback."""
 
 import json
+import os
+import signal
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -35,8 +38,20 @@ def with_observations_everywhere(world):
     return replace(world, observations=Observations.join([world.observations, extra]))
 
 
+def family(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(child) for path in lists for child in path.read_text().split()]
+    return [pid, *(member for child in children for member in family(child))]
+
+
+def signal_each(pids, signum):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signum)
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere loopback has one address")
-def test_a_run_survives_one_machine_restarting_and_another_being_lost(tmp_path):
+def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     world, plan, run = tmp_path / "world", tmp_path / "plan", tmp_path / "run"
     small_world(world, seconds=13, events=CUT, alter=with_observations_everywhere)
     with ExitStack() as stack:
@@ -53,15 +68,21 @@ def test_a_run_survives_one_machine_restarting_and_another_being_lost(tmp_path):
             )
             return stack.enter_context(background(*arguments, home=tmp_path))
 
-        restarted, steady, lost = map(part, range(3))
+        restarted, frozen, lost = map(part, range(3))
         eventually(lambda: time.time() > zero + 2.5)
         restarted.kill()
         restarted.wait()
         restarted = part(0)
+        eventually(lambda: time.time() > zero + 8.5)
+        pids, paused = family(frozen.pid), time.time()
+        signal_each(pids, signal.SIGSTOP)
+        eventually(lambda: time.time() > paused + 1)
+        signal_each(pids, signal.SIGCONT)
+        faults = f"unix_s,action,devices\n{paused},pause,@1\n{time.time()},resume,@1\n"
         eventually(lambda: time.time() > zero + 10)
         lost.kill()
-        (tmp_path / "faults.csv").write_text(f"unix_s,action,devices\n{time.time()},kill,@2\n")
-        assert (restarted.wait(), steady.wait()) == (0, 0)
+        (tmp_path / "faults.csv").write_text(f"{faults}{time.time()},kill,@2\n")
+        assert (restarted.wait(), frozen.wait()) == (0, 0)
 
     options = "--plan", plan, "--out", run, "--faults", tmp_path / "faults.csv"
     merged = hivewise("lab", "merge", world, tmp_path / "parts", *options)
@@ -71,14 +92,18 @@ def test_a_run_survives_one_machine_restarting_and_another_being_lost(tmp_path):
     assert report["good_share"] > 0.5
 
     first, last = planned.devices_of(0), planned.devices_of(2)
-    came_back, gone = report["run"]["outages"]
+    came_back, gone, asleep = report["run"]["outages"]
     assert (came_back["devices"], gone["devices"]) == (first, last)
     assert came_back["to_s"] < gone["to_s"] == report["run"]["end_s"]
     events = [(e["action"], e["devices"].split()) for e in rows(run / "events.csv")]
     assert [action for action, _ in events if action != "ready"] == [
-        *("partition", "heal", "kill", "start", "kill")
+        *("partition", "heal", "kill", "start", "pause", "resume", "kill")
     ]
     assert sorted(names[0] for action, names in events if action == "ready") == sorted(first)
+    askers = [question["device"] for question in rows(world / "questions.csv")]
+    woke = [r for r in rows(run / "replies.csv") if askers[int(r["question"])] in asleep["devices"]]
+    assert woke
+    assert not [r for r in woke if asleep["from_s"] <= float(r["replied_s"]) <= asleep["to_s"]]
     acknowledged = {a["id"] for a in rows(run / "acks.csv") if a["device"] in first}
     assert set() < acknowledged <= {row["id"] for row in rows(run / "disks.csv")}
 

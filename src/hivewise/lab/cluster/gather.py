@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Final, NamedTuple, get_args
 
 import msgspec
+import numpy as np
+import polars as pl
 
 from hivewise.api.questions import DEADLINE_MS
 from hivewise.files.table import FileError, number, read_table
@@ -17,7 +19,7 @@ from hivewise.lab.cluster.part import PULSE_FILE, PULSE_S, Pulse
 from hivewise.lab.cluster.plan import Plan, read_plan
 from hivewise.lab.merge import merge
 from hivewise.lab.records import PARTS, NodeRow, Outage, RunInfo, RunLog
-from hivewise.lab.world import Action, read_world
+from hivewise.lab.world import Action, World, read_world
 
 SAME_EVENT_S: Final = 1.0
 """Every machine records each partition and heal. Rows this close together are one event."""
@@ -44,11 +46,13 @@ def gather(
     refuse_if_used(out)
     lives = _find_lives(parts)
     zero = lives[0].pulse.zero_unix_s
-    played_s = read_world(world_dir).duration_s + DEADLINE_MS / 1000
+    world = read_world(world_dir)
+    played_s = world.duration_s + DEADLINE_MS / 1000
     end_s = max(life.pulse.alive_s for life in lives)
     outside = list(_read_faults(faults, plan, zero)) if faults else []
     events = outside + _events(lives)
-    outages = []
+    outages: list[Outage] = []
+    freezes: list[Outage] = []
     for machine in range(len(plan.hosts)):
         names = plan.devices_of(machine)
         told = [row for row in outside if set(names) <= set(row.devices)]
@@ -57,7 +61,8 @@ def gather(
             outages.append(Outage(names, max(lost_s - FLUSH_S - PULSE_S, 0.0), min(back_s, end_s)))
             if not any(row.action == "kill" and lost_s - 1 <= row.at_s <= back_s for row in told):
                 events.append(_Row(max(lost_s + PULSE_S, 0.0), "kill", names))
-        outages += _freezes(names, told, end_s)
+        freezes += _freezes(names, told, end_s)
+    outages += freezes
 
     with closing(RunLog(out)) as log:
         for row in sorted(events):
@@ -75,6 +80,8 @@ def gather(
         )
         log.info(info)
     merge(out, zero)
+    if freezes:
+        _drop_frozen_replies(out / "replies.csv", world, freezes)
     return outages
 
 
@@ -111,6 +118,18 @@ def _freezes(names: list[str], told: Sequence[_Row], end_s: float) -> Iterator[O
     for pause in (row for row in told if row.action == "pause"):
         resumes = [row.at_s for row in told if row.action == "resume" and row.at_s > pause.at_s]
         yield Outage(names, pause.at_s, min(min(resumes, default=inf) + CATCH_UP_S, end_s))
+
+
+def _drop_frozen_replies(path: Path, world: World, freezes: Sequence[Outage]) -> None:
+    """Apps that wake refuse all that fell due meanwhile, which would read as late replies."""
+    replies = pl.read_csv(path, infer_schema=False)
+    askers = world.questions.device[replies["question"].cast(pl.Int64).to_numpy()]
+    at_s = replies["replied_s"].cast(pl.Float64).to_numpy()
+    frozen = np.zeros(len(replies), bool)
+    for freeze in freezes:
+        there = np.isin(askers, [world.index_of[name] for name in freeze.devices])
+        frozen |= there & (freeze.from_s <= at_s) & (at_s <= freeze.to_s)
+    replies.filter(~frozen).write_csv(path)
 
 
 def _read_faults(path: Path, plan: Plan, zero: float) -> Iterator[_Row]:
