@@ -48,7 +48,7 @@ devices instead.
 ## Size
 
 At about 1,200 observations a device, 100,000 devices would hold 120 million. Thinning history at
-every size would make the 1,000-device worlds poorer, so only cities past 40 million rows are
+every size would make the 1,000-device worlds poorer, so only cities past 400 million rows are
 thinned. A phone there knows fewer contexts than one in a small city, and a comparison of tables
 across sizes must allow for that.
 

@@ -1,6 +1,8 @@
 """How hubs find each other, watch each other, and tell their phones what they see."""
 
+from bisect import bisect_left
 from math import inf
+from operator import attrgetter
 from typing import Final
 
 from hivewise.routing import line
@@ -13,6 +15,8 @@ from hivewise.routing.overlay import Overlay
 
 FAR_PER_OCTAVE: Final = 6
 _MANY_LINKS: Final = 64
+_AROUND: Final = 12
+_PLACE: Final = attrgetter("place")
 _TRIAL_S: Final = 5.0
 """A newcomer needs its first links for this long, to find its place and offer what it knows."""
 _SLOWEST_SWAP_S: Final = 30.0
@@ -29,6 +33,8 @@ class Gossip:
         self.wanted: dict[str, Card] = {}
         self._close: dict[str, Card] = {}
         self._adjacent: list[Neighbour] = []
+        self._ring: list[Card] = []
+        """The linked hubs by place, as of the last tick."""
         self._news: dict[str, float] = {}
         """Hubs that have come to share this one's zones, and when to tell its phones."""
         self._view: object = None
@@ -96,15 +102,24 @@ class Gossip:
         if overlay.card is None:
             return
         drawn = self._random.sample(list(overlay.hubs.values()), min(len(overlay.hubs), 3))
-        hubs = overlay.fellows() + [hub.card for hub in drawn if hub.card and not hub.absent(now)]
+        hubs = overlay.fellows()[-_MANY_LINKS:]
+        hubs += [hub.card for hub in drawn if hub.card and not hub.absent(now)]
         if theirs is None:
             chosen = {hub.name: hub for hub in hubs if self._worth_telling(hub)}
         else:
-            others = [hub for hub in overlay.present_cards() if hub.name != theirs.name]
+            others = [hub for hub in self._around(theirs.place) if hub.name != theirs.name]
             chosen = line.close_hubs(theirs, others) | {hub.name: hub for hub in hubs}
             chosen.pop(theirs.name, None)
         if chosen:
             neighbour.send(Cards(list(chosen.values())))
+
+    def _around(self, place: int) -> list[Card]:
+        """A seed links to every newcomer, so it cannot go over all its hubs for each of them."""
+        ring = self._ring
+        if len(ring) <= _MANY_LINKS:
+            return self._overlay.present_cards()
+        middle = bisect_left(ring, place, key=_PLACE)
+        return [ring[i % len(ring)] for i in range(middle - _AROUND, middle + _AROUND)]
 
     def _worth_telling(self, hub: Card) -> bool:
         return not hub.retiring and self._news.get(hub.name, -inf) <= self._agenda.now
@@ -115,11 +130,15 @@ class Gossip:
         due = [hubs[name].card for name, at in self._news.items() if at <= now and name in hubs]
         self._news = {name: at for name, at in self._news.items() if at > now}
         if cards := [card for card in due if card and not card.retiring]:
-            self._overlay.broadcast(Cards(cards))
+            news, few = Cards(cards[:_MANY_LINKS]), len(hubs) <= _MANY_LINKS
+            for name, neighbour in self._overlay.neighbours.items():
+                if few or neighbour.card is None or name in self._near.held:
+                    neighbour.send(news)
 
     def _choose_links(self, card: Card) -> None:
         overlay = self._overlay
         linked = overlay.present_cards()
+        self._ring = sorted(linked, key=_PLACE)
         # Seeds go last, or the hubs that everyone meets first would keep a link to everyone.
         hubs = sorted(linked, key=lambda hub: hub.address in overlay.settings.seeds)
         hubs += [heard for heard, _, _ in reversed(overlay.heard.values())]

@@ -5,6 +5,7 @@ offers. It shrinks late, so that whoever takes over has someone to catch up from
 """
 
 from heapq import nlargest
+from itertools import islice
 from math import inf
 from typing import Final
 
@@ -28,6 +29,8 @@ _UNDERUSED: Final = 0.15
 _STEP_DOWN_S: Final = 20.0
 _HOPE_S: Final = 40.0
 _MAX_KEEPERS: Final = 12
+_CROWD: Final = 40
+"""A hub that shares zones with more than this stops lingering, or every newcomer would dial it."""
 _WHOLE_VIEW: Final = 64
 """With more hubs than this in view, there are probably others out of it."""
 
@@ -41,7 +44,7 @@ class Hub:
         self._target = self._claimed = self._served = NOWHERE
         self._slice: Reach | None = None
         self._since = self._changed_at = self._calm_at = self._needed_at = self._recruit_at = -inf
-        self._widened_at = -inf
+        self._widened_at = self._uncrowded_at = -inf
         self._met_fog = False
         self._view: tuple[int, int] | None = None
         self._given: list[tuple[int, float]] = []
@@ -91,7 +94,9 @@ class Hub:
             self._aim(self._slice or line.fair_reach(card, overlay.present_cards()))
         if now - self._changed_at > SETTLE_S:
             self._served = self._target
-        if now - self._changed_at > LINGER_S:
+        if self._claimed == self._target or len(overlay.fellows()) <= _CROWD:
+            self._uncrowded_at = now
+        if now - self._changed_at > LINGER_S or now - self._uncrowded_at > SETTLE_S:
             self._claimed = self._target
         self._declare(card)
         if overlay.card is not None and now >= self._recruit_at:
@@ -103,10 +108,12 @@ class Hub:
         if card is None:
             return
         self._given = [given for given in self._given[-_WHOLE_VIEW:] if now - given[1] < 5.0]
-        places = [hub.place for hub in (card, *self._overlay.present_cards()) if hub.role == "fog"]
-        places += [place for place, _ in self._given if place not in places]
+        hubs = islice(self._overlay.hubs.values(), 4 * _WHOLE_VIEW)
+        cards = [card, *(hub.card for hub in hubs if hub.card and not hub.absent(now))]
+        places = {hub.place for hub in cards if hub.role == "fog"}
+        places.update(place for place, _ in self._given)
         if 0 < len(places) < _WHOLE_VIEW:
-            place = self._jitter(line.emptiest_place(places))
+            place = self._jitter(line.emptiest_place(list(places)))
         else:
             place = self._random.randrange(LINE)
         self._given.append((place, now))

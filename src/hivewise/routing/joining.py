@@ -19,6 +19,7 @@ FEW_HUBS: Final = 32
 """If the line has fewer members than this, a link to each is cheaper than going by way of one."""
 MAX_ASKING_LINKS: Final = 96
 """The same for a node that asks often. Among more hubs, its shortcuts would rarely be used."""
+_FAIR_SAMPLE: Final = 5
 _DIALS_AT_ONCE: Final = 2
 _VOLUNTEER_S: Final = 0.6
 _PATIENCE_S: Final = 4.0
@@ -43,7 +44,7 @@ class Joining:
         self._apply_at = -inf
         self._rescued_at = -inf
         self._city, self._finder = host.city, finder
-        self._home_at = -inf
+        self._home_at = self._many_until = -inf
         self.lacks_links = self.links_to_all = False
 
     def memory(self) -> bytes:
@@ -81,8 +82,10 @@ class Joining:
         heard = [card for card, _, _ in reversed(overlay.heard.values())]
         members = [line.width(hub.serves, self._city) for hub in hubs if hub.role != "helper"]
         few = line.KEEPERS * LINE * len(members) < FEW_HUBS * sum(members)
-        within_reach = line.KEEPERS * LINE * len(members) <= MAX_ASKING_LINKS * sum(members)
-        self.links_to_all = few or (asking and within_reach)
+        many = line.KEEPERS * LINE * len(members) > MAX_ASKING_LINKS * sum(members)
+        if asking and many and len(members) >= _FAIR_SAMPLE:
+            self._many_until = self._agenda.now + 300.0  # or two wide home hubs would mislead again
+        self.links_to_all = few or (asking and not many and self._agenda.now > self._many_until)
         if self.links_to_all:
             if not asking:
                 hubs = [hub for hub in hubs if hub.role != "helper"]

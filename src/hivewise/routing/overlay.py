@@ -58,7 +58,9 @@ class Overlay:
         self.changes = 0
         """Counts changes to the linked hubs, so that others can tell when to think again."""
         self.leaving = False
-        self._fellows: tuple[int, list[Neighbour]] = -1, []
+        self._shared = NOTHING
+        self._fellows: dict[str, Neighbour] = {}
+        """The hubs whose spans overlap `_shared`."""
         self._dial_after: dict[Address, float] = {}
         self._link_budget = 1024 + 8 * host.settings.capacity
 
@@ -81,12 +83,15 @@ class Overlay:
 
     def fellows(self) -> list[Card]:
         """The hubs present that keep some zone with this one."""
-        if self._fellows[0] != self.changes:
-            span = self.card.span if self.card else NOTHING
-            hubs = [hub for hub in self.hubs.values() if hub.card and overlap(hub.card.span, span)]
-            self._fellows = self.changes, hubs
-        now = self.agenda.now
-        return [hub.card for hub in self._fellows[1] if hub.card and not hub.absent(now)]
+        now, span = self.agenda.now, self.card.span if self.card else NOTHING
+        if span != self._shared:
+            self._shared = span
+            self._fellows = {
+                name: hub
+                for name, hub in self.hubs.items()
+                if hub.card and overlap(hub.card.span, span)
+            }
+        return [hub.card for hub in self._fellows.values() if hub.card and not hub.absent(now)]
 
     def stranded(self) -> bool:
         now = self.agenda.now
@@ -185,6 +190,10 @@ class Overlay:
             self.hubs.pop(neighbour.name, None)
         else:
             self.hubs[neighbour.name] = neighbour
+        if card is not None and overlap(card.span, self._shared):
+            self._fellows[neighbour.name] = neighbour
+        else:
+            self._fellows.pop(neighbour.name, None)
         if not neighbour.greeted:
             neighbour.greeted = True
             self._events.greeted(neighbour)
@@ -276,6 +285,7 @@ class Overlay:
 
     def _forget(self, neighbour: Neighbour, cleanly: bool) -> None:
         self.suspects.pop(neighbour.name, None)
+        self._fellows.pop(neighbour.name, None)
         if self.hubs.pop(neighbour.name, None) is not None:
             self.changes += 1
         self._events.parted(neighbour, cleanly)

@@ -18,8 +18,8 @@ TODAY: Final = np.datetime64("2027-01-04")
 """A Monday. Days are counted back from it."""
 CLEAR: Final = WEATHERS.index("clear")
 RAIN: Final = WEATHERS.index("rain")
-MAX_HISTORY_ROWS: Final = 40_000_000
-"""Past this, from about 35,000 devices, every habit is thinned alike to fit memory."""
+MAX_HISTORY_ROWS: Final = 400_000_000
+"""Past this, from about 280,000 devices, every habit is thinned alike to fit 40 GiB."""
 
 _DAYS_AGO: Final = np.arange(7 * HISTORY_WEEKS + 1)
 _IS_WEEKEND: Final = ~np.is_busday(TODAY - _DAYS_AGO)

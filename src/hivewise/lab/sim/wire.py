@@ -14,7 +14,7 @@ from hivewise.links.handshake import RESEND_S
 from hivewise.links.session import HEADER, WINDOW
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD, Address, Listener, Receiver
 
-_OVERHEAD_BYTES: Final = HEADER.size + 16  # and the tag
+OVERHEAD_BYTES: Final = HEADER.size + 16  # and the tag
 _WINDOW_MASK: Final = (1 << WINDOW) - 1
 
 # Data packets are numbered from 1, which leaves the negative numbers for the handshake.
@@ -63,7 +63,7 @@ class SimSession:
         wire = self._wire
         if self._id in wire.sessions:
             self._sent += 1
-            payload, size = bytes(payload), size + _OVERHEAD_BYTES
+            payload, size = bytes(payload), size + OVERHEAD_BYTES
             wire.medium.send(wire.station, self.address, self._their_id, self._sent, payload, size)
 
     def close(self) -> None:
