@@ -19,6 +19,7 @@ from typing import Final
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import MAX_PACKET, Address
 from hivewise.node.hooks import Carry, Hooks
+from hivewise.node.pacer import Pacer
 from hivewise.routing.interface import Router
 
 BATCH: Final = 128
@@ -62,6 +63,7 @@ class Driver:
         self.after_turn: list[Callable[[], None]] = []
         """Each is called once, when the current turn ends."""
         self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
+        self.pacer: Pacer | None = None
         self._socket = sock
         self._loop = asyncio.get_running_loop()
         self._to_wire: Carry | None = None
@@ -88,7 +90,8 @@ class Driver:
 
     def behind(self, lag_s: float) -> None:
         """The rest of this turn's input has waited this long."""
-        self.agenda.lag_s += (min(lag_s, _MAX_SAMPLE_S) - self.agenda.lag_s) / 4
+        unwilled_s = lag_s if self.pacer is None else max(lag_s - self.pacer.nap_s, 0.0)
+        self.agenda.lag_s += (min(unwilled_s, _MAX_SAMPLE_S) - self.agenda.lag_s) / 4
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
             self.router.behind(lag_s)
@@ -114,6 +117,8 @@ class Driver:
             while self.after_turn:
                 self.after_turn.pop()()
             self._arm()
+            if self.pacer is not None:
+                self.pacer.turn_ended(self.agenda.now, self.agenda.lag_s)
 
     def _send(self, data: bytes, address: Address) -> None:
         try:
@@ -129,6 +134,8 @@ class Driver:
         elif self._to_wire is not None:
             if self._lag_s is None:  # a turn's first packet is the one that has waited longest
                 self.behind(max(0.0, time.time() - arrived))
+            if self.pacer is not None:
+                self.pacer.packets += 1
             self._to_wire(data, address)
 
     def _read(self) -> None:

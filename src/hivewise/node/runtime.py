@@ -23,6 +23,7 @@ from hivewise.node.driver import open_socket
 from hivewise.node.folder import Folder, replace
 from hivewise.node.hooks import Hooks
 from hivewise.node.logs import log_to_stderr
+from hivewise.node.pacer import Pacer
 from hivewise.node.server import Server, load_certificate, tls_context
 from hivewise.routing.interface import RouterFactory
 from hivewise.routing.peer import Peer
@@ -100,6 +101,7 @@ def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | N
         loop.add_signal_handler(signal.SIGHUP, lambda: None)  # too early to matter, but not fatal
         async with serve(config, router=router, hooks=hooks) as node:
             loop.add_signal_handler(signal.SIGHUP, node.device.try_reload)
+            node.device.driver.pacer = Pacer()
             await stop.wait()
             _log.info("saying goodbye")
 

@@ -33,6 +33,11 @@ class Leases:
         lease = held.new.get(context) or held.old.get(context)
         return lease if lease is not None and now < lease.until else None
 
+    def just_ended(self, context: Context, now: float) -> bool:
+        """A sign that the context is asked about often."""
+        lease = self.held.get(context)
+        return lease is not None and now < lease.until + self.lease_s / 3
+
     def void_stale(self) -> None:
         for context in self._stale:
             self.held.discard(context)

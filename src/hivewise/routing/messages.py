@@ -99,7 +99,7 @@ class Ask(Message, tag=2):
     segment: int
     slot: Slot
     merged: bool = False
-    """Other questions wait for this answer too, so it is the last to be refused."""
+    """Other questions wait for this answer, or soon will, so it is the last to be refused."""
 
 
 class Reply(Message, tag=3):

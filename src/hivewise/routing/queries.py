@@ -323,7 +323,8 @@ class Queries:
         self.counts["hedged" if search.calls else "consulted"] += 1
         search.visited.append(expert.name)
         search.hops_left -= 1
-        ask = Ask(search.id, search.target >> 8, search.target & 255, bool(search.followers))
+        merged = bool(search.followers) or self.leases.just_ended(search.context, now)
+        ask = Ask(search.id, search.target >> 8, search.target & 255, merged)
         search.calls.append(Call(expert, ask, promised, now))
         self._arm(search)
 

@@ -1,0 +1,57 @@
+"""Lets input gather between turns, as a network card spaces out its interrupts.
+
+Waking with cold caches costs several times what handling one more message does. So a node that is
+woken often takes a short nap after each turn, and then handles all that has come. The nap blocks
+the event loop, so only a node that has its process to itself takes one.
+"""
+
+import asyncio
+import time
+from math import inf
+from typing import Final
+
+SHORT_NAP_S: Final = 0.002
+SHORT_NAP_FROM: Final = 500
+"""Packets a second. With fewer, a nap would mostly end in a wake-up for nothing."""
+LONG_NAP_S: Final = 0.02
+LONG_NAP_FROM: Final = 28
+CONTENDED_S: Final = 0.001
+"""A long nap adds to every wait, so it is taken only once input has waited for a processor."""
+_CONTENTION_LASTS_S: Final = 5.0
+_REVIEW_S: Final = 0.3
+
+
+class Pacer:
+    __slots__ = ("_contended_at", "_due", "_loop", "_reviewed_at", "nap_s", "packets")
+
+    def __init__(self) -> None:
+        self.packets = 0
+        """Received since the last review."""
+        self.nap_s = 0.0
+        self._loop = asyncio.get_running_loop()
+        self._reviewed_at = self._contended_at = -inf
+        self._due = False
+
+    def turn_ended(self, now: float, lag_s: float) -> None:
+        """`lag_s` is how long input has lately waited, naps aside."""
+        if now >= self._reviewed_at + _REVIEW_S:
+            self._review(now, lag_s)
+        if self.nap_s and not self._due:
+            self._due = True
+            self._loop.call_soon(self._nap)  # after the loop has flushed what this turn wrote
+
+    def _review(self, now: float, lag_s: float) -> None:
+        rate = self.packets / (now - self._reviewed_at)
+        self.packets, self._reviewed_at = 0, now
+        if lag_s > CONTENDED_S:
+            self._contended_at = now
+        if rate > SHORT_NAP_FROM:
+            self.nap_s = SHORT_NAP_S
+        elif rate > LONG_NAP_FROM and now - self._contended_at < _CONTENTION_LASTS_S:
+            self.nap_s = LONG_NAP_S
+        else:
+            self.nap_s = 0.0
+
+    def _nap(self) -> None:
+        self._due = False
+        time.sleep(self.nap_s)
