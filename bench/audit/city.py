@@ -1,0 +1,192 @@
+"""A cluster from `hivewise lab up`, handled as an operator would: by signal, file and API."""
+
+import asyncio
+import csv
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from datetime import date, datetime
+from math import inf
+from pathlib import Path
+from uuid import uuid4
+
+from bench.audit.record import Context, Record, Spell, Survey
+from hivewise import Client, Observation, Reply, Unavailable
+
+HIVEWISE = [sys.executable, "-m", "hivewise"]
+READY_WITHIN_S = 5.0
+OFFERED_WITHIN_S = 2.0
+
+
+def hivewise(*arguments: object, check: bool = True) -> str:
+    command = [*HIVEWISE, *map(str, arguments)]
+    return subprocess.run(command, check=check, stdout=subprocess.PIPE, text=True).stdout
+
+
+def rows(path: Path) -> Iterator[dict[str, str]]:
+    with path.open(newline="", encoding="utf-8") as file:
+        yield from csv.DictReader(file)
+
+
+def waited_s(pid: int) -> float:
+    """How long the process has waited for a processor in all. Only Linux tells."""
+    try:
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+    except OSError:
+        return 0.0
+
+
+@contextmanager
+def lab_up(world: Path, run: Path) -> Iterator[list[dict[str, str]]]:
+    command = [*HIVEWISE, "lab", "up", world, "--out", run]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as lab:
+        try:
+            if not any(line.startswith("ready") for line in lab.stdout):
+                raise SystemExit("lab up ended before it was ready")
+            yield list(rows(run / "nodes.csv"))
+        finally:
+            lab.terminate()
+
+
+@dataclass(eq=False)
+class Device:
+    """One node. Whatever is done to it or learnt from it goes into the record."""
+
+    row: dict[str, str]
+    record: Record
+    stored: int
+    contexts: set[Context]
+    """Those that anyone will ask about, and of which it has ever held an observation."""
+    process: subprocess.Popen | None = None
+    acknowledged: list[Observation] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.name, self.pid = self.row["device"], int(self.row["pid"])
+        self.client = Client(self.row["api"], self.row["token"])
+        self.config = Path(self.row["config"])
+        self.settings = tomllib.loads(self.config.read_text())
+        self.data = self.config.parent / self.settings["data"]
+        self.today = date.fromisoformat(self.settings["today"])
+        self.record.spells[self.name] = [Spell(-inf)]
+        self.record.surveys[self.name] = []
+
+    async def ask(self, context: Context, **options: object) -> Reply:
+        return await self.client.ask(
+            context.segment, f"{context.hour:02}:30", context.weather, **options
+        )
+
+    async def offer(self, context: Context) -> Reply | None:
+        for _ in range(100):
+            reply = await self.ask(context, hop_limit=0, deadline_ms=5000)
+            if reply.outcome == "answer":
+                return reply
+            if reply.reason in ("hop_limit", "unknown"):
+                return None
+            await asyncio.sleep(0.1)
+        raise Unavailable(f"{self.name} will not say what it offers: {reply}")
+
+    async def survey(self, from_s: float, sure_s: float) -> None:
+        offers = {c: reply for c in list(self.contexts) if (reply := await self.offer(c))}
+        self.record.surveys[self.name].append(Survey(from_s, sure_s, offers))
+
+    def trips(self, context: Context, count: int, seconds: float) -> list[Observation]:
+        when = datetime.fromisoformat(f"{self.today}T{context.hour:02}:00")
+        return [
+            Observation(context.segment, when, context.weather, seconds + n % 3, id=uuid4().hex)
+            for n in range(count)
+        ]
+
+    async def observe(self, context: Context, count: int, seconds: float) -> None:
+        trips = self.trips(context, count, seconds)
+        self.contexts.add(context)
+        await self.client.observe(trips)
+        self.acknowledged += trips
+        self.stored += count
+
+    async def learn(self, context: Context, count: int, seconds: float) -> None:
+        """Observes enough to publish, and expects it to be on offer in time."""
+        before, from_s = await self.offer(context), time.monotonic()
+        await self.observe(context, count, seconds)
+        due_s = time.monotonic() + OFFERED_WITHIN_S
+        while True:
+            asked_s, offer = time.monotonic(), await self.offer(context)
+            fresh = bool(offer) and (not before or offer.model_version != before.model_version)
+            if fresh or asked_s > due_s:
+                break
+            await asyncio.sleep(0.05)
+        self.record.expect("offers: enough observations are on offer in 2 s", fresh, self.name)
+        await self.survey(from_s, time.monotonic())
+
+    async def check_disk(self) -> None:
+        """Sending an id again is the only way to ask whether it is there."""
+        check, stored = "durability: ", (await self.client.status()).observations
+        detail = f"{self.name} holds {stored}, not {self.stored}"
+        self.record.expect(
+            check + "a disk holds its own trips, and no others", stored == self.stored, detail
+        )
+        if self.acknowledged:
+            lost = (await self.client.observe(self.acknowledged)).stored
+            detail = f"{self.name} lost {lost}"
+            self.record.expect(check + "each acknowledged id is still there", not lost, detail)
+
+    def strike(self, number: signal.Signals) -> None:
+        self.record.spells[self.name][-1].to_s = time.monotonic()
+        self.record.events_s.append(time.monotonic())
+        os.kill(self.pid, number)
+
+    def resume(self) -> None:
+        os.kill(self.pid, signal.SIGCONT)
+        self._runs_from_now()
+
+    async def start(self) -> None:
+        started_s = time.monotonic()
+        self.record.events_s.append(started_s)
+        with (self.config.parent / "restarts.log").open("a") as log:
+            self.process = subprocess.Popen(
+                [*HIVEWISE, "node", "--config", self.config], stdout=log, stderr=log
+            )
+        self.pid = self.process.pid
+        await self.client.wait_until_ready(60)
+        self._runs_from_now()
+        took_s, starved_s = time.monotonic() - started_s, waited_s(self.pid)
+        self.record.expect(
+            "ready: a restarted node is ready in 5 s",
+            took_s - starved_s <= READY_WITHIN_S,
+            f"{self.name} took {took_s:.2f} s, and waited {starved_s:.2f} s for a processor",
+        )
+        await self.survey(started_s, started_s)
+        await self.check_disk()
+
+    def wipe(self) -> None:
+        """All but the token goes, so that the apps need not be told a new one."""
+        for path in self.data.iterdir():
+            if path.name != "token":
+                path.unlink()
+        self.stored, self.acknowledged = 0, []
+
+    def back_up(self) -> tuple[Path, int, list[Observation]]:
+        copy = shutil.copytree(self.data, self.config.parent / f"backup-{uuid4().hex}")
+        return copy, self.stored, list(self.acknowledged)
+
+    def restore(self, backup: tuple[Path, int, list[Observation]]) -> None:
+        copy, self.stored, self.acknowledged = backup
+        shutil.rmtree(self.data)
+        shutil.copytree(copy, self.data)
+
+    async def close(self) -> None:
+        await self.client.close()
+        if self.process is not None:
+            with suppress(ProcessLookupError):
+                self.process.kill()
+            self.process.wait()
+
+    def _runs_from_now(self) -> None:
+        self.record.spells[self.name].append(Spell(time.monotonic()))
+        self.record.events_s.append(time.monotonic())

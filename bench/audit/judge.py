@@ -1,0 +1,181 @@
+"""Holds a record against the promises."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import pairwise
+from math import inf
+from typing import NamedTuple
+
+from bench.audit.record import HOP_LIMIT, WINDOW_S, Context, Question, Record, Survey, Verdicts
+from hivewise import Reply
+
+STABLE_AFTER_S = 15.0
+NEWS_S = 10.0
+LEASE_MS = 1000
+REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route"}
+REASONS |= {"expert_lost", "catching_up", "unavailable"}
+
+
+class Offer(NamedTuple):
+    """The device certainly ran, and offered at least this, for all of that time."""
+
+    confidence: float
+    from_s: float
+    to_s: float
+    device: str
+
+
+def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
+    verdicts, counts = Verdicts(), Counter()
+    for trial in record.trials:
+        verdicts.expect(trial.check, trial.held, trial.detail)
+    _versions(record, verdicts)
+    offers, events_s = _offers(record), [*sorted(record.events_s), inf]
+    waits_s = []
+    for question in record.questions:
+        from_s, to_s = question.due_s, question.due_s + WINDOW_S
+        spells = record.spells[question.device]
+        running = any(spell.from_s <= from_s and to_s <= spell.to_s for spell in spells)
+        if question.http and not running:
+            continue  # plain HTTP has nobody to reply for a node that is down
+        verdicts.expect("one reply: exactly one", len(question.replies) == 1, question)
+        for replied_s, reply in question.replies[:1]:
+            counts["late_as_starved"] += _timely(question, replied_s, verdicts)
+            _well_formed(question, reply, verdicts)
+            if reply.outcome == "answer":
+                _true_tags(question, replied_s, reply, record.surveys, verdicts)
+            waits_s.append(replied_s - from_s)
+        if running and (question.deadline_ms, question.hop_limit) == (400, HOP_LIMIT):
+            stable = events_s[bisect_left(events_s, from_s - STABLE_AFTER_S)] > to_s
+            _quality(question, offers[question.context], stable, verdicts, counts)
+    near_best = counts["stable_near_best"] / max(1, counts["stable_answers"])
+    verdicts.expect("quality: 90% of stable answers are near the best", near_best >= 0.9, counts)
+    waits_s.sort()
+    return verdicts, {
+        "questions": len(record.questions),
+        "good_share": counts["good"] / max(1, counts["answerable"]),
+        "stable_good_share": counts["stable_good"] / max(1, counts["stable_answerable"]),
+        "stable_answers": counts["stable_answers"],
+        "stable_near_best": near_best,
+        "needless_label_share": counts["needless"] / max(1, counts["good"]),
+        "missing_labels_without_grace": counts["missing_without_grace"],
+        "p50_ms": 1000 * waits_s[len(waits_s) // 2],
+        "p99_ms": 1000 * waits_s[len(waits_s) * 99 // 100],
+        "late_as_starved": counts["late_as_starved"],
+        "worst_lag_ms": 1000 * record.worst_lag_s,
+    }
+
+
+def _timely(question: Question, replied_s: float, verdicts: Verdicts) -> bool:
+    """Returns whether it was late, but by less than the machine held us up."""
+    late_s = replied_s - question.due_s - question.deadline_ms / 1000
+    verdicts.expect("one reply: before the deadline", late_s <= question.starved_s, question)
+    return 0 < late_s <= question.starved_s
+
+
+def _well_formed(question: Question, reply: Reply, verdicts: Verdicts) -> None:
+    path = reply.path
+    verdicts.expect("loops: no node twice", len(set(path)) == len(path), question)
+    verdicts.expect("loops: within the hop limit", len(path) - 1 <= question.hop_limit, question)
+    if path or reply.outcome == "answer":
+        verdicts.expect("format: a path starts at the asker", path[:1] == [question.device], reply)
+    if reply.outcome == "refusal" or reply.degraded:
+        verdicts.expect("format: a documented reason", reply.reason in REASONS, question)
+    if reply.outcome == "answer":
+        whole = reply.low_s <= reply.seconds <= reply.high_s and reply.degraded is not None
+        verdicts.expect("format: an answer is whole", whole, question)
+        verdicts.expect("leases: no answer is over 1 s old", reply.age_ms <= LEASE_MS, question)
+        verdicts.expect("privacy: no answer rests on under 3 trips", reply.count >= 3, question)
+
+
+def _figures(reply: Reply) -> tuple:
+    return reply.model_version, reply.confidence, reply.seconds, reply.low_s, reply.high_s
+
+
+def _true_tags(
+    question: Question,
+    replied_s: float,
+    reply: Reply,
+    surveys: dict[str, list[Survey]],
+    verdicts: Verdicts,
+) -> None:
+    history, ends_s = surveys.get(reply.node, []), []
+    for n, survey in enumerate(history):
+        offer = survey.offers.get(question.context)
+        if offer and _figures(offer) == _figures(reply) and survey.from_s <= replied_s:
+            ends_s.append(history[n + 1].sure_s if n + 1 < len(history) else inf)
+    verdicts.expect("one reply: that node and version offered that", bool(ends_s), question)
+    if ends_s:
+        fresh = question.due_s - reply.age_ms / 1000 <= max(ends_s)
+        verdicts.expect("leases: an answer is no older than it says", fresh, question)
+
+
+def _versions(record: Record, verdicts: Verdicts) -> None:
+    for device, surveys in record.surveys.items():
+        seen = {}
+        for survey in surveys:
+            for context, offer in survey.offers.items():
+                first = seen.setdefault((context, offer.model_version), _figures(offer))
+                detail = device, context, offer
+                verdicts.expect("versions: one names one model", first == _figures(offer), detail)
+                alone = offer.node == device and offer.path == [device]
+                verdicts.expect("format: hop_limit=0 asks one device alone", alone, detail)
+
+
+def _offers(record: Record) -> dict[Context, list[Offer]]:
+    """The best first. While an offer may have been changing, it counts at its lower value."""
+    offers = defaultdict(list)
+    for device, surveys in record.surveys.items():
+        for context in {context for survey in surveys for context in survey.offers}:
+            levels = [s.offers[context].confidence if context in s.offers else 0 for s in surveys]
+            for level in set(levels) - {0}:
+                for from_s, to_s in _spans_at_least(level, levels, surveys):
+                    offers[context] += [
+                        Offer(level, max(from_s, spell.from_s), min(to_s, spell.to_s), device)
+                        for spell in record.spells[device]
+                    ]
+    for row in offers.values():
+        row.sort(reverse=True)
+    return offers
+
+
+def _spans_at_least(level: float, levels: list[float], surveys: list[Survey]) -> list[list[float]]:
+    spans = []
+    for n, (before, after) in enumerate(pairwise([0, *levels])):
+        if before < level <= after:
+            spans.append([surveys[n].sure_s, inf])
+        elif after < level <= before:
+            spans[-1][1] = surveys[n].from_s
+    return spans
+
+
+def _best(offers: list[Offer], from_s: float, to_s: float) -> Offer | None:
+    for offer in offers:
+        if offer.from_s <= from_s and to_s <= offer.to_s:
+            return offer
+    return None
+
+
+def _quality(
+    question: Question, offers: list[Offer], stable: bool, verdicts: Verdicts, counts: Counter
+) -> None:
+    from_s, to_s = question.due_s, question.due_s + WINDOW_S
+    if (best := _best(offers, from_s, to_s)) is None:
+        return
+    counts["answerable"] += 1
+    counts["stable_answerable"] += stable
+    if not question.replies or question.replies[0][1].outcome != "answer":
+        return
+    replied_s, answer = question.replies[0]
+    near_best = answer.confidence >= 0.9 * best.confidence
+    good = near_best and replied_s <= to_s
+    counts["good"] += good
+    counts["needless"] += good and answer.degraded
+    counts["stable_good"] += stable and good
+    counts["stable_answers"] += stable
+    counts["stable_near_best"] += stable and near_best
+    if not answer.degraded:
+        counts["missing_without_grace"] += not near_best
+        known = _best(offers, from_s - NEWS_S, to_s)
+        held = known is None or answer.confidence >= 0.9 * known.confidence
+        verdicts.expect("quality: a worse answer is labelled", held, (question, known))

@@ -1,0 +1,90 @@
+"""All that the audit's clients sent and got back. Times are readings of `time.monotonic()`."""
+
+from collections import Counter, defaultdict
+from math import inf
+from typing import NamedTuple
+
+import msgspec
+
+from hivewise import Reply
+
+WINDOW_S = 0.4
+HOP_LIMIT = 8
+
+
+class Context(NamedTuple):
+    segment: int
+    hour: int
+    weather: str
+
+
+class Question(msgspec.Struct, array_like=True, gc=False):
+    due_s: float
+    device: str
+    context: Context
+    deadline_ms: int = 400
+    hop_limit: int = HOP_LIMIT
+    http: bool = False
+    replies: list[tuple[float, Reply]] = []
+    starved_s: float = 0.0
+    """How long our own loop stalled while the reply was owed, plus over HTTP the node's wait."""
+
+
+class Survey(msgspec.Struct):
+    """What a device offers, as it told us under `hop_limit=0`.
+
+    The change that led to it came no sooner than `from_s`, and no later than `sure_s`.
+    """
+
+    from_s: float
+    sure_s: float
+    offers: dict[Context, Reply]
+
+
+class Spell(msgspec.Struct):
+    """A time for which a device was certainly running."""
+
+    from_s: float
+    to_s: float = inf
+
+
+class Trial(msgspec.Struct):
+    """One expectation that was tried on the spot."""
+
+    check: str
+    held: bool
+    detail: str
+
+
+class Record(msgspec.Struct):
+    questions: list[Question] = []
+    surveys: dict[str, list[Survey]] = {}
+    spells: dict[str, list[Spell]] = {}
+    events_s: list[float] = []
+    trials: list[Trial] = []
+    worst_lag_s: float = 0.0
+
+    def expect(self, check: str, held: bool, detail: object) -> None:
+        self.trials.append(Trial(check, held, str(detail)))
+
+
+class Verdicts:
+    """How often each check was made, and how it failed."""
+
+    def __init__(self) -> None:
+        self.made: Counter[str] = Counter()
+        self.failures: defaultdict[str, list[object]] = defaultdict(list)
+
+    def expect(self, check: str, held: bool, detail: object) -> None:
+        self.made[check] += 1
+        if not held:
+            self.failures[check].append(detail)
+
+    def __str__(self) -> str:
+        lines = []
+        for check, made in sorted(self.made.items()):
+            failures = self.failures.get(check, [])
+            verdict = "BROKEN" if failures else "kept"
+            lines.append(f"{verdict:7}{check:64}{len(failures):>7,} of {made:,}")
+            lines += [f"         {detail}" for detail in failures[:2]]
+        return "\n".join(lines)
