@@ -4,6 +4,9 @@ The hub is `hivewise node`, pinned to a core. Nothing is leased, askers know not
 nothing, so each query goes asker, hub, expert, hub, asker. The phones are the shipped router, wire
 and driver, each with its own socket and certificate, but many to a process. The load is open: a
 query's wait runs from when it was due, and the rate rises until under 99% are right in time.
+
+`busy` and `queued` are the shares of the time that the hub ran and waited for its core. `phones` is
+the busiest phone process's share: near 100%, it is the limit and not the hub.
 """
 
 import argparse
@@ -48,7 +51,7 @@ CAPACITY = 1_000_000
 DEADLINE_S = 0.4
 HOP_LIMIT = 6
 GOAL = 0.99
-RATES = (5_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000)
+RATES = (5_000, 10_000, 15_000, 17_500, 20_000, 22_500, 25_000)
 
 
 def deal_knowledge():
@@ -92,13 +95,15 @@ class Crowd(Hooks):
         return partial(counted, send), partial(counted, receive)
 
     async def offer(self, rate, seconds):
-        """Poisson arrivals. Returns how many were due, the right ones' waits, and the packets."""
+        """Poisson arrivals. Returns the number due, the right ones' waits, packets and CPU."""
         self.packets, self.waits_s, self.ended = 0, [], 0
         rng, due, asked = self.rng, clock(), 0
-        end = due + seconds
+        end, cpu_s = due + seconds, time.process_time()
         while (due := due + rng.expovariate(rate)) < end:
-            if due > clock() or not asked % 16:  # even when late, let the replies in
-                await asyncio.sleep(0.001 if due > clock() else 0)
+            while due > clock():
+                await asyncio.sleep(0.001)
+            if not asked % 16:
+                await asyncio.sleep(0)  # even when late, let the replies in
             driver, context = rng.choice(self.askers), rng.choice(CONTEXTS)
             with driver:
                 done = partial(self.judge, context, due)
@@ -107,7 +112,7 @@ class Crowd(Hooks):
         await asyncio.sleep(DEADLINE_S + 0.05)
         while self.ended < asked:
             await asyncio.sleep(0.05)
-        return asked, self.waits_s, self.packets
+        return asked, self.waits_s, self.packets, time.process_time() - cpu_s
 
     def judge(self, context, due, outcome):
         """Right is the very estimate of an expert within 10% of the best, vouched for in time."""
@@ -189,7 +194,7 @@ def measure(crowds, hub, rate, seconds):
     before = hub()
     for crowd in crowds:
         crowd.send((rate / len(crowds), seconds))
-    asked, waits_s, packets = zip(*(crowd.recv() for crowd in crowds), strict=True)
+    asked, waits_s, packets, cpu_s = zip(*(crowd.recv() for crowd in crowds), strict=True)
     after, due = hub(), sum(asked)
     used, right_s = after - before, sorted(wait_s for part in waits_s for wait_s in part)
     p50, p99, p999 = (
@@ -201,7 +206,7 @@ def measure(crowds, hub, rate, seconds):
         f"{rate:7,} {share:8.2%} {p50:>7} {p99:>7} {p999:>8} {sum(packets) / due:8.2f}"
         f" {used['consulted'] / due:8.2%} {used['merged'] / due:7.2%} {cost_us:7.1f}"
         f" {used['cpu_s'] / seconds:5.0%} {used['queued_s'] / seconds:7.0%}"
-        f" {after['replies_remembered']:11,.0f}",
+        f" {after['replies_remembered']:11,.0f} {max(cpu_s) / seconds:7.0%}",
         flush=True,
     )
     return share, cost_us
@@ -228,7 +233,7 @@ def main():
             crowd.recv()
         print("the hub has {links:.0f} links and {near_contexts:,.0f} contexts".format_map(hub()))
         print("    q/s    right  p50 ms  p99 ms p99.9 ms  packets  relayed  merged  hub us", end="")
-        print("  busy  queued  remembered")
+        print("  busy  queued  remembered  phones")
         result = f"no rate had {GOAL:.0%} right"
         for rate in options.rates:
             share, cost_us = measure(crowds, hub, rate, options.seconds)
