@@ -80,6 +80,11 @@ class Link:
         """Whether the peer has all that was sent on the stream."""
         return not self._backlog and not self._flight
 
+    @property
+    def delivered(self) -> bool:
+        """The same but for probes, of which a large network always has some on their way."""
+        return not self._backlog and not any(chunk for _, chunk in (self._flight or {}).values())
+
     def cast(self, message: msgspec.Struct) -> bytes:
         """Send once. Returns the encoded message, for `recast`."""
         endpoint = self._endpoint

@@ -150,7 +150,7 @@ class Peer:
         card, unsure = overlay.card, len(keeper.unsure_zones())
         ready = self._was_ready and not overlay.leaving
         placed = self.hub.steady and not unsure if card else self.society.meetings > 1
-        quiet = self.expert.delivered and all(n.drained for n in overlay.neighbours.values())
+        quiet = self.expert.delivered and all(n.delivered for n in overlay.neighbours.values())
         gauges = {
             "links": len(overlay.neighbours),
             "hub_links": len(overlay.hubs),
