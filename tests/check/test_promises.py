@@ -100,6 +100,24 @@ def test_publishing_needs_three_observations_on_the_present_disk(run):
     assert faults(run.check()) == {"too_few": 2}
 
 
+@pytest.mark.parametrize(
+    ("ids", "expected"),
+    [
+        ([None, None, None], {}),
+        (["x", None, "y"], {}),
+        ([None, None], {"too_few": 1}),
+        (["x", "x", None], {"too_few": 1}),
+    ],
+)
+def test_observations_from_outside_the_world_count_once_each(run, ids, expected):
+    run.node("b", 1).acknowledged([(id_, context()) for id_ in ids])
+    run.held += [("b", id_) for id_ in ids if id_]
+    run.publish("b", 0.3, at_s=1)
+    report = run.check()
+    assert faults(report) == expected
+    assert report["unchecked"] == [f"durability of {ids.count(None)} observations: they have no id"]
+
+
 @pytest.mark.parametrize(("new", "expected"), [(0, {}), (1, 1), (2, 1), (3, {})])
 def test_a_version_may_not_move_by_one_or_two_observations(run, new, expected):
     run.observe("b", 10)

@@ -10,17 +10,26 @@ from math import ceil
 from urllib.request import Request, urlopen
 
 from hivewise.client import Client
+from hivewise.lab.check import check_run
 from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.cluster.options import Options
 from hivewise.node.config import split_address
-from tests.cluster.launch import HIVEWISE, background, eventually, rows, small_world
+from tests.cluster.launch import (
+    HIVEWISE,
+    background,
+    broken_promises,
+    eventually,
+    rows,
+    small_world,
+)
 
 QUESTION = "ask?segment=8812&time=08:10&weather=rain"
 
 
-def get(node, call):
+def get(node, call, post=None):
+    body = post and json.dumps(post).encode()
     request = Request(
-        f"{node['api']}/v1/{call}", headers={"Authorization": f"Bearer {node['token']}"}
+        f"{node['api']}/v1/{call}", body, {"Authorization": f"Bearer {node['token']}"}
     )
     try:
         with urlopen(request, timeout=5) as response:
@@ -34,7 +43,7 @@ def alive(pid):
     return state.stdout.strip()[:1] not in ("", "Z")
 
 
-def test_an_outside_program_asks_restarts_a_device_and_stops_the_cluster(tmp_path):
+def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluster(tmp_path):
     small_world(tmp_path / "world")
     with background(
         "lab", "up", tmp_path / "world", "--out", tmp_path / "run", home=tmp_path
@@ -53,12 +62,19 @@ def test_an_outside_program_asks_restarts_a_device_and_stops_the_cluster(tmp_pat
             eventually(lambda: get(asker, QUESTION).get("node") == expert["device"])
             assert get(expert, "status")["observations"] == stored > 0
 
+        trip = {"segment": 8812, "time": "2027-01-04T03:10:00", "weather": "snow"}
+        trips = [trip | {"seconds": seconds} for seconds in (60, 61, 62)]
+        assert get(asker, "observations", post=trips)["stored"] == 3
+
         up.terminate()
         assert up.wait() == 0
     assert not any(alive(node["pid"]) for node in nodes.values())
-    assert {"fog-0", expert["device"]} <= {
-        o["device"] for o in rows(tmp_path / "run" / "offers.csv")
+    offers = rows(tmp_path / "run" / "offers.csv")
+    assert {"fog-0", expert["device"]} <= {o["device"] for o in offers}
+    assert (asker["device"], "3", "snow") in {
+        (o["device"], o["hour"], o["weather"]) for o in offers
     }
+    assert broken_promises(check_run(tmp_path / "run")) == {}
 
 
 def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):

@@ -102,7 +102,7 @@ def _write_statements(run: Path, statements: pl.DataFrame) -> None:
 
 
 def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
-    acks: list[tuple[float, str, str, int, int]] = []
+    acks: list[tuple[float, str, str | None, int, int]] = []
     opaque: list[tuple[float, str, str]] = []
     with (run / "snapshots.jsonl").open("wb") as snapshots:
         for device, tape in tapes.items():

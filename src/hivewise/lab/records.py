@@ -67,8 +67,8 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
 
 class Acknowledged(msgspec.Struct, tag=True):
     at_s: float
-    observations: list[tuple[str, int, int]]
-    """Id, segment and slot."""
+    observations: list[tuple[str | None, int, int]]
+    """Id if the app gave one, segment and slot."""
 
 
 class Snapshot(msgspec.Struct, tag=True):
@@ -227,7 +227,7 @@ class Recorder(Observer):
             )
         )
 
-    def acknowledged(self, observations: Iterable[tuple[str, Context]]) -> None:
+    def acknowledged(self, observations: Iterable[tuple[str | None, Context]]) -> None:
         """The app is about to be told that these observations, by id and context, are stored."""
         rows = [(id_, *split(context)) for id_, context in observations]
         self._write(Acknowledged(self._clock(), rows))

@@ -21,7 +21,10 @@ def check(run: Run, observed: Observed) -> Findings:
         return {}
     disks = run.read("disks.csv", {"device": str, "id": str})
     disks = disks.with_columns(device=run.devices(disks["device"], "disks.csv"))
-    gone = observed.acks.join(disks, on=["device", "id"], how="anti", maintain_order="left")
+    if nameless := observed.acks["id"].null_count():
+        run.unchecked.append(f"durability of {nameless:,} observations: they have no id")
+    named = observed.acks.drop_nulls("id")
+    gone = named.join(disks, on=["device", "id"], how="anti", maintain_order="left")
     devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
     destroyed = [name for o in run.info.outages if o.to_s >= run.end_s for name in o.devices]
     excused = run.timeline.next_wipe(devices, at_s) < inf

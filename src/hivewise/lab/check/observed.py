@@ -26,7 +26,7 @@ class Observed:
         self._due = History(holdings, due_s)
         self._trips = pl.DataFrame({"holding": holdings, "seconds": rows.seconds})
 
-        acks = run.read("acks.csv", {"at_s": float, "device": str, "id": str, **CONTEXT_COLUMNS})
+        acks = run.read("acks.csv", {"at_s": float, "device": str, **CONTEXT_COLUMNS}, {"id": str})
         devices, contexts = (
             run.devices(acks["device"], "acks.csv"),
             run.contexts_in(acks, "acks.csv"),
@@ -35,9 +35,9 @@ class Observed:
         self.acks = (
             acks.select("at_s", "id", device=devices, context=contexts, holding=holdings)
             .sort("at_s", maintain_order=True)
-            .unique(["holding", "id"], keep="first", maintain_order=True)
+            .filter(pl.col("id").is_null() | pl.struct("holding", "id").is_first_distinct())
         )
-        """Without the repeats that a retry brings."""
+        """Without the repeats that a retry brings. One with no id is stored anew each time."""
         self._acked = History(self.acks["holding"].to_numpy(), self.acks["at_s"].to_numpy())
 
     def has_absurd(self, holdings: Ints) -> Bools:

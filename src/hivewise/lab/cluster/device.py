@@ -105,7 +105,7 @@ class _LabHooks(Hooks):
         self._recorder.published(model, contexts)
 
     def acknowledged(self, observations: Sequence[Observation]) -> None:
-        self._recorder.acknowledged((o.id, o.context) for o in observations if o.id is not None)
+        self._recorder.acknowledged((o.id, o.context) for o in observations)
 
     def _snapshot(self, router: Router) -> None:
         self._recorder.snapshot(router.status(), len(router.entries()))
