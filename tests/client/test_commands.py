@@ -14,7 +14,7 @@ from typer.testing import CliRunner
 import hivewise
 from hivewise.cli.app import app
 from hivewise.cli.local import announce
-from tests.client.town import answered
+from tests.client.town import answered, trips
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -88,6 +88,18 @@ async def test_status_trip_and_the_riders_commands(local):
         result = await hivewise_command(line)
         assert expected in result.output, line
         assert result.exit_code == (2 if expected.startswith("error") else 0)
+
+
+async def test_a_negative_segment_id_is_not_taken_for_an_option(town):
+    with (town.folder / "segments.csv").open("a") as map:
+        map.write("-5,101,1,0,0,100,30\n")
+    _, client = await town.start("box")
+    await client.observe(trips(-5))
+    options = "08:10 rain --deadline-ms 5000 --config box/node.toml"
+    assert "box" in (await hivewise_command(f"ask -5 {options}")).stdout
+    assert "1 of 2 legs filled" in (await hivewise_command(f"trip -5,1 {options}")).stdout
+    mistyped = await hivewise_command(f"ask -5 {options} --jsno")
+    assert (mistyped.exit_code, "--jsno" in mistyped.stderr) == (2, True)
 
 
 async def test_the_python_examples_run(town, box):

@@ -39,8 +39,10 @@ _PANELS: dict[str, list[Any]] = {
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
     "Operate": [node, status.status, status.reload],
 }
+_NEGATIVE_IDS = {"ignore_unknown_options": True}  # or a segment such as -5 is taken for an option
 for panel, commands in _PANELS.items():
     for command in commands:
-        app.command(rich_help_panel=panel)(command)
+        settings = _NEGATIVE_IDS if command in (ask.ask, ask.trip) else None
+        app.command(rich_help_panel=panel, context_settings=settings)(command)
 app.add_typer(ca.app, name="ca", rich_help_panel="Operate")
 app.add_typer(lab.app, name="lab", rich_help_panel="Try it")
