@@ -12,7 +12,7 @@ Only the dialler resends. The answerer sends one packet for one packet, and neve
 """
 
 import hmac
-import os
+import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
@@ -75,7 +75,7 @@ class Dial:
     the answerer's first payload may overtake DONE, and proves as much."""
 
     def __init__(self, host: Host, address: Address) -> None:
-        self.id = os.urandom(ID_BYTES)
+        self.id = secrets.token_bytes(ID_BYTES)
         self.address = address
         self._host = host
         self._deadline = host.agenda.now + DIAL_TIMEOUT_S
@@ -183,7 +183,7 @@ class Answerer:
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._secret = os.urandom(32)
+        self._secret = secrets.token_bytes(32)
         self._answers: dict[bytes, _Answer] = {}
         self._awaiting: dict[bytes, Tls] = {}
 
