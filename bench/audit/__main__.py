@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
+from collections.abc import Awaitable
 from concurrent.futures import ProcessPoolExecutor
 from datetime import date
 from math import ceil, inf
@@ -67,6 +68,12 @@ def by_demand(phones: list[Device], record: Record, asked: Counter) -> list[Devi
     return sorted(phones, key=lambda phone: -demand[phone.name])
 
 
+async def attempt(record: Record, *calls: Awaitable) -> None:
+    """A node that fails a call is a finding, and must not cost the rest of the record."""
+    for error in await asyncio.gather(*calls, return_exceptions=True):
+        record.expect("calls: a running node serves them", error is None, repr(error))
+
+
 async def under_load(
     devices: list[Device], record: Record, asked: Counter, options: argparse.Namespace
 ) -> None:
@@ -88,7 +95,7 @@ async def under_load(
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         apps = [loop.run_in_executor(pool, load.play, *share, zero_s) for share in shares]
         parts = faults.cast(fog, experts, random)
-        await asyncio.gather(*(tell(*part, random.choice(popular)) for part in parts))
+        await attempt(record, *(tell(*part, random.choice(popular)) for part in parts))
         played = await asyncio.gather(*apps)
     record.worst_lag_s = max(lag_s for _, lag_s in played)
     record.questions = [
@@ -98,7 +105,7 @@ async def under_load(
     ]
 
 
-async def to_the_letter(devices: list[Device], world: Path, random: Random) -> None:
+def to_the_letter(devices: list[Device], world: Path, random: Random) -> list[Awaitable]:
     """Nobody drives in snow at 03:00, so each trial has a context to itself."""
     roads = random.sample(list(rows(world / "segments.csv")), 6)
     contexts = [Context(int(road["segment"]), 3, "snow") for road in roads]
@@ -111,7 +118,7 @@ async def to_the_letter(devices: list[Device], world: Path, random: Random) -> N
     for n, how in enumerate(["erase", "a private area", "share=False"], start=3):
         area = Area(float(roads[n]["x"]), float(roads[n]["y"]), 10)
         trials.append(letter.withdrawal(others[n], asker, contexts[n], how, area))
-    await asyncio.gather(*trials)
+    return trials
 
 
 async def audit(world: Path, run: Path, options: argparse.Namespace) -> Record:
@@ -122,16 +129,14 @@ async def audit(world: Path, run: Path, options: argparse.Namespace) -> Record:
         devices = [Device(n, record, stored[n["device"]], contexts[n["device"]]) for n in nodes]
         try:
             say("asking each device what it offers")
-            for first in range(0, len(devices), 50):
-                await asyncio.gather(*(d.survey(-inf, -inf) for d in devices[first : first + 50]))
+            for first in range(0, len(devices), 10):
+                await asyncio.gather(*(d.survey(-inf, -inf) for d in devices[first : first + 10]))
             say("asking while nodes fail")
             await under_load(devices, record, asked, options)
             say("trying the API and the disks")
-            await asyncio.gather(
-                to_the_letter(devices, world, Random(options.seed)),
-                revocation(run.parent / "pair", record),
-            )
-            await asyncio.gather(*(device.check_disk() for device in devices))
+            trials = to_the_letter(devices, world, Random(options.seed))
+            await attempt(record, *trials, revocation(run.parent / "pair", record))
+            await attempt(record, *(device.check_disk() for device in devices))
         finally:
             await asyncio.gather(*(device.close() for device in devices))
     return record

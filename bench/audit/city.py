@@ -10,7 +10,7 @@ import sys
 import time
 import tomllib
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import date, datetime
 from math import inf
@@ -93,7 +93,9 @@ class Device:
         raise Unavailable(f"{self.name} will not say what it offers: {reply}")
 
     async def survey(self, from_s: float, sure_s: float) -> None:
-        offers = {c: reply for c in list(self.contexts) if (reply := await self.offer(c))}
+        contexts = list(self.contexts)
+        replies = await asyncio.gather(*map(self.offer, contexts))
+        offers = {c: reply for c, reply in zip(contexts, replies, strict=True) if reply}
         self.record.surveys[self.name].append(Survey(from_s, sure_s, offers))
 
     def trips(self, context: Context, count: int, seconds: float) -> list[Observation]:
@@ -149,9 +151,8 @@ class Device:
         started_s = time.monotonic()
         self.record.events_s.append(started_s)
         with (self.config.parent / "restarts.log").open("a") as log:
-            self.process = subprocess.Popen(
-                [*HIVEWISE, "node", "--config", self.config], stdout=log, stderr=log
-            )
+            command = [*HIVEWISE, "node", "--config", self.config]
+            self.process = subprocess.Popen(command, stderr=log, start_new_session=True)
         self.pid = self.process.pid
         await self.client.wait_until_ready(60)
         self._runs_from_now()
@@ -183,8 +184,7 @@ class Device:
     async def close(self) -> None:
         await self.client.close()
         if self.process is not None:
-            with suppress(ProcessLookupError):
-                self.process.kill()
+            self.process.kill()
             self.process.wait()
 
     def _runs_from_now(self) -> None:

@@ -170,7 +170,7 @@ def _quality(
     near_best = answer.confidence >= 0.9 * best.confidence
     good = near_best and replied_s <= to_s
     counts["good"] += good
-    counts["needless"] += good and answer.degraded
+    counts["needless"] += good and bool(answer.degraded)
     counts["stable_good"] += stable and good
     counts["stable_answers"] += stable
     counts["stable_near_best"] += stable and near_best
