@@ -69,6 +69,7 @@ class Driver:
         self._to_wire: Carry | None = None
         self._depth = 0
         self._read_at = -inf
+        self._backlogged = False
         self._lag_s: float | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
@@ -117,7 +118,7 @@ class Driver:
             while self.after_turn:
                 self.after_turn.pop()()
             self._arm()
-            if self.pacer is not None:
+            if self.pacer is not None and not self._backlogged:
                 self.pacer.turn_ended(self.agenda.now, self.agenda.lag_s)
 
     def _send(self, data: bytes, address: Address) -> None:
@@ -145,6 +146,7 @@ class Driver:
     def _drain(self) -> None:
         now = self.agenda.now
         quiet, self._read_at = now - self._read_at > _QUIET_S, now
+        self._backlogged = False
         try:
             for _ in range(BATCH):
                 data, notes, _, address = self._socket.recvmsg(MAX_PACKET + 1, 64)
@@ -152,6 +154,7 @@ class Driver:
                 self._arrived(data, address[:2], seconds + microseconds / 1e6)
                 if quiet and self._lag_s == 0:
                     return  # almost surely alone; if not, the loop calls again at once
+            self._backlogged = True  # a nap now would only lengthen the queue
         except BlockingIOError:
             pass
         except OSError:

@@ -1,0 +1,52 @@
+# One hub on one core
+
+**The problem.** A hub should relay 15,000 queries a second on one core, which leaves 66 µs for two
+packets in, two out and the routing between. The first measurement was 68 µs, with 97% right.
+
+**Method.** `python -m bench.hub` pins `hivewise node` to a core, with no lease, no shim and no
+recorder. 250 askers and 250 experts, each with a socket and a certificate, run the shipped router in
+five other processes. Questions are Poisson, uniform over 50,000 contexts with four experts each.
+Right means the very estimate of an expert within 10% of the best, vouched for, within 400 ms of when
+the question was due. The hub's time comes from `/proc/PID/schedstat`, and includes the kernel's
+delivery over loopback. Each rate lasts 5 s.
+
+All figures are from a 32-core AMD EPYC virtual machine with a load average of 25 to 250, where the
+same code differed by a third between runs. So routing options were compared in one process, taking
+turns over in-memory encrypted wires, where two copies of the same code agreed within 4%.
+
+**Where the time went.** Interpreter 57%, kernel 28%, C library 5%, AES-GCM 5%, MessagePack 2%. A query
+made about 60 Python calls in routing and links, and none stood out. The largest single costs
+were dictionary lookups and stepping through lists, which points to cache misses.
+
+| Option | Measured | Kept |
+| --- | --- | --- |
+| Read a near row only as far as an expert could be picked, and not again after a good answer | 28.1 to 27.4 µs of routing in one trial, 34.9 to 31.9 in another | yes |
+| Hide remembered replies and leases from the collector | No change in the mean. In 40 s at 12,000 q/s, 44 collections of up to 53 ms became 4 of up to 4 ms. | yes |
+| Let resends wait out the node's own lag | A hub slowed to about 3,500 q/s and offered 4,200: 49% and 24% right, against 34% and 8% | yes |
+| Nap 2 ms between turns | About 130 to 65 µs a query at 5,000 q/s, for about 6 ms more wait | yes |
+| Skip the nap after a full batch | With the nap, the hub failed at 10,000 or 15,000 q/s while half idle. Skipping it held 17,500. | yes |
+| Write `min` and `max` as comparisons | Within the noise | no |
+| Inline nine small calls | 26.0 to 25.3 µs, for logic written twice | no |
+| `recvfrom` in place of `recvmsg` | 1.5 against 2.1 µs a packet, but it has no stamp of arrival | no |
+| Move the loop's timer less often | Moving it costs only 0.7 µs | no |
+
+With all that was kept, two runs on the six idlest cores:
+
+| q/s | Right | p99 | Hub's time a query | Packets a query | Merged |
+| --- | --- | --- | --- | --- | --- |
+| 15,000 | 100%, 100% | 20, 21 ms | 46, 48 µs | 3.74 | 0.1% |
+| 17,500 | 100%, 100% | 29, 45 ms | 41, 47 µs | 3.6 | 0.2% |
+| 20,000 | 87%, 80% | | 46, 47 µs | 4.4, 3.9 | 1% |
+
+**Wrong guesses.** We suspected the cycle between a search and its timer. Cancelling the timer breaks
+it, and most collections found no garbage at all. They were set off by the remembered replies, each a
+tuple that outlived its query. Once those were hidden, a relaying hub's tracked objects stopped
+growing, so there was nothing left for `gc.freeze` or new thresholds to gain. The longest regular pause
+is now 8 to 12 ms every 5.5 s, when a generation of replies is freed.
+
+**What is left.** A hub whose declared capacity is more than its processor can carry collapses
+rather than levelling off. It refuses only from 150 ms of lag, callers resend well before that, and
+a repeat costs about as much as a refusal. The slowed hub, offered 5,000 q/s, got none right. Refusing
+from 60 ms changed nothing, and from 30 ms gave 68 to 70%. That limit was not adopted, because it
+would also refuse during every short stall. The default capacity of 5,000 is under a third of the
+measured rate.
