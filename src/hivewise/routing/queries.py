@@ -31,6 +31,8 @@ from hivewise.routing.recent import Recent
 from hivewise.routing.search import Search
 
 MAX_LAG_S: Final = 0.15
+_STANDING_LAG_S: Final = 0.05
+"""A hub whose queue stays longer than this draws resends, which would lengthen it further."""
 STALE_S: Final = 0.45
 """What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
 _RETRIES_PER_QUERY: Final = 0.1
@@ -141,7 +143,8 @@ class Queries:
         if search is not None and search.origin is sender:
             sender.cast(Working(query_id))
             return False
-        able = self.lag_s < MAX_LAG_S and search is None
+        standing = self.lag_s > _STANDING_LAG_S and self._agenda.lag_s > _STANDING_LAG_S
+        able = self.lag_s < MAX_LAG_S and search is None and not (standing and self._keeper.zones)
         served = able and self._load.admit(self._agenda.now, merged)
         if self._observer is not None:
             self._observer.visited(query_id, served)
