@@ -21,10 +21,10 @@ were dictionary lookups and stepping through lists, which points to cache misses
 | Option | Measured | Kept |
 | --- | --- | --- |
 | Read a near row only as far as an expert could be picked, and not again after a good answer | 28.1 to 27.4 µs of routing in one trial, 34.9 to 31.9 in another | yes |
-| Hide remembered replies and leases from the collector | No change in the mean. In 40 s at 12,000 q/s, 44 collections of up to 53 ms became 4 of up to 4 ms. | yes |
+| Hide remembered replies and leases from the collector | No change in the mean. In 40 s at 12,000 q/s, 45 collections of up to 53 ms became 4 of up to 4 ms. | yes |
 | Let resends wait out the node's own lag | A hub slowed to about 3,500 q/s and offered 4,200: 49% and 24% right, against 34% and 8% | yes |
 | Nap 2 ms between turns | About 130 to 65 µs a query at 5,000 q/s, for about 6 ms more wait | yes |
-| Skip the nap after a full batch | With the nap, the hub failed at 10,000 or 15,000 q/s while half idle. Skipping it held 17,500. | yes |
+| Skip the nap after a full batch | With the nap, the hub failed at 10,000 or 15,000 q/s while half idle. Skipping it held 15,000 in one of two runs on that core, which others used too. | yes |
 | Write `min` and `max` as comparisons | Within the noise | no |
 | Inline nine small calls | 26.0 to 25.3 µs, for logic written twice | no |
 | `recvfrom` in place of `recvmsg` | 1.5 against 2.1 µs a packet, but it has no stamp of arrival | no |
