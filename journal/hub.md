@@ -44,9 +44,10 @@ tuple that outlived its query. Once those were hidden, a relaying hub's tracked 
 growing, so there was nothing left for `gc.freeze` or new thresholds to gain. The longest regular pause
 is now 8 to 12 ms every 5.5 s, when a generation of replies is freed.
 
-**What is left.** A hub whose declared capacity is more than its processor can carry collapses
-rather than levelling off. It refuses only from 150 ms of lag, callers resend well before that, and
-a repeat costs about as much as a refusal. The slowed hub, offered 5,000 q/s, got none right. Refusing
-from 60 ms changed nothing, and from 30 ms gave 68 to 70%. That limit was not adopted, because it
-would also refuse during every short stall. The default capacity of 5,000 is under a third of the
-measured rate.
+**What is left.** A hub whose declared capacity is more than its processor can carry collapses if
+its callers resend before it starts refusing, since a repeat costs about as much as a refusal. Over
+loopback, where they resend after 30 ms, the slowed hub offered 5,000 q/s got none right when it
+refused from 150 or 60 ms of lag, and 68 to 70% from 30 ms. So low a limit would refuse during every
+short stall. A hub now refuses once its lag has *stayed* above 50 ms, which is under half the resend
+wait on city links. That limit was not measured on its own. The default capacity of 5,000 is under a
+third of the measured rate.
