@@ -69,7 +69,8 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
 def _timely(question: Question, replied_s: float, verdicts: Verdicts) -> bool:
     """Returns whether it was late, but by less than the machine held us up."""
     late_s = replied_s - question.due_s - question.deadline_ms / 1000
-    verdicts.expect("one reply: before the deadline", late_s <= question.starved_s, question)
+    check = "one reply: before the deadline" + ", over plain HTTP" * question.http
+    verdicts.expect(check, late_s <= question.starved_s, question)
     return 0 < late_s <= question.starved_s
 
 

@@ -4,10 +4,10 @@ import asyncio
 import gc
 import time
 from bisect import bisect_left
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
+from urllib.parse import urlencode, urlsplit
 
-import aiohttp
 import msgspec
 import uvloop
 
@@ -16,7 +16,10 @@ from bench.audit.record import Question
 from hivewise import Client, Reply
 
 TICK_S = 0.002
-STALL_S = 0.005
+STALL_S = 0.002
+MARGIN_S = 0.035
+"""The last timers fire about this long before the deadline, so no earlier stall is an excuse."""
+GIVE_UP_S = 10.0
 LINGER_S = 2.0
 """Listening goes on for this long, so that a late or second reply is seen."""
 
@@ -30,8 +33,7 @@ def play(nodes: list[dict[str, str]], questions: bytes, zero_s: float) -> tuple[
     for question in asked:
         for replied_s, _ in question.replies[:1]:
             if replied_s > question.due_s + question.deadline_ms / 1000:
-                # The client's timer runs from the due time, but HTTP's from the request.
-                owed_s = question.due_s + (0 if question.http else question.deadline_ms / 2000)
+                owed_s = question.due_s + question.deadline_ms / 1000 - MARGIN_S
                 for from_s, to_s in stalls[bisect_left(ends_s, owed_s) :]:
                     if from_s > replied_s:
                         break
@@ -47,13 +49,13 @@ async def _play(
     await asyncio.sleep(zero_s - time.monotonic())
     stalls: list[tuple[float, float]] = []
     watch = asyncio.create_task(_watch(stalls, zero_s))
-    async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as requests:
+    async with asyncio.TaskGroup() as requests:
         for question in questions:
             question.due_s += zero_s
             while (wait_s := question.due_s - time.monotonic()) > 0:
                 await asyncio.sleep(max(wait_s, 0.001))
             if question.http:
-                requests.create_task(_get(session, nodes[question.device], question))
+                requests.create_task(_get(nodes[question.device], question))
                 continue
             segment, hour, weather = question.context
             clients[question.device].submit(
@@ -74,20 +76,24 @@ def _note(question: Question, reply: Reply) -> None:
     question.replies.append((time.monotonic(), reply))
 
 
-async def _get(session: aiohttp.ClientSession, node: dict[str, str], question: Question) -> None:
+async def _get(node: dict[str, str], question: Question) -> None:
+    """On a bare socket, as a library's many turns of our loop would count against the node."""
     segment, hour, weather = question.context
     query = {"segment": segment, "time": f"{hour:02}:00", "weather": weather}
     query |= {"deadline_ms": question.deadline_ms, "hop_limit": question.hop_limit}
-    headers = {"Authorization": f"Bearer {node['token']}"}
-    before_s = waited_s(int(node["pid"]))
-    with suppress(aiohttp.ClientError, TimeoutError):  # the judge finds no reply
-        async with (
-            asyncio.timeout(LINGER_S),
-            session.get(f"{node['api']}/v1/ask", params=query, headers=headers) as response,
-        ):
-            response.raise_for_status()
-            _note(question, msgspec.json.decode(await response.read(), type=Reply))
-    question.starved_s = max(0.0, waited_s(int(node["pid"])) - before_s)
+    request = f"GET /v1/ask?{urlencode(query)} HTTP/1.0\r\nAuthorization: Bearer {node['token']}"
+    url, before_s = urlsplit(node["api"]), waited_s(int(node["pid"]))
+    with suppress(OSError, msgspec.DecodeError):  # the judge finds no reply
+        async with asyncio.timeout(GIVE_UP_S):
+            reader, writer = await asyncio.open_connection(url.hostname, url.port)
+            with closing(writer):
+                writer.write(f"{request}\r\n\r\n".encode())
+                question.starved_s = time.monotonic() - question.due_s
+                response, replied_s = await reader.read(1), time.monotonic()
+                response += await reader.read()
+        body = response.partition(b"\r\n\r\n")[2]
+        question.replies.append((replied_s, msgspec.json.decode(body, type=Reply)))
+    question.starved_s += max(0.0, waited_s(int(node["pid"])) - before_s)
 
 
 async def _watch(stalls: list[tuple[float, float]], last_s: float) -> None:
