@@ -109,7 +109,10 @@ _NO_FEEDBACK: Final = (
 
 VARIANTS: Final[dict[str, Variant]] = {
     "shipped": Variant(),
-    "no-guess": _set((FarTable, "guess", lambda *_: 0.5)),
+    "no-guess": _set(
+        (FarTable, "guess", lambda *_: 0.5),
+        (FarTable, "candidates", lambda far, *_: far._overlay.hubs.values()),
+    ),
     "wrong-tables": Variant(spoil=_mislead),
     "three-links": _set(
         (joining, "FEW_HUBS", 0),

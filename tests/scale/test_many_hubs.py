@@ -41,8 +41,7 @@ def test_phones_that_know_nothing_spread_over_the_hubs(city):
 
 
 def test_a_phone_that_asks_often_is_answered_over_the_links_that_it_has(city):
-    for segment in range(0, 256, 16):
+    for segment in 12 * list(range(0, 256, 16)):
         asked = city.ask("p0", city.context(segment))
         assert asked.node == "expert" and not asked.degraded
-    city.run(12)
     assert len(city.status("p0").neighbours) == HOME_HUBS

@@ -4,7 +4,7 @@ An estimate starts from summaries (a hub's own card, or the cards that it passed
 distance along the line, and is corrected by what replies show.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from math import exp, inf, log, log2
 from typing import Final, TypeAlias
 
@@ -13,7 +13,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.line import distance, holds, width
 from hivewise.routing.messages import Card
 from hivewise.routing.neighbour import FADE_S, Neighbour
-from hivewise.routing.overlay import Overlay
+from hivewise.routing.overlay import MANY_LINKS, Overlay
 
 SERVES: Final = 1.0
 _CLAIMS: Final = 0.93
@@ -71,10 +71,11 @@ class FarTable:
         own = self._overlay.card
         floor = self.guess(own, zone) if own is not None and own.role != "helper" else 0.0
         now, learnt = self._agenda.now, self._learnt.get(zone, {})
-        leads = {via for card, via, _ in self._overlay.heard.values() if holds(card.serves, zone)}
+        heard = self._overlay.heard.values()
+        leads = {via: None for card, via, _ in heard if holds(card.serves, zone)}
         exploring = self._random() < _EXPLORE
         best: Way | None = None
-        for hub in self._overlay.hubs.values():
+        for hub in self.candidates(zone, (*learnt, *leads)):
             if hub.card is None or hub.name in visited or hub.absent(now):
                 continue
             estimate = self.summary(hub.card, zone, hub.name in leads) or self.guess(hub.card, zone)
@@ -90,6 +91,14 @@ class FarTable:
             if best is None or estimate > best[1]:
                 best = hub, estimate
         return best
+
+    def candidates(self, zone: int, names: Iterable[str]) -> Iterable[Neighbour]:
+        """Among many hubs, those near the zone and those of which something is known."""
+        overlay = self._overlay
+        if len(overlay.ring) <= MANY_LINKS:
+            return overlay.hubs.values()
+        known = (overlay.hubs[name] for name in names if name in overlay.hubs)
+        return [*overlay.around(self._city.place_of[zone]), *known]
 
     def summary(self, card: Card, zone: int, leads: bool) -> float:
         if holds(card.span, zone):
@@ -122,6 +131,6 @@ class FarTable:
             ways = self._keepers[zone] = [
                 (hub, (hub.card.capacity + 1) / (width(hub.card.serves, self._city) + 1))
                 for hub in self._overlay.hubs.values()
-                if hub.card and self.summary(hub.card, zone, False) == SERVES
+                if hub.card and holds(hub.card.serves, zone)
             ]
         return ways

@@ -1,8 +1,6 @@
 """How hubs find each other, watch each other, and tell their phones what they see."""
 
-from bisect import bisect_left
 from math import inf
-from operator import attrgetter
 from typing import Final
 
 from hivewise.routing import line
@@ -11,12 +9,9 @@ from hivewise.routing.load import Load
 from hivewise.routing.messages import Card, Cards, Gone, Swap
 from hivewise.routing.near import NearTable
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.overlay import Overlay
+from hivewise.routing.overlay import MANY_LINKS, PLACE, Overlay
 
 FAR_PER_OCTAVE: Final = 6
-_MANY_LINKS: Final = 64
-_AROUND: Final = 12
-_PLACE: Final = attrgetter("place")
 _TRIAL_S: Final = 5.0
 """A newcomer needs its first links for this long, to find its place and offer what it knows."""
 _SLOWEST_SWAP_S: Final = 30.0
@@ -33,8 +28,6 @@ class Gossip:
         self.wanted: dict[str, Card] = {}
         self._close: dict[str, Card] = {}
         self._adjacent: list[Neighbour] = []
-        self._ring: list[Card] = []
-        """The linked hubs by place, as of the last tick."""
         self._news: dict[str, float] = {}
         """Hubs that have come to share this one's zones, and when to tell its phones."""
         self._view: object = None
@@ -46,7 +39,7 @@ class Gossip:
         overlay, now = self._overlay, self._agenda.now
         card = overlay.card
         if card is None:
-            self.wanted, self._close, self._adjacent = {}, {}, []
+            self.wanted, self._close, self._adjacent, overlay.ring = {}, {}, [], []
             return
         absent = [name for name, hub in overlay.suspects.items() if hub.card and hub.absent(now)]
         view = card, len(overlay.hubs), next(reversed(overlay.heard.values()), None), absent
@@ -78,7 +71,7 @@ class Gossip:
         if old is None or old.role != card.role or line.overlap(card.span, own.span):
             self._view = None
         # In a large city, the answers to a hub's own dials would only repeat what it knows.
-        if old is None and not (hub.owned and len(self._overlay.hubs) > _MANY_LINKS):
+        if old is None and not (hub.owned and len(self._overlay.hubs) > MANY_LINKS):
             self.on_swap(hub, Swap())
         if own.role != "helper" and any(
             line.holds(own.span, zone) and not (old and line.holds(old.span, zone))
@@ -101,25 +94,19 @@ class Gossip:
         overlay, now, theirs = self._overlay, self._agenda.now, neighbour.card
         if overlay.card is None:
             return
-        drawn = self._random.sample(list(overlay.hubs.values()), min(len(overlay.hubs), 3))
-        hubs = overlay.fellows()[-_MANY_LINKS:]
+        count = 1 if theirs is None and len(overlay.hubs) > MANY_LINKS else 3
+        drawn = self._random.sample(list(overlay.hubs.values()), min(len(overlay.hubs), count))
+        hubs = overlay.fellows()[-MANY_LINKS:]
         hubs += [hub.card for hub in drawn if hub.card and not hub.absent(now)]
         if theirs is None:
             chosen = {hub.name: hub for hub in hubs if self._worth_telling(hub)}
         else:
-            others = [hub for hub in self._around(theirs.place) if hub.name != theirs.name]
+            around = (hub for hub in overlay.around(theirs.place) if hub is not neighbour)
+            others = [hub.card for hub in around if hub.card and not hub.absent(now)]
             chosen = line.close_hubs(theirs, others) | {hub.name: hub for hub in hubs}
             chosen.pop(theirs.name, None)
         if chosen:
             neighbour.send(Cards(list(chosen.values())))
-
-    def _around(self, place: int) -> list[Card]:
-        """A seed links to every newcomer, so it cannot go over all its hubs for each of them."""
-        ring = self._ring
-        if len(ring) <= _MANY_LINKS:
-            return self._overlay.present_cards()
-        middle = bisect_left(ring, place, key=_PLACE)
-        return [ring[i % len(ring)] for i in range(middle - _AROUND, middle + _AROUND)]
 
     def _worth_telling(self, hub: Card) -> bool:
         return not hub.retiring and self._news.get(hub.name, -inf) <= self._agenda.now
@@ -130,7 +117,7 @@ class Gossip:
         due = [hubs[name].card for name, at in self._news.items() if at <= now and name in hubs]
         self._news = {name: at for name, at in self._news.items() if at > now}
         if cards := [card for card in due if card and not card.retiring]:
-            news, few = Cards(cards[:_MANY_LINKS]), len(hubs) <= _MANY_LINKS
+            news, few = Cards(cards[:MANY_LINKS]), len(hubs) <= MANY_LINKS
             for name, neighbour in self._overlay.neighbours.items():
                 if few or neighbour.card is None or name in self._near.held:
                     neighbour.send(news)
@@ -138,7 +125,7 @@ class Gossip:
     def _choose_links(self, card: Card) -> None:
         overlay = self._overlay
         linked = overlay.present_cards()
-        self._ring = sorted(linked, key=_PLACE)
+        overlay.ring = sorted(linked, key=PLACE)
         # Seeds go last, or the hubs that everyone meets first would keep a link to everyone.
         hubs = sorted(linked, key=lambda hub: hub.address in overlay.settings.seeds)
         hubs += [heard for heard, _, _ in reversed(overlay.heard.values())]
@@ -157,7 +144,7 @@ class Gossip:
     def _shed_links(self) -> None:
         """The hubs that came first are heard of most. Those who are sent away choose others."""
         overlay, now = self._overlay, self._agenda.now
-        surplus = len(overlay.hubs) - max(_MANY_LINKS, 3 * len(self.wanted) // 2)
+        surplus = len(overlay.hubs) - max(MANY_LINKS, 3 * len(self.wanted) // 2)
         if surplus <= 0:
             return
         idle = [

@@ -80,13 +80,15 @@ class Joining:
         seeds = self._settings.seeds
         hubs = sorted(overlay.present_cards(), key=lambda hub: hub.address in seeds)
         heard = [card for card, _, _ in reversed(overlay.heard.values())]
-        members = [line.width(hub.serves, self._city) for hub in hubs if hub.role != "helper"]
+        keepers = [hub for hub in hubs if hub.span != line.NOTHING]
+        members = [line.width(hub.serves, self._city) for hub in keepers if hub.role != "helper"]
         few = line.KEEPERS * LINE * len(members) < FEW_HUBS * sum(members)
         many = line.KEEPERS * LINE * len(members) > MAX_ASKING_LINKS * sum(members)
         if asking and many and len(members) >= _FAIR_SAMPLE:
             self._many_until = self._agenda.now + 300.0  # or two wide home hubs would mislead again
         self.links_to_all = few or (asking and not many and self._agenda.now > self._many_until)
-        if self.links_to_all:
+        if self.links_to_all and keepers:
+            hubs, heard = keepers, [hub for hub in heard if hub.span != line.NOTHING]
             if not asking:
                 hubs = [hub for hub in hubs if hub.role != "helper"]
                 heard = [hub for hub in heard if hub.role != "helper"]

@@ -1,7 +1,9 @@
 """Who this node links to and has heard of. Other parts say whom they want; this one dials."""
 
+from bisect import bisect_left
 from collections.abc import Container, Iterable
 from math import inf
+from operator import attrgetter
 from typing import Final, Protocol
 
 import msgspec
@@ -14,6 +16,10 @@ from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message
 from hivewise.routing.near import DOUBT_S
 from hivewise.routing.neighbour import ABSENT_S, Neighbour
 
+MANY_LINKS: Final = 64
+"""A hub that links to more hubs than this is in a city too large to see whole."""
+PLACE: Final = attrgetter("place")
+_AROUND: Final = 10
 MAX_HEARD: Final = 192
 MAX_LOST: Final = 32
 HEARD_S: Final = 20.0
@@ -58,6 +64,8 @@ class Overlay:
         self.changes = 0
         """Counts changes to the linked hubs, so that others can tell when to think again."""
         self.leaving = False
+        self.ring: list[Card] = []
+        """On a hub, the linked hubs in order of place. Gossip keeps it."""
         self._shared = NOTHING
         self._fellows: dict[str, Neighbour] = {}
         """The hubs whose spans overlap `_shared`."""
@@ -92,6 +100,15 @@ class Overlay:
                 if hub.card and overlap(hub.card.span, span)
             }
         return [hub.card for hub in self._fellows.values() if hub.card and not hub.absent(now)]
+
+    def around(self, place: int) -> Iterable[Neighbour]:
+        """The hubs nearest a place as of the last tick, or all of them if they are not many."""
+        ring, hubs = self.ring, self.hubs
+        if len(ring) <= MANY_LINKS:
+            return hubs.values()
+        middle = bisect_left(ring, place, key=PLACE)
+        names = (ring[i % len(ring)].name for i in range(middle - _AROUND, middle + _AROUND))
+        return [hubs[name] for name in names if name in hubs]
 
     def stranded(self) -> bool:
         now = self.agenda.now

@@ -63,10 +63,12 @@ class City:
         """In the order in which they join: fog boxes first."""
         self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
         addresses = [device.address for device in self.seeds]
+        apart = SEEDS if shard.count > 4 * SEEDS else 0  # every device joins through the seeds
         for rank, device in enumerate(in_order):
             device.settings = replace(device.settings, seeds=addresses)
-            if rank % shard.count != shard.index:
-                device.outbox = shard.outboxes[rank % shard.count]
+            home = rank if rank < apart else apart + rank % (shard.count - apart)
+            if home != shard.index:
+                device.outbox = shard.outboxes[home]
         self.runs_here = np.array([device.outbox is None for device in network.devices])
         self.disks = dict(self._load_history())
 

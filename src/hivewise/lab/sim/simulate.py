@@ -109,7 +109,7 @@ class _Run:
         feeds = zip(_feed_observations(city), _feed_questions(city, replies), strict=True)
         for second in range(1, math.ceil(self.end_s) + 1):
             next(feeds)
-            shard.run_until(network, city.zero_s + min(second, self.end_s))
+            _run_until(shard, network, second, city.zero_s + min(second, self.end_s))
             say(f"played {second} of {math.ceil(self.end_s)} s")
         city.snapshot()
         replies.close()
@@ -152,7 +152,7 @@ def _join(city: City, shard: Shard, say: Callable[[str], None]) -> int:
             network.at(at_s, partial(city.start, device, founds=rank == 0))
     unsettled = len(city.present)
     for second in range(1, math.ceil(at_s) + SETTLE_LIMIT_S):
-        shard.run_until(network, second)
+        _run_until(shard, network, second, second)
         if second <= max(at_s, NEW_NETWORK_S):
             say(f"joining, {second} s in")
             continue
@@ -204,11 +204,16 @@ def _feed_questions(city: City, replies: ReplyLog) -> Iterator[None]:
         yield
 
 
+def _run_until(shard: Shard, network: Network, second: int, end: float) -> None:
+    shard.run_until(network, end)
+    gc.collect(1 if second % 30 == 0 else 0)  # what outlives that mostly lives to the end
+
+
 @contextmanager
 def _rare_collections() -> Iterator[None]:
-    """Nearly all that a simulation keeps lives to its end, so looking for garbage is wasted."""
+    """Shards look for garbage together, in `_run_until`. One alone would stall them all."""
     usual = gc.get_threshold()
-    gc.set_threshold(500_000, 20, 100)
+    gc.set_threshold(0)
     try:
         yield
     finally:
