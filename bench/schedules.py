@@ -1,7 +1,7 @@
 """Plays random fault schedules in the simulator, and lists those in which anything went wrong.
 
 python -m bench.schedules 0 2000 --processes 16
-python -m bench.schedules 417 --keep /tmp/417 --trace 12.5 13
+python -m bench.schedules 417 --keep runs/417 --trace 12.5 13
 """
 
 import argparse

@@ -2,7 +2,8 @@
 
 import pytest
 
-from hivewise.lab.sim.schedules import Schedule
+from hivewise.lab.sim.schedules import Fault, Schedule
+from hivewise.lab.world import Device
 from hivewise.routing.peer import Peer
 
 FOUND_A_BUG = {
@@ -33,6 +34,19 @@ def test_promises_hold_under_a_random_schedule(seed, tmp_path):
 @pytest.mark.parametrize("seed", FOUND_A_BUG, ids=FOUND_A_BUG.get)
 def test_promises_hold_under_a_schedule_that_once_broke_one(seed, tmp_path):
     assert wrongs(seed, tmp_path) == []
+
+
+def test_a_late_start_is_excused_only_for_a_wiped_device_and_only_until_it_can_reach_a_seed():
+    devices = [Device(name, "fog", 5000) for name in ("f0", "f1", "f2", "f3", "wiped", "crashed")]
+    faults = [
+        Fault("wipe", 1, 1, ("wiped",)),
+        Fault("crash", 1, 1, ("crashed",)),
+        Fault("partition", 3, 7, ("wiped", "crashed")),
+    ]
+    schedule = Schedule(0, devices, faults, None)
+    assert schedule.strands("wiped", 2, 14.9)
+    assert not schedule.strands("wiped", 2, 15.1)
+    assert not schedule.strands("crashed", 2, 14.9)
 
 
 def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):

@@ -11,6 +11,7 @@ from hivewise.lab.check.lookup import History, Section, percentile, take
 from hivewise.lab.check.observed import ENOUGH, Observed
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
+from hivewise.lab.check.timeline import Start
 
 OFFER_WITHIN_S: Final = 2.0
 READY_WITHIN_S: Final = 5.0
@@ -58,12 +59,20 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
     return {"judged": int(judged.sum()), "max_s": percentile(waits_s, 100)}, late
 
 
+def late_starts(run: Run) -> list[Start]:
+    return [
+        start
+        for start in run.timeline.starts
+        if 0 <= start.from_s < min(start.to_s, run.end_s) - READY_WITHIN_S
+    ]
+
+
+def describe_start(run: Run, start: Start) -> str:
+    return f"{run.names[start.device]}, started at {start.from_s:.3f} s"
+
+
 def start_delays(run: Run) -> tuple[Section, Finding]:
     starts = [start for start in run.timeline.starts if start.from_s >= 0]
     waits_s = np.array([start.to_s - start.from_s for start in starts if start.ready])
-    late = [
-        f"{run.names[start.device]}, started at {start.from_s:.3f} s"
-        for start in starts
-        if min(start.to_s, run.end_s) - start.from_s > READY_WITHIN_S
-    ]
+    late = [describe_start(run, start) for start in late_starts(run)]
     return {"judged": len(starts), "max_s": percentile(waits_s, 100)}, listed(late)

@@ -8,6 +8,7 @@ import csv
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from math import isclose
 from pathlib import Path
 from random import Random
 from typing import Final
@@ -15,7 +16,9 @@ from typing import Final
 import numpy as np
 
 from hivewise.lab.check import check_run
-from hivewise.lab.check.durability import READY_WITHIN_S
+from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
+from hivewise.lab.check.findings import Finding, listed
+from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate
@@ -182,14 +185,13 @@ class Schedule:
     def judge(self, run: Path) -> list[str]:
         """All that is wrong with the run: broken promises, and failures to join or recover."""
         report = check_run(run)
-        findings = {**report["warnings"]}
+        findings = {**report["warnings"], "late_ready": self._late_without_excuse(Run(run))}
         for promise in report["promises"].values():
             findings |= promise
-        allowed = {"late_ready": self._stranded_newcomers()}
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()
-            if finding["count"] > allowed.get(name, 0)
+            if finding["count"]
         ]
         if unsettled := report["run"]["extra"]["unsettled"]:
             wrong.append(f"unsettled: {unsettled} devices, before any fault")
@@ -199,17 +201,31 @@ class Schedule:
             wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
         return wrong
 
-    def _stranded_newcomers(self) -> int:
-        """Wiped devices that start with no seed in reach. They must not say that they are ready."""
+    def _late_without_excuse(self, run: Run) -> Finding:
+        late = (
+            describe_start(run, start)
+            for start in late_starts(run)
+            if not self.strands(run.names[start.device], start.from_s, min(start.to_s, run.end_s))
+        )
+        return listed(list(late))
+
+    def strands(self, name: str, from_s: float, to_s: float) -> bool:
+        """Whether a device was wiped, and then had no seed in reach for long enough to join.
+
+        It knows nobody else, so it must not say that it is ready.
+        """
+        wipes = (fault for fault in self.faults if fault.kind == "wipe" and name in fault.names)
+        if not any(isclose(wipe.end_s, from_s, abs_tol=1e-3) for wipe in wipes):
+            return False
         seeds = [device.name for device in self.devices if device.dialable][:SEEDS]
-        stranded = 0
-        for wipe in (fault for fault in self.faults if fault.kind == "wipe"):
-            from_s, to_s = wipe.end_s, wipe.end_s + READY_WITHIN_S
-            during = [fault for fault in self.faults if fault.at_s < to_s and fault.end_s > from_s]
-            for name in wipe.names:
-                others = (seed for seed in seeds if seed != name)
-                stranded += all(any(f.separates(name, seed) for f in during) for seed in others)
-        return stranded
+        for seed in (seed for seed in seeds if seed != name):
+            cuts = [(f.at_s, f.end_s) for f in self.faults if f.separates(name, seed)]
+            reached_s = from_s
+            for cut_s, healed_s in [*cuts, (to_s, to_s)]:
+                if min(cut_s, to_s) - reached_s > READY_WITHIN_S:
+                    return False
+                reached_s = max(reached_s, healed_s)
+        return True
 
     def world(self) -> World:
         """Forty contexts, each known to a few devices, whose best changes as more trips come in."""
