@@ -11,7 +11,7 @@ test: .venv/dev.stamp
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
-	$(BIN)/lint-imports
+	$(BIN)/lint-imports --no-logo
 	$(BIN)/pytest -q -n 2
 
 $(BIN)/pip:
@@ -25,7 +25,7 @@ $(BIN)/pip:
 	$(BIN)/pip install -q -c requirements.lock -e '.[dev]'
 	touch $@
 
-# Needs uv.
-lock:
-	uv pip compile -q --universal --python-version 3.11 --extra dev --no-header --no-annotate \
+lock: | $(BIN)/pip
+	$(BIN)/pip install -q uv
+	$(BIN)/uv pip compile -q --universal --python-version 3.11 --extra dev --no-header --no-annotate \
 		pyproject.toml -o requirements.lock

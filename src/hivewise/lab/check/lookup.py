@@ -1,6 +1,6 @@
 """Array helpers that the checks share."""
 
-from typing import Any, TypeAlias
+from typing import Any, SupportsFloat, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,13 +31,15 @@ class History:
     def latest(self, keys: Ints, times: NDArray[Any]) -> Ints:
         """The last of those rows, or -1."""
         first, end = self._range(keys, times)
-        return np.where(end > first, self._rows[end - 1], -1)
+        rows: Ints = np.where(end > first, self._rows[end - 1], -1)
+        return rows
 
     def following(self, keys: Ints, times: NDArray[Any]) -> Ints:
         """The key's first row after the time, or -1."""
         _, end = self._range(keys, times)
         _, last = self._range(keys, np.full(len(keys), np.inf))
-        return np.where(end < last, self._rows[end], -1)
+        rows: Ints = np.where(end < last, self._rows[end], -1)
+        return rows
 
     def _range(self, keys: Ints, times: NDArray[Any]) -> tuple[Ints, Ints]:
         ranks = position(self._keys, keys)
@@ -56,7 +58,8 @@ def position(ordered: NDArray[Any], values: NDArray[Any]) -> Ints:
 
 def take(values: NDArray[Any], rows: Ints, otherwise: float) -> NDArray[Any]:
     """The values at the rows, with another for row -1."""
-    return np.append(values, otherwise)[rows]
+    taken: NDArray[Any] = np.concatenate((values, [otherwise]))[rows]
+    return taken
 
 
 def continues(keys: NDArray[Any]) -> Bools:
@@ -66,8 +69,8 @@ def continues(keys: NDArray[Any]) -> Bools:
     return same
 
 
-def share(part: float, whole: float) -> float | None:
-    return round(float(part / whole), 6) if whole else None
+def share(part: SupportsFloat, whole: SupportsFloat) -> float | None:
+    return round(float(part) / float(whole), 6) if whole else None
 
 
 def mean(values: NDArray[Any]) -> float | None:

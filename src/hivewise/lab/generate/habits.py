@@ -114,6 +114,6 @@ def transit_stops(roads: Roads, boxes: Ints, places: Ints, rng: Generator) -> tu
     xy = roads.xy[rng.choice(transit, len(boxes), replace=len(boxes) > len(transit))]
     _, nearest = KDTree(roads.xy[transit]).query(xy, _FOG_ROADS, distance_upper_bound=FOG_SIGHT_M)
     seen = np.full((len(boxes), MAX_LEGS), NO_ROAD, np.int32)
-    seen[:, :_FOG_ROADS] = np.append(transit, NO_ROAD)[nearest]
+    seen[:, :_FOG_ROADS] = np.concatenate((transit, [NO_ROAD]))[nearest]
     trips = rng.lognormal(np.log(60), 0.4, len(boxes))
     return xy, Habits.join(*(Habits.of(boxes, seen, hour * 60 + 25, trips) for hour in _FOG_HOURS))

@@ -29,7 +29,8 @@ _DETOUR_SHARE: Final = 0.55
 
 
 def _nearest(draft: Draft, devices: Ints, xy: Floats, count: int) -> Ints:
-    return devices[np.argsort(np.linalg.norm(draft.city.xy[devices] - xy, axis=1))[:count]]
+    order: Ints = np.argsort(np.linalg.norm(draft.city.xy[devices] - xy, axis=1))
+    return devices[order[:count]]
 
 
 def _require_fog(draft: Draft) -> Ints:
@@ -62,9 +63,8 @@ def _blackout(draft: Draft) -> None:
     victims = rng.choice(city.phones, len(city.phones) // 50 + 1, replace=False)
     observed_s = rng.uniform(162 * second, 167 * second, len(victims))
     draft.live.append(draft.backlog(victims, observed_s))
-    for victim, at_s in zip(
-        victims, observed_s + rng.uniform(0.02, 0.3, len(victims)), strict=True
-    ):
+    killed_s = observed_s + rng.uniform(0.02, 0.3, len(victims))
+    for victim, at_s in zip(victims.tolist(), killed_s, strict=True):
         draft.happen(at_s, "kill", [victim])
         draft.happen(at_s + 4 * second, "start", [victim])
 
@@ -123,7 +123,7 @@ def _storm(draft: Draft) -> None:
     detours = Topics.from_keys(asked[rng.random(len(asked)) < _DETOUR_SHARE])
     near_xy = city.roads.xy + rng.normal(0, 300, city.roads.xy.shape)
     _, neighbour = KDTree(city.xy[city.phones]).query(near_xy)
-    _challenge(draft, city.phones[neighbour][detours.road], detours, wet_s)
+    _challenge(draft, city.phones[np.take(neighbour, detours.road)], detours, wet_s)
     _churn(draft)
 
 
