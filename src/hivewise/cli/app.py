@@ -8,7 +8,12 @@ import typer
 import hivewise
 from hivewise.cli import ask, ca, demo, lab, observe, rider, status
 
-app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app = typer.Typer(
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"]},
+)
 
 
 def _print_version(wanted: bool) -> None:
@@ -44,5 +49,5 @@ for panel, commands in _PANELS.items():
     for command in commands:
         settings = _NEGATIVE_IDS if command in (ask.ask, ask.trip) else None
         app.command(rich_help_panel=panel, context_settings=settings)(command)
-app.add_typer(ca.app, name="ca", rich_help_panel="Operate")
-app.add_typer(lab.app, name="lab", rich_help_panel="Try it")
+app.add_typer(ca.app, name="ca", no_args_is_help=True, rich_help_panel="Operate")
+app.add_typer(lab.app, name="lab", no_args_is_help=True, rich_help_panel="Try it")

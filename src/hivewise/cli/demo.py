@@ -1,6 +1,9 @@
 """`hivewise demo`: a small city of real processes, and one question put to it."""
 
 import asyncio
+import shlex
+import shutil
+import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Annotated, Final
@@ -27,6 +30,11 @@ def demo(
         run_until_signalled(_show(Path(folder), devices, seconds))
 
 
+def _program() -> list[str]:
+    """`make demo` installs into a virtual environment that is not on the PATH."""
+    return ["hivewise"] if shutil.which("hivewise") else [sys.executable, "-m", "hivewise"]
+
+
 async def _show(folder: Path, devices: int, seconds: float | None) -> None:
     from hivewise.cli.local import announce
     from hivewise.cli.show import describe_reply
@@ -50,9 +58,8 @@ async def _show(folder: Path, devices: int, seconds: float | None) -> None:
         typer.echo(describe_reply(reply))
         with announce(rider.config):
             typer.echo(f"\nThe console is at {url}")
-            typer.echo(
-                "Ask from another terminal: hivewise ask {} {} {} --explain".format(*QUESTION)
-            )
+            ask = shlex.join([*_program(), "ask", *map(str, QUESTION), "--explain"])
+            typer.echo(f"Ask from another terminal: {ask}")
             typer.echo(
                 "Ctrl-C stops the city." if seconds is None else f"Stopping in {seconds:g} s."
             )
