@@ -27,6 +27,7 @@ from hivewise.lab.cluster.options import Options
 from hivewise.lab.cluster.replay import replay
 from hivewise.lab.cluster.samples import write_sample
 from hivewise.lab.generate import generate
+from hivewise.lab.generate.scenarios import STADIUM_ROADS
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate
@@ -131,11 +132,12 @@ def measure(run: Run, processes: int | None) -> dict[str, Any]:
 
 
 def _script(run: Run, router: Ablated, out: Path, city: City) -> Counter[tuple[str, int]]:
-    """Applies the late patches and samples the tables. Counts the asks that each expert gets."""
+    """Applies the late patches and samples the tables. Counts each expert's asks by a crowd."""
     asks: Counter[tuple[str, int]] = Counter()
+    crowded = dict(Counter(city.world.questions.segment.tolist()).most_common(STADIUM_ROADS))
 
     def count(_: str, to: str, message: object) -> None:
-        if isinstance(message, Ask):
+        if isinstance(message, Ask) and message.segment in crowded:
             asks[to, int((city.network.now - city.zero_s) / _BIN_S)] += 1
 
     def sample(at_s: int) -> None:
@@ -155,7 +157,7 @@ def _script(run: Run, router: Ablated, out: Path, city: City) -> Counter[tuple[s
             city.network.call(device, variant.spoil)
     for at_s in range(0, run.seconds, PROBE_EVERY_S) if run.scenario == "storm" else ():
         city.at(at_s, partial(sample, at_s))
-    if run.scenario.startswith("stadium"):
+    if run.scenario == "stadium-shared":
         city.on_sent = count
     return asks
 
@@ -164,7 +166,7 @@ def _spread(asks: Counter[tuple[str, int]], seconds: int) -> dict[str, Any]:
     """For the most asked nodes: the mean asks in a bin, their deviation, and the most in one."""
     bins = range(round(_WARM_S / _BIN_S), round(seconds / _BIN_S))
     rows = {name: [asks[name, n] for n in bins] for name, _ in asks if bins}
-    busiest = sorted(rows.items(), key=lambda row: -sum(row[1]))[:8]
+    busiest = sorted(rows.items(), key=lambda row: -sum(row[1]))[:5]
     return {"asks": {n: (round(mean(r), 1), round(pstdev(r), 1), max(r)) for n, r in busiest}}
 
 

@@ -1,0 +1,49 @@
+# What each way of learning is for
+
+## The problem
+
+The tables have summaries, feedback and a guess from distance. With all three on, any one could be
+doing nothing, and the good share would not show it. So each was taken out in turn. [The
+manual](../docs/learning.md) has the results. All figures are simulated, at 1,000 devices.
+
+## What was decided
+
+**Summaries carry the knowledge.** Feedback alone did no better in a storm than frozen tables. To
+find a new expert it would have to ask devices that have offered nothing, and for most contexts one
+device in a thousand is good enough. That search was not built.
+
+**Feedback stays, though a storm does not need it.** It is the only thing that repairs a wrong far
+table, or moves traffic off a hub that is alive but bad.
+
+**The guess stays for its load balance.** It is two lines, and the good share holds without it.
+
+## Wrong guesses
+
+- *That taking out the guess would test learning.* With 20 hubs it tests nothing, since every phone
+  links to every keeper. Even with three links a phone and 500 hubs, cards alone find the way. Only
+  tables that were set wrong on purpose, among hubs with few links, gave feedback real work.
+- *That feedback always helps.* With 200 hubs and wrong tables it gave 99.93%, against 99.98%
+  without. Both seeds agree, and the cause was not found.
+- *That one busy asker stands for a city.* The test with one phone at 20 questions a second routes
+  around a bad hub at once. A thousand phones at 5 a second each do not, as each pays for its own
+  lesson.
+
+## How long blame should last
+
+`sick-hubs`, with the constants in `routing/neighbour.py` changed by hand; the mean of two seeds.
+
+| Blame fades in | First failure of a hub counts | Good share in the 14th bad second | Healthy, 20,000 q/s: good, p99 |
+| --- | --- | ---: | ---: |
+| 8 s | 0.35 | 91% | 99.90%, 222 ms |
+| 30 s | 0.35 | 95% | 99.90%, 222 ms |
+| 8 s | 0.6 | 93% | 99.90%, 226 ms |
+| 30 s | 0.6 | 97% | 99.88%, 230 ms |
+
+A longer memory costs little here. Its price is a slower return to a hub that has recovered, which
+these runs did not measure. No constant helps the first seconds: that would need hubs to tell their
+phones about a bad neighbour, as they do about a dead one.
+
+## What failed
+
+The first "feedback alone" scored 100%. It replaced the handler for offers after the nodes had bound
+the old one, so it changed nothing. A test now requires that variant to lose.

@@ -1,0 +1,46 @@
+# No second copy of a query
+
+## The problem
+
+When a keeper is silent, the asker cannot tell whether it passed the query on. Asking another keeper
+might save the question, but both would ask the same expert, and a query must never visit a node
+twice. So Hivewise resends on the same link only. This measures what that rule costs.
+
+## Options
+
+In the variants the asker also sends the query to another keeper, if it has heard nothing at all
+from the first by its first resend (*early*) or its second (*late*). The first reply with an answer
+wins. Experts serve both copies, and the copies have no budget.
+
+`python -m bench.ablations second-copy`. Simulated at commit 05f7b57: 1,000 devices, city links, the
+mean of two seeds.
+
+| Scenario | Rule | Good share | Worst 5 s | p99, ms | Queries that revisit a node |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `rush-hour`, 20,000 q/s, 12 s | strict | 99.90% | 99.9% | 222 | 0 |
+| | late copy | 99.63% | 99.6% | 256 | 1.0% |
+| | early copy | 99.32% | 99.2% | 288 | 4.9% |
+| `fog-loss`, 20,000 q/s, 16 s | strict | 99.78% | 99.5% | 230 | 0 |
+| | late copy | 99.65% | 99.6% | 265 | 1.0% |
+| | early copy | 99.36% | 99.3% | 292 | 4.7% |
+| `blackout`, 2,000 q/s, 180 s | strict | 98.95% | 84.5% | 328 | 0 |
+| | late copy | 99.14% | 84.5% | 306 | 1.2% |
+| | early copy | 99.13% | 84.4% | 295 | 8.4% |
+
+Early copies also took a query past its hop limit in three runs.
+
+## Why strict
+
+The rule costs 0.2 points when most fog boxes die under light load. At peak load it gains 0.1 to
+0.6.
+
+The likely reason is that most silence is a lost packet or a keeper waiting for its expert, while a
+dead keeper's neighbours soon tell their phones. A copy goes to a keeper that is not the context's
+favourite, so it seldom meets a lease or a question to merge with, and lands on the expert. In
+`rush-hour`, early copies raised *busy* refusals from 214 to 3,282.
+
+## Wrong guess
+
+The rule was expected to be a price paid for a promise, with a visible dip when a fog box dies. The
+worst 5 s hardly move. A copy with a budget might keep the small gain without the loss, but it would
+still break the promise, so it was not tried.
