@@ -283,7 +283,7 @@ class Device:
                 _log.exception("upkeep failed")
             status = self.status()
             if status.ready and not was_ready:
-                _log.info("ready, as a %s with %d neighbours", status.role, len(status.neighbours))
+                _log.info("ready; role: %s, neighbours: %d", status.role, len(status.neighbours))
             elif not status.ready and not status.controls.suspended and wait_s > 2:
                 _log.warning("not joined; trying the seeds: %s", ", ".join(self.config.seeds))
             wait_s, was_ready = min(2 * wait_s, UPKEEP_S), status.ready

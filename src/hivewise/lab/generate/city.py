@@ -22,7 +22,7 @@ MAX_HISTORY_ROWS: Final = 400_000_000
 """Past this, from about 280,000 devices, every habit is thinned alike to fit 40 GiB."""
 
 _DAYS_AGO: Final = np.arange(7 * HISTORY_WEEKS + 1)
-_IS_WEEKEND: Final = ~np.is_busday(TODAY - _DAYS_AGO)
+_IS_WEEKEND: Final = ~np.is_busday(TODAY - _DAYS_AGO.astype("timedelta64[D]"))
 
 
 class Trip(NamedTuple):
@@ -110,7 +110,7 @@ class City:
             device=device.astype(np.int32)[trip],
             segment=self.roads.ids[road],
             weather=skies[trip],
-            time=(TODAY - days_ago)[trip] + clock_s,
+            time=(TODAY - days_ago.astype("timedelta64[D]"))[trip] + clock_s,
             seconds=seconds,
         )
 
