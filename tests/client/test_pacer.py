@@ -30,3 +30,16 @@ async def test_a_node_naps_only_when_that_saves_wake_ups(monkeypatch, rate, lag_
 
 async def test_long_naps_end_once_processors_are_free_again(monkeypatch):
     assert await naps(monkeypatch, (1, 100, 0.01), (6, 100, 0.0), (1, 100, 0.0)) == set()
+
+
+async def test_a_node_that_is_asked_over_http_takes_no_long_naps():
+    paced = Pacer()
+    paced.turn_ended(0.0, 0.01)
+    paced.packets = 100
+    paced.turn_ended(1.0, 0.01)
+    assert paced.nap_s == LONG_NAP_S
+    paced.be_prompt(1.0)
+    assert paced.nap_s < LONG_NAP_S
+    paced.packets = 100
+    paced.turn_ended(2.0, 0.01)
+    assert paced.nap_s == 0

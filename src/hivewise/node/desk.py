@@ -21,11 +21,13 @@ from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, Weather, context_of
 from hivewise.model.observation import slot_at
-from hivewise.node.driver import Driver
+from hivewise.node.driver import Driver, clock
 from hivewise.routing.interface import MAX_DEADLINE_S, Observer, Outcome, Reason, Router
 
 WAIT_BUCKETS_S: Final = (0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0)
 MAX_PENDING: Final = 20_000
+_HTTP_TURNS: Final = 4
+"""Rounds of the loop that a request and its reply spend outside the handler."""
 
 _DECODER: Final = msgspec.msgpack.Decoder(list[stream.Ask])
 
@@ -97,12 +99,22 @@ class Desk:
         return query_id in self._pending
 
     async def answer(self, question: Question) -> Reply:
-        ends = time.monotonic() + inside(question.deadline_ms)
+        ends = self._ends(question.deadline_ms)
         check_question(question.weather, question.deadline_ms, question.hop_limit)
         hour = time_of_day(question.time).hour
         context = self.context(question.segment, hour, question.weather, question.date)
         replies = await self._ask_all([context], ends, question.hop_limit, question.explain)
         return replies[context]
+
+    def _ends(self, deadline_ms: int) -> float:
+        """When to reply to an HTTP caller, who has no timer of its own to make up for ours."""
+        pacer, turn_s = self.driver.pacer, self.driver.agenda.lag_s
+        if pacer is not None:
+            turn_s += pacer.nap_s
+            pacer.be_prompt(clock())
+        return (
+            time.monotonic() + inside(deadline_ms) - min(_HTTP_TURNS * turn_s, deadline_ms / 4000)
+        )
 
     def _ask_all(
         self, contexts: Sequence[Context], ends: float, hop_limit: int, explain: bool = False
@@ -124,7 +136,7 @@ class Desk:
         return future
 
     async def trip(self, route: Route) -> Trip:
-        ends = time.monotonic() + inside(route.deadline_ms)
+        ends = self._ends(route.deadline_ms)
         check_question(route.weather, route.deadline_ms, route.hop_limit)
         if not 1 <= len(route.segments) <= MAX_LEGS:
             raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")

@@ -18,18 +18,27 @@ LONG_NAP_FROM: Final = 28
 CONTENDED_S: Final = 0.001
 """A long nap adds to every wait, so it is taken only once input has waited for a processor."""
 _CONTENTION_LASTS_S: Final = 5.0
+_PROMPT_S: Final = 60.0
 _REVIEW_S: Final = 0.3
 
 
 class Pacer:
-    __slots__ = ("_contended_at", "_due", "_loop", "_reviewed_at", "nap_s", "packets")
+    __slots__ = (
+        "_contended_at",
+        "_due",
+        "_loop",
+        "_prompt_until",
+        "_reviewed_at",
+        "nap_s",
+        "packets",
+    )
 
     def __init__(self) -> None:
         self.packets = 0
         """Received since the last review."""
         self.nap_s = 0.0
         self._loop = asyncio.get_running_loop()
-        self._reviewed_at = self._contended_at = -inf
+        self._reviewed_at = self._contended_at = self._prompt_until = -inf
         self._due = False
 
     def turn_ended(self, now: float, lag_s: float) -> None:
@@ -40,10 +49,17 @@ class Pacer:
             self._due = True
             self._loop.call_soon(self._nap)  # after the loop has flushed what this turn wrote
 
+    def be_prompt(self, now: float) -> None:
+        """Take no long naps for a while: a caller is relying on this node's timers."""
+        self._prompt_until = now + _PROMPT_S
+        self.nap_s = min(self.nap_s, SHORT_NAP_S)
+
     def _review(self, now: float, lag_s: float) -> None:
         rate = self.packets / (now - self._reviewed_at)
         self.packets, self._reviewed_at = 0, now
-        if lag_s > CONTENDED_S:
+        if now < self._prompt_until:
+            self._contended_at = -inf
+        elif lag_s > CONTENDED_S:
             self._contended_at = now
         if rate > SHORT_NAP_FROM:
             self.nap_s = SHORT_NAP_S
