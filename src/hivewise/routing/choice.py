@@ -13,7 +13,7 @@ SPREAD: Final = 0.95
 _SPREAD_UNDER_LOAD: Final = 0.905
 FILLING: Final = 50
 """The load, in percent, from which an expert is spared."""
-_GATHER_S: Final = 0.2
+_GATHER_S: Final = 0.1
 _DISTRUSTED: Final = 0.6
 
 Candidate: TypeAlias = tuple[int, Neighbour]

@@ -58,7 +58,8 @@ class FarTable:
                     appeal = hub.appeal(now)
                     if appeal < 1.0 and self._random() >= appeal:
                         # Behind every keeper that is willing, and among the rest by its room.
-                        rank = _LAST * (1 - log(1 - self._random()) / (appeal * (hub.capacity + 1)))
+                        room = appeal**3 * (hub.capacity + 1)
+                        rank = _LAST * (1 - log(1 - self._random()) / room)
                     if rank < first:
                         chosen, first = hub, rank
         return chosen

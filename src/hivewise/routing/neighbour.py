@@ -13,6 +13,8 @@ from hivewise.routing.messages import Card
 ABSENT_S: Final = 1.5
 """A neighbour silent for this long is planned around, though its link is kept for a while."""
 FADE_S: Final = 8.0
+_FOG_FADE_S: Final = 20.0
+"""A fog box rarely fails by chance, and a phone may use it only every few seconds."""
 _SPILL_FROM: Final = 70
 _SPILL_ALL: Final = 105
 _LEAST_APPEAL: Final = 0.02
@@ -58,14 +60,19 @@ class Neighbour(Link):
 
     def blame(self, now: float) -> float:
         """From 0 for a neighbour that delivers promptly to 1 for one that never does."""
-        return self.fault * exp((self.judged_at - now) / FADE_S) if self.fault > 0.01 else 0.0
+        fade_s = _FOG_FADE_S if self._is_fog() else FADE_S
+        return self.fault * exp((self.judged_at - now) / fade_s) if self.fault > 0.01 else 0.0
 
     def feedback(self, now: float, fault: float) -> None:
         """Blame comes faster than it goes, since another neighbour usually costs nothing."""
         if self.fault or fault:
             blame = self.blame(now)
-            self.fault = blame + (fault - blame) * (0.35 if fault > blame else 0.08)
+            rise = 0.6 if fault == 1 and self._is_fog() else 0.35
+            self.fault = blame + (fault - blame) * (rise if fault > blame else 0.08)
         self.judged_at = now
+
+    def _is_fog(self) -> bool:
+        return self.card is not None and self.card.role == "fog"
 
     def appeal(self, now: float) -> float:
         """The share that it should get of the traffic for which it is the first choice."""
