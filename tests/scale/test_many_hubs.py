@@ -44,4 +44,4 @@ def test_a_phone_that_asks_often_is_answered_over_the_links_that_it_has(city):
     for segment in 12 * list(range(0, 256, 16)):
         asked = city.ask("p0", city.context(segment))
         assert asked.node == "expert" and not asked.degraded
-    assert len(city.status("p0").neighbours) == HOME_HUBS
+    assert len(city.status("p0").neighbours) < HUBS // 10

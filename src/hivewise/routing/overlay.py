@@ -144,8 +144,8 @@ class Overlay:
         for neighbour in [n for n in self.neighbours.values() if n.owned and n.opened_at < old]:
             if neighbour.name in needed:
                 neighbour.released = False  # by now its other end may want it again
-            elif neighbour.released:
-                self.part(neighbour)
+            elif neighbour.released or (self.card is None and neighbour.card is not None):
+                self.part(neighbour)  # a hub would end it at once, perhaps under the next query
             else:
                 neighbour.owned = False
                 neighbour.send(Release())

@@ -256,6 +256,7 @@ class Peer:
         needed = self.expert.keepers | self.gossip.wanted.keys() | set(self.society.peers())
         needed.update(self.joining.home_hubs(needed, asking))
         needed.update(overlay.suspects)
+        needed.update(call.to.name for search in queries.pending.values() for call in search.calls)
         if self.expert.delivered or now - self._started_at > 10.0:
             overlay.release_unless(needed)
         if (
