@@ -1,6 +1,6 @@
 """Runs designs on the same worlds, links and cores, and stores one line for each run.
 
-    python -m bench.compare                        every design, every scenario, the whole ladder
+    python -m bench.compare                        the three designs, in every scenario
     python -m bench.compare --designs hivewise     replaces only that design's stored results
     python -m bench.compare --scenarios rush-hour --rates 30000 40000
     python -m bench.compare --show                 the stored results, with no new run
@@ -126,11 +126,13 @@ def show(results: list[Result]) -> str:
         "",
     ]
     rungs = (result for result in results if result.scenario == "rush-hour")
-    for design, ladder in groupby(rungs, lambda result: result.design):
+    for design, group in groupby(rungs, lambda result: result.design):
+        ladder = list(group)
         rate = highest_rate(ladder)
         held = f"up to {rate:,} q/s" if rate else "at no rate measured"
-        lines.append(f"{design} holds {HOLDS:.0%} {held}")
-    return "\n".join([*lines, "the floor: p50 {:.0f} ms, p99 {:.0f} ms".format(*floor_ms())])
+        held += ", the highest rate measured" if rate == ladder[-1].rate else ""
+        lines.append(f"- {design} holds {HOLDS:.0%} {held}")
+    return "\n".join([*lines, "- the floor: p50 {:.0f} ms, p99 {:.0f} ms".format(*floor_ms())])
 
 
 def main() -> None:

@@ -43,7 +43,8 @@ def good_share_by_rate(figure: Figure, results: list[Result]) -> None:
     rungs = sorted((r for r in results if r.scenario == "rush-hour"), key=lambda r: r.key)
     for design in dict.fromkeys(rung.design for rung in rungs):
         rates, shares = zip(*((r.rate, r.good) for r in rungs if r.design == design), strict=True)
-        axes.plot(rates, shares, marker="o", **_style(design))
+        marker = "o" if design in COLOURS else "x"
+        axes.plot(rates, shares, marker=marker, clip_on=False, **_style(design))
     axes.axhline(HOLDS, color="grey", linestyle=":", label=f"{HOLDS:.0%}")
     axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
     axes.yaxis.set_major_formatter(PercentFormatter(1))

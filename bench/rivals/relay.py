@@ -237,9 +237,10 @@ class Relay(ABC, Generic[L]):
         )
         call = self._calls[search.id] = _Call(search, link, link.cast(query), now, then)
         onward_s = 0 if self.answers_at_once(link, final) else ONWARD_S
-        self._wait(call, link.resend_s + onward_s + 2 * self.agenda.lag_s)
+        self._wait(call, link.resend_s + onward_s)
 
     def _wait(self, call: _Call, wait_s: float) -> None:
+        wait_s += 2 * self.agenda.lag_s  # a node short of processor time must not add to its work
         when = min(self.agenda.now + wait_s, call.search.deadline)
         call.timer = self.agenda.at(when, partial(self._resend, call))
 
@@ -249,11 +250,10 @@ class Relay(ABC, Generic[L]):
             self._give_up(call)
             return
         call.tries += 1
-        lag_s = self.agenda.lag_s  # a node that is short of processor time must not add to its work
-        if call.tries >= SUSPECT_TRIES and link.heard_at < call.sent_at and lag_s < BEHIND_S:
+        if call.tries >= SUSPECT_TRIES and link.heard_at < call.sent_at:
             link.suspect()
         link.recast(call.body)
-        self._wait(call, link.resend_s + 2 * lag_s)
+        self._wait(call, link.resend_s)
 
     def _give_up(self, call: _Call) -> None:
         search = call.search

@@ -55,7 +55,9 @@ class Result(msgspec.Struct, omit_defaults=True):
 
 
 def read_results(path: Path) -> list[Result]:
-    return msgspec.json.Decoder(Result).decode_lines(path.read_bytes()) if path.exists() else []
+    """Of two lines for the same run, the later counts, so lines from elsewhere can be appended."""
+    lines = msgspec.json.Decoder(Result).decode_lines(path.read_bytes()) if path.exists() else []
+    return sorted({result.key: result for result in lines}.values(), key=lambda r: r.key)
 
 
 def store(result: Result, path: Path) -> None:
