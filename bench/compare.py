@@ -49,7 +49,7 @@ PEAK: Final = 20_000
 LADDER: Final = (2500, 5000, 7500, 10_000, PEAK, 30_000, 40_000, 50_000, 60_000, 80_000)
 RUNG_S: Final = 30
 SEED: Final = 7001
-"""No design was tuned on it."""
+"""The rivals' settings were chosen on seed 1."""
 
 DESIGNS: Final = {
     "hivewise": Options,

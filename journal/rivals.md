@@ -1,7 +1,8 @@
 # Giving the rivals a fair try
 
-A rival that loses through a poor setting or a bug proves nothing. Each was tuned on seed 1 and
-measured on another; the results are in [docs/comparison.md](../docs/comparison.md).
+A rival that loses through a poor setting or a bug proves nothing. Settings were chosen on seed 1
+and measured on seed 7001. One fix, for overload, followed a first run on 7001.
+The results are in [docs/comparison.md](../docs/comparison.md).
 
 ## The textbook scheme
 
