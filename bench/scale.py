@@ -107,7 +107,8 @@ class Census:
                 for name, value in self._measure(city, device).items():
                     self.measures[device.kind, name].append(value)
                 if device.index % (1 + kinds[device.kind] // _WEIGHED) == 0:
-                    held = bytes_held(device.router) - bytes_held(device.model)
+                    not_routing = device.model, city.world.city.zone_of
+                    held = bytes_held((device.router, not_routing)) - bytes_held(not_routing)
                     self.measures[device.kind, "state_kib"].append(held / 1024)
         self._sent.clear()
         rollup = Path("/proc/self/smaps_rollup").read_text().split()
