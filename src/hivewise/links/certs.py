@@ -99,7 +99,7 @@ def parsing(what: str) -> Iterator[None]:
         yield
     except InvalidSignature as error:
         raise CertificateError(f"cannot read {what}: its signature is wrong") from error
-    except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+    except (ValueError, TypeError, KeyError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
         raise CertificateError(f"cannot read {what}: {error}") from error
 
 
