@@ -87,7 +87,7 @@ class Device:
             reply = await self.ask(context, hop_limit=0, deadline_ms=5000)
             if reply.outcome == "answer":
                 return reply
-            if reply.reason in ("hop_limit", "unknown"):
+            if reply.reason not in ("busy", "timeout", "unavailable"):
                 return None
             await asyncio.sleep(0.1)
         raise Unavailable(f"{self.name} will not say what it offers: {reply}")
