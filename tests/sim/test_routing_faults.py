@@ -140,6 +140,15 @@ def test_the_hop_limit_counts_every_attempt(hop_limit):
     assert all(one.node is None for one in asked)
 
 
+def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts():
+    story = town(**PLAIN)
+    hub = favourite_hub(story, "p0", road("p4"))
+    story.kill("p4")
+    story.run(40)
+    assert story.ask(hub, road("p4")).outcome.reason == "expert_lost"
+    assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
+
+
 def test_one_hot_question_is_spread_over_five_near_equal_experts():
     story = town(**PLAIN)
     experts = {"p3": 0.80, "p4": 0.79, "p5": 0.78, "p6": 0.77, "p7": 0.74}

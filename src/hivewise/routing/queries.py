@@ -391,7 +391,10 @@ class Queries:
             return
         why = "expert_lost" if search.why == "no_route" else search.why
         have = max(search.given, search.confidence)
-        self._finish(search, self._keeper.label(search.context, search.zone, have, why))
+        reason = self._keeper.label(search.context, search.zone, have, why)
+        if reason in _DOUBTS and not search.hops_left and len(search.visited) == 1:
+            reason = "hop_limit"  # only this device was asked, so a retry would not help
+        self._finish(search, reason)
 
     def _finish(self, search: Search, reason: Reason | None, grant: bool = True) -> None:
         del self.pending[search.id]
