@@ -165,6 +165,14 @@ def test_only_a_later_wipe_excuses_a_lost_observation(run):
     assert faults(run.check()) == {"lost": 2}
 
 
+def test_an_erasure_excuses_only_what_it_erased_until_that_is_stored_again(run):
+    for name in "bc":
+        run.node(name, 1).acknowledged([(id_, context()) for id_ in ("erased", "again", "lost")])
+    run.node("b", 2).erased(["erased", "again"])
+    run.node("b", 3).acknowledged([("again", context())])
+    assert faults(run.check()) == {"lost": 2 + 3}
+
+
 def test_a_cut_off_expert_calls_for_a_label_for_two_minutes(run):
     run.offer("b", 0.9)
     worse = run.offer("c", 0.5)

@@ -65,6 +65,8 @@ def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluste
         trip = {"segment": 8812, "time": "2027-01-04T03:10:00", "weather": "snow"}
         trips = [trip | {"seconds": seconds} for seconds in (60, 61, 62)]
         assert get(asker, "observations", post=trips)["stored"] == 3
+        get(asker, "observations", post=[trips[0] | {"id": "regretted", "weather": "fog"}])
+        assert get(asker, "erase", post={"ids": ["regretted"]})["erased"] == 1
 
         up.terminate()
         assert up.wait() == 0

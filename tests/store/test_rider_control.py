@@ -21,7 +21,7 @@ def test_erased_observations_leave_every_file(start, tmp_path):
     traces = [b"secret", b"08:10:47", struct.pack(">d", 137.31), struct.pack(">d", log(137.31))]
     assert all(trace in files_of(tmp_path / "data") for trace in traces)
 
-    assert store.erase(segments=[1])[0] == 1
+    assert len(store.erase(segments=[1])[0]) == 1
     assert not any(trace in files_of(tmp_path / "data") for trace in traces)
     assert store.count == start().count == 1000
 
@@ -31,7 +31,7 @@ def test_erasing_one_observation_withdraws_its_whole_context_and_no_other(start)
     add(store, 50, 55, 60, 65, 70)
     other = add(store, 50, 55, 60, segment=2)
     erased, publication = store.erase(ids=[trip(70).id, "never stored"])
-    assert (erased, publication.estimates) == (1, {ROAD: None})
+    assert (erased, publication.estimates) == ([trip(70).id], {ROAD: None})
     assert start().snapshot().estimates == other
 
 
@@ -60,9 +60,9 @@ def test_erasing_what_was_never_published_spends_nothing(start):
 def test_erasing_takes_only_what_matches_every_filter(start):
     store, days = start(), [MORNING - timedelta(n) for n in range(4)]
     store.add([[trip(60 + n, s, day) for s in (1, 2) for n, day in enumerate(days)]])
-    assert store.erase(ids=[])[0] == store.erase(segments=[])[0] == 0
-    assert store.erase(segments=[2], since=days[2], until=days[0])[0] == 2
-    assert store.erase()[0] == 6
+    assert store.erase(ids=[])[0] == store.erase(segments=[])[0] == []
+    assert len(store.erase(segments=[2], since=days[2], until=days[0])[0]) == 2
+    assert len(store.erase()[0]) == 6
 
 
 def test_a_scrub_that_the_disk_refused_is_finished_later(start, tmp_path, monkeypatch):

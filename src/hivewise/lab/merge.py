@@ -10,7 +10,7 @@ import numpy as np
 import polars as pl
 
 from hivewise.lab import records
-from hivewise.lab.records import Acknowledged, Note, Opaque, Snapshot, Tapes
+from hivewise.lab.records import Acknowledged, Erased, Note, Opaque, Snapshot, Tapes
 from hivewise.model.context import SLOTS, describe_slot
 
 _VISIT: Final = np.dtype([("id", "<i8"), ("at_s", "<f8"), ("mark", "u1")])
@@ -103,6 +103,7 @@ def _write_statements(run: Path, statements: pl.DataFrame) -> None:
 
 def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
     acks: list[tuple[float, str, str | None, int, int]] = []
+    erased: list[tuple[float, str, str]] = []
     opaque: list[tuple[float, str, str]] = []
     with (run / "snapshots.jsonl").open("wb") as snapshots:
         for device, tape in tapes.items():
@@ -111,6 +112,8 @@ def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
                 match note:
                     case Acknowledged():
                         acks += [(at_s, device, *row) for row in note.observations]
+                    case Erased():
+                        erased += [(at_s, device, id_) for id_ in note.ids]
                     case Opaque():
                         opaque.append((at_s, device, note.message))
                     case Snapshot():
@@ -119,6 +122,8 @@ def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
     schema = {"at_s": float, "device": str, "id": str, "segment": int, "slot": int}
     frame = _spell_slots(pl.DataFrame(acks, schema, orient="row"))
     frame.select("at_s", "device", "id", *_CONTEXT).write_csv(run / "acks.csv")
+    schema = {"at_s": float, "device": str, "id": str}
+    pl.DataFrame(erased, schema, orient="row").write_csv(run / "erased.csv")
     schema = {"at_s": float, "device": str, "message": str}
     pl.DataFrame(opaque, schema, orient="row").write_csv(run / "opaque.csv")
 

@@ -71,6 +71,11 @@ class Acknowledged(msgspec.Struct, tag=True):
     """Id if the app gave one, segment and slot."""
 
 
+class Erased(msgspec.Struct, tag=True):
+    at_s: float
+    ids: list[str]
+
+
 class Snapshot(msgspec.Struct, tag=True):
     at_s: float
     status: Status
@@ -88,7 +93,7 @@ class Opaque(msgspec.Struct, tag=True):
     message: str
 
 
-Note: TypeAlias = Acknowledged | Snapshot | Opaque
+Note: TypeAlias = Acknowledged | Erased | Snapshot | Opaque
 
 
 class Tapes(NamedTuple):
@@ -231,6 +236,10 @@ class Recorder(Observer):
         """The app is about to be told that these observations, by id and context, are stored."""
         rows = [(id_, *split(context)) for id_, context in observations]
         self._write(Acknowledged(self._clock(), rows))
+
+    def erased(self, ids: Iterable[str]) -> None:
+        """The app asked for these observations to be erased, and they have been."""
+        self._write(Erased(self._clock(), list(ids)))
 
     def snapshot(self, status: Status, entries: int) -> None:
         """Call at the world's time 0 and at the end, at least. Traffic is their difference."""

@@ -142,9 +142,11 @@ class Device:
         except ValueError as error:
             raise BadRequest(str(error)) from None
         erase = self.archive.store.erase
-        return await self.archive.change(
+        ids = await self.archive.change(
             partial(erase, ids=erasure.ids, segments=segments, since=since, until=until)
         )
+        self._hooks.erased(ids)
+        return len(ids)
 
     def shared(self) -> list[Shared]:
         return [

@@ -37,3 +37,6 @@ class Hooks:
 
     def acknowledged(self, observations: Sequence[Observation]) -> None:
         """These are durable, and the app is about to be told so."""
+
+    def erased(self, ids: Sequence[str | None]) -> None:
+        """These observations have left the disk, as the app asked."""

@@ -140,8 +140,8 @@ class Store:
         segments: Collection[int] | None = None,
         since: datetime | None = None,
         until: datetime | None = None,
-    ) -> tuple[int, Publication]:
-        """Erases the observations that match every filter given, and says how many there were.
+    ) -> tuple[list[str | None], Publication]:
+        """Erases the observations that match every filter given, and returns the id of each.
 
         Their contexts are withdrawn whole. What those were built on is *spent*, erased or not: to
         publish it again, with one trip more or fewer, would reveal that trip.
@@ -169,7 +169,7 @@ class Store:
                 self._database.put("spent", sorted(spent))
             self.count -= len(erased)
         self._scrub()
-        return len(erased), publication
+        return [row[3] for row in erased], publication
 
     def get(self, key: str) -> bytes | None:
         rows = self._database.select("SELECT value FROM settings WHERE key = ?", key)
@@ -190,7 +190,7 @@ class Store:
         since: datetime | None,
         until: datetime | None,
     ) -> list[Row]:
-        sql = f"SELECT rowid, {_TRIP} FROM filed WHERE time >= ? AND time < ?"
+        sql = "SELECT rowid, segment, slot, id FROM filed WHERE time >= ? AND time < ?"
         period = (since or datetime.min).isoformat(), (until or datetime.max).isoformat()
         if ids is not None:
             rows = self._database.where_in(f"{sql} AND id IN", list(set(ids)), *period)

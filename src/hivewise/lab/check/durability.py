@@ -26,6 +26,7 @@ def check(run: Run, observed: Observed) -> Findings:
         run.unchecked.append(f"durability of {nameless:,} observations: they have no id")
     named = observed.acks.drop_nulls("id")
     gone = named.join(disks, on=["device", "id"], how="anti", maintain_order="left")
+    gone = _not_erased(run, gone)
     devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
     destroyed = [name for o in run.info.outages if o.to_s >= run.end_s for name in o.devices]
     excused = run.timeline.next_wipe(devices, at_s) < inf
@@ -36,6 +37,15 @@ def check(run: Run, observed: Observed) -> Findings:
         return f"observation {gone['id'][row]}, acknowledged by {where}"
 
     return {"lost": found(~excused, describe)}
+
+
+def _not_erased(run: Run, gone: pl.DataFrame) -> pl.DataFrame:
+    """An erasure excuses an observation only if it has not been acknowledged again since."""
+    erased = run.read("erased.csv", {"at_s": float, "device": str, "id": str})
+    erased = erased.with_columns(device=run.devices(erased["device"], "erased.csv"))
+    last = erased.group_by("device", "id").agg(erased_s=pl.col("at_s").max())
+    both = gone.join(last, on=["device", "id"], how="left", maintain_order="left")
+    return both.filter(pl.col("erased_s").fill_null(-inf) < pl.col("latest_s"))
 
 
 def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section, Finding]:

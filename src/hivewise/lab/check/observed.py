@@ -35,9 +35,10 @@ class Observed:
         self.acks = (
             acks.select("at_s", "id", device=devices, context=contexts, holding=holdings)
             .sort("at_s", maintain_order=True)
+            .with_columns(latest_s=pl.col("at_s").max().over("holding", "id"))
             .filter(pl.col("id").is_null() | pl.struct("holding", "id").is_first_distinct())
         )
-        """Without the repeats that a retry brings. One with no id is stored anew each time."""
+        """Of a retry's repeats only `latest_s` is kept. One with no id is stored anew each time."""
         self._acked = History(self.acks["holding"].to_numpy(), self.acks["at_s"].to_numpy())
 
     def has_absurd(self, holdings: Ints) -> Bools:

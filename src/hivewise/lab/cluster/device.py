@@ -107,6 +107,9 @@ class _LabHooks(Hooks):
     def acknowledged(self, observations: Sequence[Observation]) -> None:
         self._recorder.acknowledged((o.id, o.context) for o in observations)
 
+    def erased(self, ids: Sequence[str | None]) -> None:
+        self._recorder.erased(filter(None, ids))
+
     def _snapshot(self, router: Router) -> None:
         self._recorder.snapshot(router.status(), len(router.entries()))
 
