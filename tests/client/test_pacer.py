@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from hivewise.node import pacer
-from hivewise.node.pacer import LONG_NAP_S, SHORT_NAP_S, Pacer
+from hivewise.node.pacer import LONG_NAP_S, LONGEST_NAP_S, SHORT_NAP_S, Pacer
 
 
 async def naps(monkeypatch, *stretches):
@@ -22,10 +22,14 @@ async def naps(monkeypatch, *stretches):
 
 @pytest.mark.parametrize(
     ("rate", "lag_s", "expected"),
-    [(5, 0.01, set()), (100, 0.0, set()), (100, 0.01, {LONG_NAP_S}), (900, 0.01, {SHORT_NAP_S})],
+    [(5, 0.01, set()), (100, 0.0, set()), (100, 0.002, {LONG_NAP_S}), (900, 0.01, {SHORT_NAP_S})],
 )
 async def test_a_node_naps_only_when_that_saves_wake_ups(monkeypatch, rate, lag_s, expected):
     assert await naps(monkeypatch, (1, rate, lag_s), (1, rate, lag_s)) == expected
+
+
+async def test_naps_grow_to_a_limit_while_input_still_waits(monkeypatch):
+    assert await naps(monkeypatch, (3, 100, 0.01), (1, 100, 0.01)) == {LONGEST_NAP_S}
 
 
 async def test_long_naps_end_once_processors_are_free_again(monkeypatch):

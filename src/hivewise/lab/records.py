@@ -184,6 +184,8 @@ class Recorder(Observer):
         """
         self._messages += 1
         kind = type(message)
+        if isinstance(message, messages.Query) and not message.have:
+            return  # most of what phones send, and it speaks of nobody's knowledge
         if kind.__module__ == messages.__name__:
             claims = [self._claim(*told) for told in messages.disclosures(message)]
         elif hasattr(message, "disclosures"):

@@ -163,7 +163,7 @@ class Driver:
     def _on_timer(self) -> None:
         due, self._timer, self._timer_at = self._timer_at, None, inf
         with self:
-            if self.agenda.now - due > _LATE_S:
+            if self.agenda.now - due > _LATE_S or (self.pacer and self.pacer.nap_s > _LATE_S):
                 self._drain()  # what a timer waits for may have come while this process did not run
             self.agenda.run(self.agenda.now)
 

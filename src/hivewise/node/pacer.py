@@ -14,7 +14,10 @@ SHORT_NAP_S: Final = 0.002
 SHORT_NAP_FROM: Final = 500
 """Packets a second. With fewer, a nap would mostly end in a wake-up for nothing."""
 LONG_NAP_S: Final = 0.02
-LONG_NAP_FROM: Final = 28
+LONGEST_NAP_S: Final = 0.04
+LONG_NAP_FROM: Final = 20
+_LENGTHEN_FROM_S: Final = 0.003
+"""While input still waits this long despite the naps, they grow."""
 CONTENDED_S: Final = 0.001
 """A long nap adds to every wait, so it is taken only once input has waited for a processor."""
 _CONTENTION_LASTS_S: Final = 5.0
@@ -64,7 +67,8 @@ class Pacer:
         if rate > SHORT_NAP_FROM:
             self.nap_s = SHORT_NAP_S
         elif rate > LONG_NAP_FROM and now - self._contended_at < _CONTENTION_LASTS_S:
-            self.nap_s = LONG_NAP_S
+            step = 1.2 if lag_s > _LENGTHEN_FROM_S else 0.98
+            self.nap_s = min(max(self.nap_s * step, LONG_NAP_S), LONGEST_NAP_S)
         else:
             self.nap_s = 0.0
 
