@@ -10,11 +10,11 @@ import time
 from math import inf
 from typing import Final
 
-SHORT_NAP_S: Final = 0.002
+SHORT_NAP_S: Final = 0.004
 SHORT_NAP_FROM: Final = 500
 """Packets a second. With fewer, a nap would mostly end in a wake-up for nothing."""
 LONG_NAP_S: Final = 0.02
-LONGEST_NAP_S: Final = 0.04
+LONGEST_NAP_S: Final = 0.05
 LONG_NAP_FROM: Final = 20
 _LENGTHEN_FROM_S: Final = 0.003
 """While input still waits this long despite the naps, they grow."""
@@ -67,7 +67,7 @@ class Pacer:
         if rate > SHORT_NAP_FROM:
             self.nap_s = SHORT_NAP_S
         elif rate > LONG_NAP_FROM and now - self._contended_at < _CONTENTION_LASTS_S:
-            step = 1.2 if lag_s > _LENGTHEN_FROM_S else 0.98
+            step = 1.4 if lag_s > _LENGTHEN_FROM_S else 0.99
             self.nap_s = min(max(self.nap_s * step, LONG_NAP_S), LONGEST_NAP_S)
         else:
             self.nap_s = 0.0

@@ -24,7 +24,8 @@ from hivewise.routing.overlay import Overlay
 SETTLE_S: Final = 1.5
 LINGER_S: Final = 5.0
 _LOOK_AROUND_S: Final = 0.7
-_OVERLOADED: Final = 0.8
+_OVERLOADED: Final = 0.95
+"""Well above where senders start to spill: every phone must then link to the helper."""
 _UNDERUSED: Final = 0.15
 _STEP_DOWN_S: Final = 20.0
 _HOPE_S: Final = 40.0
