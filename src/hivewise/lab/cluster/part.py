@@ -9,7 +9,6 @@ import os
 import shutil
 import time
 from dataclasses import replace
-from math import inf
 from pathlib import Path
 from typing import Final
 
@@ -66,7 +65,10 @@ class Part(Cluster):
 
     async def run(self) -> None:
         async with self:
-            await play(self, from_s=-inf if self._from_s is None else self._from_s)
+            if self._rejoining:
+                await self._rejoin()
+            else:
+                await play(self)
 
     def _make_site(self) -> Site:
         if time.time() > self._zero + self.world.duration_s and not self._label.exists():
@@ -81,14 +83,13 @@ class Part(Cluster):
         return Site(self.world, map, self._plan.addresses(), here, self._disks)
 
     async def _bring_up(self) -> None:
-        new_disks = not self._label.exists()
-        if new_disks:
+        self._new_disks = not self._label.exists()
+        if self._new_disks:
             shutil.copytree(self._plan_dir / "authority", self.site.authority)
             await self._provision()
             os.sync()  # a power cut may test the stores, but must not take the lab's own files
             folder.replace(self._label, self._identity)
         if self._rejoining:
-            await self._rejoin(wiped=new_disks)
             return
         self.options.progress(f"waiting {max(0, self._start - time.time()):.0f} s for the start")
         await asyncio.sleep(self._start - time.time())
@@ -97,8 +98,12 @@ class Part(Cluster):
         await asyncio.sleep(self._zero - LEAD_S - time.time())
         self._begin_at(self._zero)
 
-    async def _rejoin(self, *, wiped: bool) -> None:
-        """Takes up the world as it stands. A machine with new disks has lost all that it knew."""
+    async def _rejoin(self) -> None:
+        """Takes up the world as it stands. A machine with new disks has lost all that it knew.
+
+        The apps start first. Behind a crowd of starting nodes they would miss their first seconds.
+        """
+        wiped = self._new_disks
         self._begin_at(self._zero)
         self._from_s = from_s = self.now_s() + LEAD_S
         self.options.progress(f"rejoining at {from_s:.0f} s" + ", with empty disks" * wiped)
@@ -113,7 +118,8 @@ class Part(Cluster):
             elif action in ("start", "wipe"):
                 down.difference_update(names)
         self._spawn(self._pulse())
-        await self.apply("wipe" if wiped else "start", [n for n in self.nodes if n not in down])
+        up = [name for name in self.nodes if name not in down]
+        await play(self, lambda _: self.apply("wipe" if wiped else "start", up), from_s)
 
     def _conclude(self) -> None:
         self.options.progress(f"done: copy {self.out.parent} to where `lab merge` will run")
