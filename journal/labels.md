@@ -29,6 +29,12 @@ each is now a test.
 | A runner-up became the best while linked to only some of the keepers. | It looks for the keepers whenever it becomes an expert in a zone. |
 | Runners-up believed a bar for 180 s, but a keeper with nobody to ask was sure after 122 s. | Bars last 120 s. |
 
+One more hole showed only on several machines, once in 2.1 million questions. An expert's offer rose
+during a partition. Just after the heal, an asker from the same side, for which that offer had long
+been reachable, asked a keeper from the other side. No keeper could have known. So a link that comes
+back from a long silence carries no vouching for 10 s. Distrusting *every* hub after a heal would be
+simpler, but would label all answers for 10 s each time that one fog box was paused.
+
 ## Wrong guesses
 
 - That "the network is new" could be a generous window. Any window longer than the 10 s that news is

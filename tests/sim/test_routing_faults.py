@@ -213,3 +213,24 @@ def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes():
     for context in story.random.sample(known, 50):
         asked = story.ask(names[5], context, hop_limit=MAX_HOP_LIMIT, explain=True)
         assert asked.node == names[0]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(seed):
+    story = town(fog=8, seed=seed, **PLAIN)
+    story.publish("p3", {SPARE: 0.5})
+    story.publish("p4", {SPARE: 0.49})
+    story.run(3)
+    keepers = {one.visits[1] for one in story.load(named(story, "p")[5:], [SPARE], 50, 2)}
+    bystander = next(
+        fog for fog in named(story, "f") if not story.devices[fog].router.entries().get(SPARE)
+    )
+    assert bystander not in keepers
+    heal = story.partition("p0", "p3", bystander)
+    story.load(["p0", "p1"], [SPARE], 5, 1)
+    story.publish("p3", {SPARE: 0.9})
+    story.load(["p0", "p1"], [SPARE], 5, 14)
+    heal()
+    asked = story.load(["p0"], [SPARE], 50, 15)
+    assert not [one for one in asked if one.node == "p4" and not one.degraded]
+    assert all(one.node == "p3" and not one.degraded for one in asked[-25:] if one.node)

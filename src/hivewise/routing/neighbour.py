@@ -1,6 +1,6 @@
 """A link, with what this node has heard from and learnt about the peer at its other end."""
 
-from math import exp
+from math import exp, inf
 from typing import Any, Final
 from zlib import crc32
 
@@ -34,6 +34,7 @@ class Neighbour(Link):
         "owned",
         "released",
         "salt",
+        "wary_until",
         "watching",
         "willing",
     )
@@ -51,6 +52,9 @@ class Neighbour(Link):
         """The zones for which it has this node's offers."""
         self.watching: tuple[int, ...] = ()
         self.fault = self.judged_at = 0.0
+        self.wary_until = -inf
+        """After a partition, each side holds offers that the other has yet to hear of. Until then,
+        nothing counts as vouched for across this link."""
 
     def absent(self, now: float) -> bool:
         return self.suspect_since is not None and now - self.suspect_since > ABSENT_S

@@ -23,6 +23,9 @@ _AROUND: Final = 10
 MAX_HEARD: Final = 192
 MAX_LOST: Final = 32
 HEARD_S: Final = 20.0
+_APART_S: Final = 3.0
+_WARY_S: Final = 10.0
+_APART_KEPT_S: Final = 600.0
 _YOUNG_S: Final = 3.0
 _ANCIENT_S: Final = 1e6
 
@@ -69,6 +72,8 @@ class Overlay:
         self._shared = NOTHING
         self._fellows: dict[str, Neighbour] = {}
         """The hubs whose spans overlap `_shared`."""
+        self._apart: dict[str, float] = {}
+        """Who was lost to a long silence, and when."""
         self._dial_after: dict[Address, float] = {}
         self._link_budget = 1024 + 8 * host.settings.capacity
 
@@ -183,6 +188,7 @@ class Overlay:
     def forget_stale(self) -> None:
         now = self.agenda.now
         self.heard = {name: h for name, h in self.heard.items() if now - h[2] < HEARD_S}
+        self._apart = {name: at for name, at in self._apart.items() if now - at < _APART_KEPT_S}
         self._dial_after = {to: at for to, at in self._dial_after.items() if at > now}
 
     def probe_all(self, neighbours: Iterable[Neighbour]) -> None:
@@ -246,9 +252,13 @@ class Overlay:
             self._events.missed_offers()
             self.part(link)
         else:
+            if self._apart.pop(link.name, None) is not None:
+                link.wary_until = self.agenda.now + _WARY_S
             link.send(self._hello())
 
     def unlinked(self, link: Neighbour) -> None:
+        if self.agenda.now - (link.suspect_since or inf) > _APART_S:
+            self._apart[link.name] = self.agenda.now
         self._remember(link)
         self._forget(link, cleanly=False)
 
@@ -258,6 +268,8 @@ class Overlay:
 
     def recovered(self, link: Neighbour) -> None:
         del self.suspects[link.name]
+        if self.agenda.now - (link.suspect_since or inf) > _APART_S:
+            link.wary_until = self.agenda.now + _WARY_S
         if link.absent(self.agenda.now):
             link.fault = 0.0  # it was away, which is not the same as being unreliable
         self.heard.pop(link.name, None)

@@ -154,6 +154,8 @@ class Queries:
         return served
 
     def _reply(self, to: Neighbour, reply: Reply) -> None:
+        if reply.reason is None and self._agenda.now < to.wary_until:
+            reply.reason = "catching_up"
         self.replied.new[reply.id] = SentReply(to.name, to.cast(reply))
 
     def _own_answer(self, context: Context) -> Answer | None:
@@ -236,6 +238,8 @@ class Queries:
         if reason is None and not search.have:
             hub.feedback(self._agenda.now, 1.0)  # it vouched for nothing
             reason = "no_route"
+        elif reason is None and self._agenda.now < hub.wary_until:
+            reason = "catching_up"
         self._retries = min(self._retries + _RETRIES_PER_QUERY, _RETRY_BURST)
         if reason is None and search.doubter is not None:
             search.doubter.feedback(self._agenda.now, 1.0)
