@@ -1,0 +1,44 @@
+# Judging a run on several machines
+
+**The problem.** On one machine the lab makes every fault itself, and SIGKILL spares unsynced writes.
+Real partitions and power cuts happen outside the lab, and take a machine's apps and recorders along
+with its nodes. The checker must neither blame the network for that nor excuse too much.
+[The manual](../docs/machines.md) has the hardware and the current figures.
+
+**The same faults, three times.** Each run had about 2.15 million questions and 13 power cuts of a
+machine. None lost an acknowledged observation.
+
+| Nodes' commit | Change | Late replies | Missing labels | Good share |
+| --- | --- | --- | --- | --- |
+| `6f78d77` | | 30,517 | 1 | 86.3% |
+| `6f78d77` | A rejoining machine starts its apps before its nodes. | 1 | 1 | 87.5% |
+| `165e7e7` | Nothing is vouched for across a link that has just been reunited. | 1 | 4 | 89.9% |
+
+**Late replies that were the lab's.** A rejoining machine gave its load generator 3 s to start,
+which was plenty for a dozen nodes on loopback. Behind 125 starting nodes it came up as much as 5.6 s
+after its first question was due. A longer lead would have left more questions out, and would still
+have been a guess. Started first, the generator is ready in about 1 s and asks while the nodes are
+still coming up, which is the harder test. The single late replies that remain missed by 1.6 and
+0.2 ms, on machines with no idle processor. They stay counted.
+
+**A frozen machine.** Apps that woke from an 8 s freeze refused every overdue question, and a
+rehearsal counted 798 late replies. Excusing every reply near an outage would also hide real ones
+just before a power cut. So `lab merge` drops only what a frozen machine recorded between its pause
+and half a second after it woke.
+
+**Missing labels that were routing's.** In the first two runs an offer rose during a partition.
+Just after the heal, an asker from that side reached a keeper from the other, which doubted only the
+old figure. Two thousand simulated fault schedules had not found it. These runs differ in having
+3,000 observations a second, so that offers change everywhere during every cut.
+
+The third run's four have another cause, which is not proven. The expert had restarted inside a
+partition, and 17 s after the heal it still kept its own zone as a volunteer. Its new offer reached
+a keeper from its own side within 3 s, and had not reached one from the other side after 13 s. An
+expert that counts enough keepers does not look for more, which would explain it.
+
+**Losing a machine at peak.** We first played 20,000 questions a second, and then saw that the lost
+machine took an eighth of the askers with it. The second world asks 23,000, so that 20,000 remain.
+
+**Wrong guesses.** We sized the machines for questions: six cores each were about 60% busy at 20,000
+a second. Half that rate with 3,000 synced writes a second filled them during restarts and heals. We
+kept the workload, since the promises must hold on a busy machine too.
