@@ -8,6 +8,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.routing import line
 from hivewise.routing.joining import HOME_HUBS
 from hivewise.routing.peer import Peer
+from hivewise.routing.society import MAX_PEERS
 
 HUBS = 160
 PHONES = 60
@@ -45,3 +46,17 @@ def test_a_phone_that_asks_often_is_answered_over_the_links_that_it_has(city):
         asked = city.ask("p0", city.context(segment))
         assert asked.node == "expert" and not asked.degraded
     assert len(city.status("p0").neighbours) < HUBS // 10
+
+
+def test_a_popular_expert_turns_similar_peers_away():
+    story = Story(Peer, seed=1)
+    for n in range(3):
+        story.fog(f"f{n}")
+    story.phone(
+        "star", {story.context(segment): 0.9 for segment in range(MAX_PEERS + 30)}, relay=False
+    )
+    for segment in range(MAX_PEERS + 30):
+        story.phone(f"p{segment}", {story.context(segment): 0.5}, dialable=False)
+    story.settle()
+    star = story.devices["star"].router.overlay
+    assert MAX_PEERS // 2 < len(star.neighbours) - len(star.hubs) <= MAX_PEERS

@@ -19,6 +19,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 
 SIMILAR_PEERS: Final = 4
+MAX_PEERS: Final = 96
 MAX_WATCHED: Final = 24
 STANDBYS: Final = 32
 _SHARED_ZONES: Final = 2
@@ -56,6 +57,11 @@ class Society:
             self._watch(peer, zones)
 
     def on_watch(self, peer: Neighbour, watch: Watch) -> None:
+        overlay = self._overlay
+        crowded = len(overlay.neighbours) - len(overlay.hubs) > MAX_PEERS
+        if crowded and overlay.card is None and peer.card is None and not peer.owned:
+            overlay.part(peer)  # all who drive a busy road are introduced to the same few experts
+            return
         self._expert.on_watch(peer, watch)
         self._watch(peer, peer.watching)
 
