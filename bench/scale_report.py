@@ -38,6 +38,10 @@ def _name(result: Result) -> str:
     return f"{case.design}, {case.scenario}, {case.devices:,}, {case.seconds} s{rate}{slow}"
 
 
+def _figure(value: float) -> str:
+    return f"{value:,.0f}" if value >= 10 else f"{value:.1f}"
+
+
 def service(results: list[Result]) -> str:
     head = "Run", "Good", "Worst 5 s", "p50 ms", "p99 ms", "Hops", "Load / capacity", "Broken"
     return _table(
@@ -63,7 +67,7 @@ def nodes(results: list[Result], kind: str) -> str:
     """Each cell is the mean, and then the 99th percentile."""
     measures = "links", "hub_links", "near", "far", "state_kib", "upkeep_packets", "upkeep_bytes"
     rows = (
-        (_name(result), *("{:,.4g} / {:,.4g}".format(*spreads[m][:_HIGHEST]) for m in measures))
+        (_name(result), *(" / ".join(map(_figure, spreads[m][:_HIGHEST])) for m in measures))
         for result in results
         if result.case.design == "hivewise" and (spreads := result.nodes.get(kind))
     )
@@ -84,7 +88,11 @@ def draw(results: list[Result], path: Path) -> None:
                 if runs:
                     sizes, label = [r.case.devices for r in runs], f"{design}, {scenario}"
                     axes.semilogx(sizes, list(map(value, runs)), style, color=colour, label=label)
-        axes.set(xlabel="devices", ylim=(0, 1.08 * axes.get_ylim()[1]))
+        axes.set_xlabel("devices")
+        if title.endswith("MiB"):
+            axes.set_yscale("log")
+        elif not title.endswith("%"):
+            axes.set_ylim(0, 1.08 * axes.get_ylim()[1])
         axes.set_title(title, loc="left", fontsize="medium")
         axes.grid(alpha=0.25)
         axes.spines[["top", "right"]].set_visible(False)
