@@ -22,7 +22,7 @@ async def naps(monkeypatch, *stretches):
 
 @pytest.mark.parametrize(
     ("rate", "lag_s", "expected"),
-    [(5, 0.01, set()), (100, 0.0, set()), (100, 0.002, {LONG_NAP_S}), (900, 0.01, {SHORT_NAP_S})],
+    [(5, 0.01, set()), (100, 0.0, set()), (100, 0.004, {LONG_NAP_S}), (900, 0.01, {SHORT_NAP_S})],
 )
 async def test_a_node_naps_only_when_that_saves_wake_ups(monkeypatch, rate, lag_s, expected):
     assert await naps(monkeypatch, (1, rate, lag_s), (1, rate, lag_s)) == expected

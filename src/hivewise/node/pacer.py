@@ -16,9 +16,9 @@ SHORT_NAP_FROM: Final = 500
 LONG_NAP_S: Final = 0.02
 LONGEST_NAP_S: Final = 0.05
 LONG_NAP_FROM: Final = 20
-_LENGTHEN_FROM_S: Final = 0.003
+_LENGTHEN_FROM_S: Final = 0.005
 """While input still waits this long despite the naps, they grow."""
-CONTENDED_S: Final = 0.001
+CONTENDED_S: Final = 0.003
 """A long nap adds to every wait, so it is taken only once input has waited for a processor."""
 _CONTENTION_LASTS_S: Final = 5.0
 _PROMPT_S: Final = 60.0

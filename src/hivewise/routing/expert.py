@@ -29,6 +29,8 @@ class _Zone:
     found: bool = False
     find_at: float = -inf
     tries: int = 0
+    complete: bool = False
+    """Whether a full set of fog boxes is linked. Volunteers may be left from a partition."""
     keepers: int = 0
     """How many were linked and present at the last look."""
 
@@ -101,6 +103,8 @@ class Expert:
         for zone, state in self._zones.items():
             keepers = linked[zone]
             own = overlay.card is not None and line.holds(overlay.card.span, zone)
+            own_box = own and overlay.settings.kind == "fog"
+            state.complete = sum(hub.is_fog() for hub in keepers) + own_box >= line.KEEPERS
             self._count_keepers(zone, state, len(keepers) + own)
             if state.active:
                 if missing := heard[zone]:
@@ -149,12 +153,11 @@ class Expert:
 
     def _count_keepers(self, zone: int, state: _Zone, keepers: int) -> None:
         now = self._agenda.now
-        lost_some = keepers < min(state.keepers, line.KEEPERS)
-        if lost_some:  # a keeper that is left will name the new ones, so ask only if it does not
-            state.find_at, state.tries = (
-                self._agenda.beat(3.0 if keepers else 1.5),
-                int(state.active),
-            )
+        if keepers != state.keepers and state.found and not state.complete:
+            # Linked keepers will name any others, so ask only if they have not by then.
+            soon = self._agenda.beat(3.0 if keepers else 1.5)
+            if state.active or keepers < state.keepers:
+                state.find_at, state.tries = min(state.find_at, soon), int(state.active)
         if now >= state.bars_until and state.find_at > now + 10:
             state.find_at, state.tries = now, 0
         if now >= state.bars_until + 0.05 * BAR_S:
@@ -162,7 +165,7 @@ class Expert:
         state.keepers = keepers
 
     def _find(self, zone: int, state: _Zone) -> None:
-        linked = state.tries and state.found and state.keepers >= line.KEEPERS
+        linked = state.tries and state.found and state.complete
         if linked and self._agenda.now < state.bars_until:
             state.find_at, state.tries = self._agenda.now + _RECHECK_S, 0
             return

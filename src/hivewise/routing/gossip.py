@@ -73,7 +73,7 @@ class Gossip:
         # In a large city, the answers to a hub's own dials would only repeat what it knows.
         if old is None and not (hub.owned and len(self._overlay.hubs) > MANY_LINKS):
             self.on_swap(hub, Swap())
-        if own.role != "helper" and any(
+        if (own.role != "helper" or own.retiring) and any(
             line.holds(own.span, zone) and not (old and line.holds(old.span, zone))
             for zone in self._city.zones_between(*card.span)
         ):

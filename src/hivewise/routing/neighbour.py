@@ -64,18 +64,18 @@ class Neighbour(Link):
 
     def blame(self, now: float) -> float:
         """From 0 for a neighbour that delivers promptly to 1 for one that never does."""
-        fade_s = _FOG_FADE_S if self._is_fog() else FADE_S
+        fade_s = _FOG_FADE_S if self.is_fog() else FADE_S
         return self.fault * exp((self.judged_at - now) / fade_s) if self.fault > 0.01 else 0.0
 
     def feedback(self, now: float, fault: float) -> None:
         """Blame comes faster than it goes, since another neighbour usually costs nothing."""
         if self.fault or fault:
             blame = self.blame(now)
-            rise = 0.6 if fault == 1 and self._is_fog() else 0.35
+            rise = 0.6 if fault == 1 and self.is_fog() else 0.35
             self.fault = blame + (fault - blame) * (rise if fault > blame else 0.08)
         self.judged_at = now
 
-    def _is_fog(self) -> bool:
+    def is_fog(self) -> bool:
         return self.card is not None and self.card.role == "fog"
 
     def appeal(self, now: float) -> float:
