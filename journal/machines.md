@@ -10,9 +10,9 @@ machine. None lost an acknowledged observation.
 
 | Nodes' commit | Change | Late replies | Missing labels | Good share |
 | --- | --- | --- | --- | --- |
-| `6f78d77` | | 30,517 | 1 | 86.3% |
-| `6f78d77` | A rejoining machine starts its apps before its nodes. | 1 | 1 | 87.5% |
-| `165e7e7` | Nothing is vouched for across a link that has just been reunited. | 1 | 4 | 89.9% |
+| `6f78d77` | | 30,517 | 1 | 86.28% |
+| `6f78d77` | A rejoining machine starts its apps before its nodes. | 1 | 1 | 87.48% |
+| `165e7e7` | Nothing is vouched for across a link that has just been reunited. | 1 | 4 | 89.95% |
 
 **Late replies that were the lab's.** A rejoining machine gave its load generator 3 s to start,
 which was plenty for a dozen nodes on loopback. Behind 125 starting nodes it came up as much as 5.6 s
