@@ -234,3 +234,12 @@ def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(seed):
     asked = story.load(["p0"], [SPARE], 50, 15)
     assert not [one for one in asked if one.node == "p4" and not one.degraded]
     assert all(one.node == "p3" and not one.degraded for one in asked[-25:] if one.node)
+
+
+def test_an_expert_back_from_a_pause_that_outlasted_its_links_is_found_within_2_s():
+    story = town(**PLAIN)
+    story.pause("p4")
+    story.load(named(story, "p")[5:], [road("p4")], 50, 12)
+    story.resume("p4")
+    story.run(2)
+    assert shares(story.load(["p0"], [road("p4")], 50, 1))["p4"] >= 0.98

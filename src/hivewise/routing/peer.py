@@ -34,6 +34,8 @@ _CHORES_S: Final = MAX_DEADLINE_S + 0.5
 """Replies are remembered for at least this long, which outlasts any caller's resends."""
 _READY_S: Final = 3.2
 """A node that knows the network is ready after this long, whatever it could not finish."""
+_WAKING_S: Final = 2.4
+"""A tick this late may mean a pause long enough for neighbours to have ended their links."""
 _ASKING_S: Final = 60.0
 _OFTEN: Final = 6
 """A node that asks this many questions between two rounds of chores links to more hubs."""
@@ -85,6 +87,7 @@ class Peer:
         self._chores_at = now + _CHORES_S * host.random.random()
         self._rested_at = self._expert_at = self._asking_until = self._detour_at = -inf
         self._started_at = now
+        self._woke_at = -inf
         self._asked_before = self._chores = 0
         self._was_ready = False
         self._last_memory = b""
@@ -197,6 +200,8 @@ class Peer:
         if neighbour.card is not None:
             self.gossip.went_silent(neighbour)
             overlay = self.overlay
+            if self._agenda.now - self._woke_at < _WAKING_S:
+                overlay.dial_hubs([neighbour.card])  # it has given this node up meanwhile
             if overlay.card is None and sum(bool(n.card) for n in overlay.suspects.values()) == 2:
                 overlay.probe_all(overlay.hubs.values())  # two at once is rarely only two
             self.wake()
@@ -227,6 +232,9 @@ class Peer:
 
     def _tick(self) -> None:
         overlay, now = self.overlay, self._agenda.now
+        if now - self._timer[0] > _WAKING_S:
+            self._woke_at = now
+            overlay.probe_all(overlay.hubs.values())
         if now >= self._chores_at:
             self._do_chores()
         self.joining.tick()
