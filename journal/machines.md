@@ -34,7 +34,9 @@ old figure. Two thousand simulated fault schedules had not found it. These runs 
 The third run's four have another cause, which is not proven. The expert had restarted inside a
 partition, and 17 s after the heal it still kept its own zone as a volunteer. Its new offer reached
 a keeper from its own side within 3 s, and had not reached one from the other side after 13 s. An
-expert that counts enough keepers does not look for more, which would explain it.
+expert that counts enough keepers does not look for more, which would explain it. Since `6ef5f3c` it
+looks until a full set of fog boxes is linked. No machines were available for a fourth run, so that
+change is unconfirmed.
 
 **Losing a machine at peak.** We first played 20,000 questions a second, and then saw that the lost
 machine took an eighth of the askers with it. The second world asks 23,000, so that 20,000 remain.
