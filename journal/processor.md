@@ -29,6 +29,28 @@ long, and then the unlucky wait past the deadline. The nap gets the same saving 
 A phone takes it only when its input has had to wait for a processor, so a real phone never does. It
 also cut the fog boxes from 5.6 cores to 3.8, as they no longer wake for each packet.
 
+## Tuning the nap
+
+Six settings, one 12 s run each at 40,000 q/s, on an idle machine with slower cores:
+
+| Phone's nap, least and most | Hub's nap | Good share | Helpers recruited |
+| --- | --- | --- | --- |
+| 20, 20 ms | 2 ms | 95.8% | 3 |
+| 20, 40 ms | 2 ms | 95.6% | 4 |
+| 35, 35 ms | 5 ms | 93.7% | 4 |
+| 20, 40 ms | 5 ms | 96.5% | 4 |
+| 20, 30 ms | 8 ms | 96.6% | 3 |
+| 30, 55 ms | 5 ms | 98.8% | 1 |
+
+The good share followed the number of helpers more than the nap. Each helper costs every phone a
+handshake and its offers, which is the last thing that a full machine needs. So a hub now recruits at
+95% of its capacity and not 80%. The naps are 20 to 50 ms and 4 ms, and start at 3 ms of lag. From
+1 ms they were taken at 20,000 q/s too, where they only added to the wait.
+
+The nap also broke a promise. Over plain HTTP no client timer stands behind the node's, and 11 of
+1,430 replies came late, against none without naps. Replays could not see it, as they use the client.
+A node that is asked over HTTP now takes no long naps.
+
 ## Wrong guesses
 
 - That the collapse was the query path being slow. It was 12,700 handshakes at the onset of load,
