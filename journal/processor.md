@@ -58,6 +58,9 @@ A node that is asked over HTTP now takes no long naps.
 - That a hub's death is cheap for phones. Each kept probing twelve dead hubs on twelve timers, ticked
   five times a second while it did, and then redialled them all. That cost more than the questions.
 - That the nap was free for a hub. It napped after full batches too, and fell behind while half idle.
+- That a paused phone would find its way back by itself. In `stadium` the expert waited five seconds
+  for links to die that its hubs had already ended, and the good share was 97.1%. A node whose tick
+  comes late now redials its silent hubs at once: 99.4%.
 
 ## What is left
 
