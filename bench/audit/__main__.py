@@ -21,7 +21,7 @@ import uvloop
 
 from bench.audit import faults, letter, load
 from bench.audit.city import Device, hivewise, lab_up, rows
-from bench.audit.judge import judge
+from bench.audit.judge import judge, late_replies
 from bench.audit.record import Context, Question, Record
 from bench.audit.revocation import revocation
 from hivewise import Area
@@ -30,6 +30,7 @@ CALM_S = 5.0
 TAIL_S = 35.0
 """The last story starts this long before the end, which leaves a stable period."""
 RATE_PER_PROCESS = 2000
+LATE_SHOWN = 50
 
 
 def read_questions(world: Path, random: Random) -> list[Question]:
@@ -170,6 +171,8 @@ def main() -> None:
     verdicts, measures = judge(record)
     print(verdicts)
     print(*(f"{name:30}{round(value, 4):,}" for name, value in measures.items()), sep="\n")
+    for late in late_replies(verdicts)[:LATE_SHOWN]:
+        print(late)
     sys.exit(bool(verdicts.failures))
 
 

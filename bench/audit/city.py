@@ -159,7 +159,7 @@ class Device:
         took_s, starved_s = time.monotonic() - started_s, waited_s(self.pid)
         self.record.expect(
             "ready: a restarted node is ready in 5 s",
-            took_s - starved_s <= READY_WITHIN_S,
+            took_s <= READY_WITHIN_S,
             f"{self.name} took {took_s:.2f} s, and waited {starved_s:.2f} s for a processor",
         )
         await self.survey(started_s, started_s)

@@ -11,6 +11,7 @@ from hivewise import Reply
 
 STABLE_AFTER_S = 15.0
 NEWS_S = 10.0
+WORST_S = 5
 LEASE_MS = 1000
 REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route"}
 REASONS |= {"expert_lost", "catching_up", "unavailable"}
@@ -25,13 +26,25 @@ class Offer(NamedTuple):
     device: str
 
 
+class Late(NamedTuple):
+    """A late reply. The wait for a processor may explain it, but excuses nothing."""
+
+    late_ms: float
+    waited_ms: float
+    at_s: float
+    device: str
+    interface: str
+    deadline_ms: int
+
+
 def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
-    verdicts, counts = Verdicts(), Counter()
+    verdicts = Verdicts()
     for trial in record.trials:
         verdicts.expect(trial.check, trial.held, trial.detail)
     _versions(record, verdicts)
     offers, events_s = _offers(record), [*sorted(record.events_s), inf]
-    waits_s = []
+    waits_s, seconds = [], defaultdict(Counter)
+    zero_s = min(question.due_s for question in record.questions)
     for question in record.questions:
         from_s, to_s = question.due_s, question.due_s + WINDOW_S
         spells = record.spells[question.device]
@@ -40,20 +53,24 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
             continue  # plain HTTP has nobody to reply for a node that is down
         verdicts.expect("one reply: exactly one", len(question.replies) == 1, question)
         for replied_s, reply in question.replies[:1]:
-            counts["late_as_starved"] += _timely(question, replied_s, verdicts)
+            _timely(question, replied_s, zero_s, verdicts)
             _well_formed(question, reply, verdicts)
             if reply.outcome == "answer":
                 _true_tags(question, replied_s, reply, record.surveys, verdicts)
             waits_s.append(replied_s - from_s)
         if running and (question.deadline_ms, question.hop_limit) == (400, HOP_LIMIT):
             stable = events_s[bisect_left(events_s, from_s - STABLE_AFTER_S)] > to_s
-            _quality(question, offers[question.context], stable, verdicts, counts)
+            second = seconds[int(from_s - zero_s)]
+            _quality(question, offers[question.context], stable, verdicts, second)
+    counts = sum(seconds.values(), Counter())
     near_best = counts["stable_near_best"] / max(1, counts["stable_answers"])
     verdicts.expect("quality: 90% of stable answers are near the best", near_best >= 0.9, counts)
     waits_s.sort()
+    late = late_replies(verdicts)
     return verdicts, {
         "questions": len(record.questions),
         "good_share": counts["good"] / max(1, counts["answerable"]),
+        "worst_5s_good_share": _worst_good_share(seconds),
         "stable_good_share": counts["stable_good"] / max(1, counts["stable_answerable"]),
         "stable_answers": counts["stable_answers"],
         "stable_near_best": near_best,
@@ -61,17 +78,36 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
         "missing_labels_without_grace": counts["missing_without_grace"],
         "p50_ms": 1000 * waits_s[len(waits_s) // 2],
         "p99_ms": 1000 * waits_s[len(waits_s) * 99 // 100],
-        "late_as_starved": counts["late_as_starved"],
+        "late_replies": len(late),
+        "late_over_http": sum(one.interface == "HTTP" for one in late),
+        "latest_by_ms": late[0].late_ms if late else 0,
         "worst_lag_ms": 1000 * record.worst_lag_s,
     }
 
 
-def _timely(question: Question, replied_s: float, verdicts: Verdicts) -> bool:
-    """Returns whether it was late, but by less than the machine held us up."""
-    late_s = replied_s - question.due_s - question.deadline_ms / 1000
+def late_replies(verdicts: Verdicts) -> list[Late]:
+    """The latest first."""
+    failures = (failure for found in verdicts.failures.values() for failure in found)
+    return sorted((failure for failure in failures if isinstance(failure, Late)), reverse=True)
+
+
+def _timely(question: Question, replied_s: float, zero_s: float, verdicts: Verdicts) -> None:
+    late_ms = 1000 * (replied_s - question.due_s) - question.deadline_ms
+    late = None
+    if late_ms > 0:
+        figures = late_ms, 1000 * question.starved_s, question.due_s - zero_s
+        interface = "HTTP" if question.http else "client"
+        late = Late(
+            *(round(x, 1) for x in figures), question.device, interface, question.deadline_ms
+        )
     check = "one reply: before the deadline" + ", over plain HTTP" * question.http
-    verdicts.expect(check, late_s <= question.starved_s, question)
-    return 0 < late_s <= question.starved_s
+    verdicts.expect(check, late is None, late)
+
+
+def _worst_good_share(seconds: dict[int, Counter]) -> float:
+    starts = range(max(1, max(seconds, default=0) + 2 - WORST_S))
+    spans = (sum((seconds[n + s] for s in range(WORST_S)), Counter()) for n in starts)
+    return min((s["good"] / s["answerable"] for s in spans if s["answerable"]), default=0.0)
 
 
 def _well_formed(question: Question, reply: Reply, verdicts: Verdicts) -> None:

@@ -18,7 +18,7 @@ from hivewise import Client, Reply
 TICK_S = 0.002
 STALL_S = 0.002
 MARGIN_S = 0.035
-"""The last timers fire about this long before the deadline, so no earlier stall is an excuse."""
+"""The last timers fire about this long before the deadline, so no earlier stall is to blame."""
 GIVE_UP_S = 10.0
 LINGER_S = 2.0
 """Listening goes on for this long, so that a late or second reply is seen."""

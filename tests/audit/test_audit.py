@@ -7,7 +7,7 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from bench.audit.judge import judge
+from bench.audit.judge import Late, judge, late_replies
 from bench.audit.record import Context, Question, Record, Spell, Survey
 from bench.audit.score import score
 from hivewise import Reply
@@ -41,7 +41,7 @@ PLANTED = {
     "one reply: exactly one": [city(), city(routed(), routed())],
     "one reply: before the deadline": [
         city(routed(), wait_s=0.401),
-        city(routed(), wait_s=0.5, starved_s=0.05),
+        city(routed(), wait_s=0.45, starved_s=0.06),
     ],
     "one reply: that node and version offered that": [
         city(routed(model_version=2)),
@@ -68,10 +68,16 @@ def test_a_faultless_record_passes():
     assert broken(city(routed(path=["asker", *"12345678"]))) == []
 
 
-def test_lateness_that_the_machine_explains_is_counted_apart_and_is_not_good():
-    verdicts, measures = judge(city(routed(), wait_s=0.45, starved_s=0.06))
-    assert not verdicts.failures
-    assert (measures["late_as_starved"], measures["good_share"]) == (1, 20 / 21)
+def test_a_late_reply_is_reported_with_its_interface_and_its_wait_and_is_not_good():
+    record = city(routed(), wait_s=0.45, starved_s=0.06)
+    record.questions[-1].http = True
+    record.questions.append(Question(46, "asker", ROAD, replies=[(46.1, routed())]))
+    verdicts, measures = judge(record)
+    assert list(verdicts.failures) == ["one reply: before the deadline, over plain HTTP"]
+    assert late_replies(verdicts) == [Late(50, 60, 50, "asker", "HTTP", 400)]
+    expected = {"late_replies": 1, "late_over_http": 1, "latest_by_ms": 50}
+    expected |= {"good_share": 21 / 22, "worst_5s_good_share": 0.5}
+    assert expected.items() <= measures.items()
 
 
 def test_labels_do_not_excuse_a_poor_stable_period():
