@@ -1,16 +1,27 @@
 """The `hivewise` command."""
 
+import gc
+import os
 import sys
 
 
 def main() -> None:
     match sys.argv[1:]:
         case ["node", "--config", path] if not path.startswith("-"):
-            # A node runs for months, perhaps on a phone, so it does not load the other commands.
-            from hivewise.cli.node import run_node
-
-            run_node(path)
+            _start_node(path)
         case _:
             from hivewise.cli.app import app
 
             app(prog_name="hivewise")
+
+
+def _start_node(path: str) -> None:
+    """A node runs for months, perhaps on a phone, so it loads no more than it needs."""
+    # Importing aiohttp parses every public root certificate, for a client that a node never uses.
+    os.environ["SSL_CERT_FILE"] = os.devnull
+    gc.disable()  # what is imported lives as long as the node, so no collection need visit it
+    from hivewise.cli.node import run_node
+
+    gc.freeze()
+    gc.enable()
+    run_node(path)
