@@ -38,12 +38,14 @@ class Inbox:
 
 
 class Node:
-    def __init__(self, network, credentials, address):
+    def __init__(self, network, credentials, address, **options):
         self.network, self.address = network, address
         self.sessions, self.inboxes, self.failed = [], [], []
         self.greeting = None
         self.unix_s = time.time()
-        self.wire = SecureWire(credentials, network.agenda, self._send, lambda: self.unix_s)
+        self.wire = SecureWire(
+            credentials, network.agenda, self._send, lambda: self.unix_s, **options
+        )
         self.wire.listener = self
 
     def _send(self, packet, address):
@@ -69,9 +71,9 @@ class Network:
         self.delays = lambda packet: [ONE_WAY_S]
         """One delay for each copy of a packet that arrives."""
 
-    def add(self, credentials, address=None):
+    def add(self, credentials, address=None, **options):
         address = address or ("127.0.0.1", 1 + len(self.nodes))
-        node = self.nodes[address] = Node(self, credentials, address)
+        node = self.nodes[address] = Node(self, credentials, address, **options)
         return node
 
     def move(self, node, address):

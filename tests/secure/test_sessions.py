@@ -6,8 +6,7 @@ import random
 import pytest
 from OpenSSL import SSL
 
-from hivewise.links import handshake
-from hivewise.links.handshake import MAGIC, Kind
+from hivewise.links.handshake import BURST, MAGIC, Kind
 from hivewise.links.secure import REVIEW_S
 from hivewise.links.session import MAX_SENT, WINDOW
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, MAX_PAYLOAD
@@ -212,10 +211,8 @@ def test_openssl_objects_are_freed_as_the_session_opens(network, phone, fog):
     assert alive() == before
 
 
-def test_a_crowd_over_the_handshake_limit_gets_in_by_resending(
-    network, authority, fog, monkeypatch
-):
-    monkeypatch.setattr(handshake, "MAX_ANSWERING", 10)
+def test_a_crowd_over_the_handshake_limit_gets_in_by_resending(network, authority):
+    fog = network.add(Device(authority, "fog").credentials(), max_answering=10)
     credentials = Device(authority, "phone").credentials()
     phones = [network.add(credentials) for _ in range(50)]
     for phone in phones:
@@ -224,3 +221,19 @@ def test_a_crowd_over_the_handshake_limit_gets_in_by_resending(
     assert (fog.wire.held, fog.wire.counters["handshakes_full"]) == ((0, 10), 40)
     network.run(DIAL_TIMEOUT_S)
     assert all(phone.sessions for phone in phones)
+
+
+def test_a_crowd_is_let_in_a_burst_at_a_time_while_links_go_on(network, authority, phone, fog):
+    out, _ = network.link(phone, fog)
+    credentials = Device(authority, "crowd").credentials()
+    crowd = [network.add(credentials) for _ in range(3 * BURST)]
+    for each in crowd:
+        each.wire.dial(fog.address)
+    network.run(2 * ONE_WAY_S)
+    out.send(b"a query")
+    network.run(1.5 * ONE_WAY_S)
+    assert fog.inboxes[0].payloads == [b"a query"]
+    assert fog.wire.counters["handshake_put_off"] == 2 * BURST
+    assert fog.wire.held == (1, 1 + BURST)
+    network.run(1)
+    assert all(each.sessions for each in crowd)

@@ -13,6 +13,7 @@ Only the dialler resends. The answerer sends one packet for one packet, and neve
 
 import hmac
 import secrets
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
@@ -32,7 +33,10 @@ COOKIE_BYTES: Final = 16
 RESEND_S: Final = 0.25
 """A range, so that a crowd that started together spreads out."""
 MAX_ANSWERING: Final = 512
-"""Handshakes that await their FINISH. Each holds an OpenSSL object."""
+"""Handshakes that await their FINISH. Each holds 55 KiB of OpenSSL's state."""
+BURST: Final = 64
+BURST_S: Final = 0.064
+"""At most a burst of handshakes begins in this time, or queries would wait behind a whole crowd."""
 MAX_REMEMBERED: Final = 16_384
 """Handshakes whose cookie is still good, so that a replay of them can be recognised."""
 
@@ -181,8 +185,10 @@ class _Answer:
 class Answerer:
     """All the incoming handshakes of a node."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, max_answering: int) -> None:
         self._host = host
+        self._max_answering = max_answering
+        self._begun_at: deque[float] = deque(maxlen=BURST)
         self._secret = secrets.token_bytes(32)
         self._answers: dict[bytes, _Answer] = {}
         self._awaiting: dict[bytes, Tls] = {}
@@ -220,8 +226,11 @@ class Answerer:
         good = (self._cookie(dial_id, address, age=age) for age in (0, 1))
         if not any(hmac.compare_digest(cookie, each) for each in good):
             return host.count("bad_cookie", address)
-        if len(self._awaiting) >= MAX_ANSWERING or len(self._answers) >= MAX_REMEMBERED:
+        if len(self._awaiting) >= self._max_answering or len(self._answers) >= MAX_REMEMBERED:
             return host.count("handshakes_full", address)
+        if len(self._begun_at) == BURST and host.agenda.now - self._begun_at[0] < BURST_S:
+            return host.count("handshake_put_off", address)
+        self._begun_at.append(host.agenda.now)
         answer = self._answers[dial_id] = _Answer(address)
         self._later(self._give_up, dial_id)
         tls = host.start_tls(dialler=False)

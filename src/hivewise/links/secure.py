@@ -12,7 +12,15 @@ from cryptography.exceptions import InvalidTag
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.certs import CertificateError, Credentials, Fault, Identity
-from hivewise.links.handshake import HEADER_BYTES, MAGIC, VERSION, Answerer, Dial, Kind
+from hivewise.links.handshake import (
+    HEADER_BYTES,
+    MAGIC,
+    MAX_ANSWERING,
+    VERSION,
+    Answerer,
+    Dial,
+    Kind,
+)
 from hivewise.links.session import FAREWELL, HEADER, MAX_SENT, NONCE_END, SecureSession, Send
 from hivewise.links.tls import Secrets, Tls, make_context
 from hivewise.links.wire import MAX_PACKET, Address, Listener
@@ -26,6 +34,7 @@ EVENTS: Final[dict[str, str | None]] = {
     "opened": None,
     "dial_failed": None,
     "handshake_resent": None,
+    "handshake_put_off": None,
     "malformed": None,
     "stale": None,
     "bad_cookie": None,
@@ -55,6 +64,8 @@ class SecureWire:
         agenda: Agenda,
         send: Send,
         clock: Callable[[], float] = time.time,
+        *,
+        max_answering: int = MAX_ANSWERING,
     ) -> None:
         self.credentials = credentials
         self.agenda = agenda
@@ -66,7 +77,7 @@ class SecureWire:
         self._sessions: dict[int, SecureSession] = {}
         self._dials: dict[bytes, Dial] = {}
         self._dialling: set[Address] = set()
-        self._answerer = Answerer(self)
+        self._answerer = Answerer(self, max_answering)
         self._logged_at: dict[str, float] = {}
         self._review_regularly()
 

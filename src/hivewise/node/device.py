@@ -20,6 +20,7 @@ from hivewise.api.errors import BadRequest
 from hivewise.files.times import city_time
 from hivewise.links.agenda import Agenda
 from hivewise.links.certs import CertificateError, Credentials, date_text
+from hivewise.links.handshake import MAX_ANSWERING
 from hivewise.links.secure import SecureWire
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
@@ -39,6 +40,8 @@ from hivewise.routing import interface as routing
 GOODBYE_S: Final = 0.3
 UPKEEP_S: Final = 60.0
 """The longest wait between two rounds of upkeep. They come faster while the node is joining."""
+ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
+"""Incoming handshakes at once. A phone that volunteers meets the same crowd with less memory."""
 
 _log = logging.getLogger(__name__)
 
@@ -225,7 +228,9 @@ class Device:
             config.lease_ms / 1000,
         )
         agenda = Agenda(clock())
-        wire = self.wire = SecureWire(self.credentials, agenda, self.driver.send)
+        wire = self.wire = SecureWire(
+            self.credentials, agenda, self.driver.send, max_answering=ANSWERING[config.kind]
+        )
         model, observer = self.archive.model, self._hooks.observer
         router = self.desk.router = self._make_router(
             routing.Host(settings, self.city, model, agenda, wire, Random(), self._memory, observer)
