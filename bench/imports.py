@@ -1,6 +1,6 @@
 """Imports a million observations into one real node, while asking it questions.
 
-    python -m bench.imports [--rows N] [--segments N]
+    python -m bench.imports [--rows N] [--segments N] [--shuffled]
 
 The rows go through `hivewise observe`. They cover four weeks in time order, each on a random
 segment, so that most batches touch thousands of contexts.
@@ -29,7 +29,7 @@ TODAY = dt.datetime(2027, 1, 4)
 QUESTIONS_PER_S = 500
 
 
-def prepare(folder: Path, rows: int, segments: int) -> Config:
+def prepare(folder: Path, rows: int, segments: int, shuffled: bool = False) -> Config:
     random = Random(1)
     with (folder / "segments.csv").open("w") as file:
         print("segment,from_node,to_node,x,y,length_m,free_flow_s", file=file)
@@ -37,7 +37,7 @@ def prepare(folder: Path, rows: int, segments: int) -> Config:
             print(n, n, n + 1, n % 100 * 100, n // 100 * 100, 100, 30, sep=",", file=file)
     with (folder / "trips.csv").open("w") as file:
         print("segment,time,weather,seconds", file=file)
-        for row in range(rows):
+        for row in Random(2).sample(range(rows), rows) if shuffled else range(rows):
             when = TODAY - dt.timedelta(seconds=28 * 86_400 * (rows - row) // rows)
             weather = "rain" if when.day % 4 == 0 else "clear"
             seconds = round(random.lognormvariate(4, 0.2), 1)
@@ -100,10 +100,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=1_000_000)
     parser.add_argument("--segments", type=int, default=1000)
+    parser.add_argument("--shuffled", action="store_true", help="the rows come in no order")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        write_config(prepare(folder, args.rows, args.segments), config := folder / "node.toml")
+        config = folder / "node.toml"
+        write_config(prepare(folder, args.rows, args.segments, args.shuffled), config)
         with subprocess.Popen([*HIVEWISE, "node", "--config", config]) as node:
             try:
                 uvloop.run(measure(folder, config))
