@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hivewise.files.observations import parse_observation, read_observations
+from hivewise.files.observations import parse_observation, read_observations, toward_time_order
 from hivewise.files.table import FileError
 from hivewise.files.times import city_time
 from hivewise.model.citymap import CityMap, Segment
@@ -175,3 +175,15 @@ def test_any_value_gives_an_observation_or_a_value_error(name, value):
         assert name in str(error)
     else:
         assert observation.segment in CITY.segments and 0 < observation.seconds <= 86_400
+
+
+def test_ordering_holds_back_no_more_than_its_window_and_loses_no_row_to_a_bad_file(tmp_path):
+    path, minutes = tmp_path / "trips.csv", [50, 10, 40, 20, 20, 59, 30, 5]
+    rows = "".join(ROW.replace("08:10", f"08:{minute:02}") for minute in minutes)
+    path.write_text(f'{HEADER}{rows}"left open')
+    ordered = []
+    with pytest.raises(FileError, match="quote"):
+        for observation in toward_time_order(read_observations(path, CITY, ZONE), window=2):
+            ordered.append(observation)
+    assert [o.time.minute for o in ordered] == [10, 20, 20, 40, 30, 5, 50, 59]
+    assert len({o.id for o in ordered}) == len(minutes)

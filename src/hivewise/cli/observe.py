@@ -20,7 +20,7 @@ from hivewise.cli.connect import (
     print_json,
 )
 from hivewise.files.maps import read_map
-from hivewise.files.observations import read_observations
+from hivewise.files.observations import read_observations, toward_time_order
 from hivewise.files.table import FileError
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
@@ -94,7 +94,7 @@ def _import(client: "BlockingClient", path: Path, city: CityMap, zone: ZoneInfo)
 
     with ThreadPoolExecutor(IN_FLIGHT) as sender:
         try:
-            for observation in read_observations(path, city, zone, tally.reject):
+            for observation in toward_time_order(read_observations(path, city, zone, tally.reject)):
                 batch.append(observation)
                 if len(batch) == BATCH:
                     sending.append(sender.submit(client.observe, batch))

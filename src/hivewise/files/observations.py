@@ -1,7 +1,8 @@
 """Reads observations from CSV and JSON Lines, and from the objects that apps send."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from datetime import tzinfo
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from datetime import datetime, tzinfo
+from heapq import heappop, heappush, heappushpop
 from pathlib import Path
 from typing import Any, Final
 from zlib import crc32
@@ -69,6 +70,30 @@ def read_observations(
             times = seen[hash(name)] = seen.get(hash(name), 0) + 1
             name = f"{name}/{times}"
         yield Observation(o.segment, o.time, o.weather, o.seconds, name)
+
+
+def toward_time_order(
+    observations: Iterable[Observation], window: int = 250_000
+) -> Iterator[Observation]:
+    """Sorts as far as holding `window` rows back allows, since a store files ordered rows faster.
+
+    Every other row goes on while the window fills, so the store has work from the start. If the
+    file turns out to be bad, the rows before the fault come first, and then its `FileError`.
+    """
+    held: list[tuple[datetime, int, Observation]] = []
+    fault = None
+    try:
+        for row, o in enumerate(observations):
+            if row % 2 == 0 and len(held) < window:
+                heappush(held, (o.time, row, o))
+            else:
+                yield heappushpop(held, (o.time, row, o))[2]
+    except FileError as error:
+        fault = error
+    while held:
+        yield heappop(held)[2]
+    if fault is not None:
+        raise fault
 
 
 def parse_observation(fields: object, city: CityMap | None, zone: tzinfo) -> Observation:
