@@ -27,7 +27,7 @@ def estimate_of(seconds, day=DAY):
 
 def test_the_formula_is_frozen():
     """Nodes compare each other's scores, and derive their own anew from disk at each start."""
-    assert estimate_of([52, 57, 60, 66, 81]) == Estimate(62.2, 46.1, 83.9, 0.399, 5, 0.0347, -0.953)
+    assert estimate_of([52, 57, 60, 66, 81]) == Estimate(58.9, 41.5, 83.5, 0.349, 5, 0.0478, -0.809)
 
 
 def test_5_20_and_60_observations_are_more_than_a_tenth_apart():

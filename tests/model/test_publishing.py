@@ -1,14 +1,17 @@
 """Nothing that is published gives away one observation."""
 
 from datetime import date, timedelta
-from math import log
+from math import exp, log
+from statistics import NormalDist
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hivewise.model.context import context_of
 from hivewise.model.posterior import absorb
 from hivewise.model.publishing import Model
+from hivewise.model.rounding import rounded
 
 TODAY = date(2027, 1, 4)
 DAY = TODAY.toordinal()
@@ -143,3 +146,24 @@ def test_each_observation_in_a_step_really_counts(seconds, age):
     ]
     assert min(shifts) >= 0.29 * max(shifts) > 0
     assert max(shifts) < log(1.1) / 3
+
+
+@pytest.mark.parametrize("others", [3, 5, 12, 30])
+def test_many_values_of_one_trip_give_the_very_same_figures_here_and_elsewhere(others):
+    """So even someone who knows all the other trips is left with a wide range."""
+    known = [60 * exp(NormalDist(0, 0.2).inv_cdf((n + 0.5) / others)) for n in range(others)]
+
+    def shown(seconds):
+        model = model_of(*known, seconds)
+        learn(model, 30, 35, 40, context=OTHER)
+        return model.estimates[ROAD], model.estimates[OTHER], model.pool
+
+    assert len({shown(seconds / 10) for seconds in range(450, 800)}) <= 4
+
+
+@seeded
+@given(st.lists(st.floats(40, 160), min_size=3, max_size=40))
+def test_rounding_moves_a_time_by_no_more_than_the_trips_own_deviation(seconds):
+    exact = model_of(*seconds).cells[ROAD].evidence
+    deviation = (exact.squares / exact.freedom) ** 0.5
+    assert abs(rounded(exact).mean - exact.mean) <= max(deviation, 0.005) + 1e-9

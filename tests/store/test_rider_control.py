@@ -49,12 +49,13 @@ def test_erasing_and_adding_again_cannot_publish_a_small_step(start, erase):
     assert fresh.count == 3 and fresh.seconds == pytest.approx(101, rel=0.01)
 
 
-def test_erasing_what_was_never_published_spends_nothing(start):
+def test_erasing_what_was_never_published_spends_nothing(start, tmp_path):
+    never_had_it = add(start(tmp_path / "other"), 55, 60, 65)[ROAD]
     store = start()
     add(store, 55, 90)
     assert not store.erase(ids=[trip(90).id])[1].estimates
     assert not add(store, 60)
-    assert add(store, 65)[ROAD].seconds == pytest.approx(60, rel=0.01)
+    assert add(store, 65)[ROAD] == never_had_it
 
 
 def test_erasing_takes_only_what_matches_every_filter(start):

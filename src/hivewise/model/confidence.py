@@ -11,12 +11,12 @@ from typing import Final
 
 from hivewise.model.estimate import Estimate
 from hivewise.model.posterior import HALF_LIFE_DAYS, PRIOR_WEIGHT, Evidence
+from hivewise.model.rounding import TIME_GRID
 
 TOLERANCE: Final = log(1.05)
 BIAS: Final = 0.03
 """How far one device's log times lie from everyone's. No number of trips averages it away."""
 
-_TIME_GRID: Final = 0.01
 _SPREAD_GRID: Final = 0.02
 _NORMAL_90: Final = 1.2816
 # The interval is for someone else's trip. A device's own trips share a rider, a minute of the hour
@@ -25,8 +25,8 @@ _OTHER_RIDERS: Final = 1.09
 
 
 def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
-    """Only confidence and entropy depend on `today`."""
-    time = round(evidence.mean / _TIME_GRID)
+    """From evidence that is `rounded`. Only confidence and entropy depend on `today`."""
+    time = round(2 * evidence.mean / TIME_GRID) / 2
     spread = round(log(evidence.variance(prior)) / 2 / _SPREAD_GRID)
     # A weight's level is its logarithm, scaled so that it falls by one a day.
     level = round(HALF_LIFE_DAYS * log2(evidence.weight))
@@ -69,12 +69,12 @@ def _interval(spread: int, level: int) -> tuple[float, int]:
     variance, weight = _variance(spread), _weight(level)
     student_90 = _NORMAL_90 + (_NORMAL_90**3 + _NORMAL_90) / (4 * (PRIOR_WEIGHT + weight - 1))
     reach = max(TOLERANCE, _OTHER_RIDERS * student_90 * sqrt(variance * (1 + 1 / weight)))
-    return float(f"{variance:.3g}"), round(reach / _TIME_GRID)
+    return float(f"{variance:.3g}"), round(reach / TIME_GRID)
 
 
 @lru_cache(maxsize=1 << 12)
-def _seconds(time: int) -> float:
-    return float(f"{exp(time * _TIME_GRID):.3g}")
+def _seconds(time: float) -> float:
+    return float(f"{exp(time * TIME_GRID):.3g}")
 
 
 def _variance(spread: int) -> float:

@@ -18,6 +18,7 @@ from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Sample
 from hivewise.model.posterior import STEP, Evidence, Trip, absorb, credible
+from hivewise.model.rounding import rounded
 
 _USUAL_SPREAD: Final = 0.2  # of log times in a context, before a device knows better
 _USUAL_WEIGHT: Final = 6
@@ -130,17 +131,18 @@ class Model(Snapshot):
                 cells[context] = Cell(cell.evidence, cell.prior, tuple(trips))
 
         shared = [context for context in steps if not self.private(split(context)[0])]
-        others = self.pool.plus([steps[context][0] for context in shared], -1)
+        others = self.pool.plus([rounded(steps[context][0]) for context in shared], -1)
         prior = self.pool.variance
         for _ in range(_MOST_PASSES):  # a long history changes the prior that it was judged by
             grown = {context: absorb(old, trips, prior) for context, (old, trips) in steps.items()}
-            pool = others.plus([grown[context] for context in shared])
+            shown = {context: rounded(grown[context]) for context in shared}
+            pool = others.plus(shown.values())
             assumed, prior = prior, pool.variance
             if 2 / 3 < prior / assumed < 3 / 2:
                 break
         cells.update((context, Cell(evidence, prior)) for context, evidence in grown.items())
         estimates: dict[Context, Estimate | None] = {
-            context: estimate(grown[context], prior, today) for context in shared
+            context: estimate(evidence, prior, today) for context, evidence in shown.items()
         }
         version = version if estimates else self.version
         return Publication(version, estimates, cells, self.today, pool, self.private)
@@ -156,17 +158,17 @@ class Model(Snapshot):
         """Goes over every context: for a new day, other private segments or erased contexts."""
         private, replace, day = private or self.private, replace or {}, today.toordinal()
         shared = {
-            context: cell
+            context: (rounded(cell.evidence), cell.prior)
             for context, cell in {**self.cells, **replace}.items()
             if cell and cell.evidence.count and not private(split(context)[0])
         }
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
-        for context, cell in shared.items():
-            if (new := estimate(cell.evidence, cell.prior, day)) != self.estimates.get(context):
+        for context, (evidence, prior) in shared.items():
+            if (new := estimate(evidence, prior, day)) != self.estimates.get(context):
                 estimates[context] = new
-        pool = Pool().plus(cell.evidence for cell in shared.values())
+        pool = Pool().plus(evidence for evidence, _ in shared.values())
         version = version if estimates else self.version
         return Publication(version, estimates, dict(replace), today, pool, private)
 

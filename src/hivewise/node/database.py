@@ -13,7 +13,7 @@ import msgspec
 
 FILE_NAME: Final = "observations.db"
 FORMAT: Final = 1
-"""Covers the schema, the cells and the formulas: estimates are derived anew at each start."""
+"""Covers the schema and the cells. Estimates are derived anew at each start."""
 
 _APPLICATION: Final = 0x48495645
 _SCHEMA: Final = f"""

@@ -24,6 +24,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, context_of, split
 from hivewise.model.observation import Observation, Sample, slot_at
 from hivewise.model.publishing import Cell, Model, Publication, Snapshot
+from hivewise.model.rounding import REVISION
 from hivewise.node.database import Database, Row
 from hivewise.node.database import StoreDamaged as StoreDamaged
 from hivewise.node.database import StoreError as StoreError
@@ -78,8 +79,9 @@ class Store:
         """How many observations are stored. Like the properties, safe to read from any thread."""
         private = privacy(self._city, state.areas, state.sharing)
         self._model = Model(state.today, state.version, cells, private)
-        checksum = crc32(msgpack.encode(list(self._city.segments.values())))
-        if checksum != state.map_checksum:  # another map may withhold other segments
+        # Another map may withhold other segments, and another release may round differently.
+        checksum = crc32(msgpack.encode(list(self._city.segments.values())), REVISION)
+        if checksum != state.map_checksum:
             self._state = replace(state, map_checksum=checksum)
             self._model.version = self._next_version()
         with suppress(StoreUnwritable):  # a node on a full disk still starts, and answers
@@ -107,7 +109,8 @@ class Store:
     def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         """Stores many callers' batches in one commit, and gives each its own receipt."""
         self._database.file_recent(beyond=_MOST_RECENT)
-        ids = [o.id for batch in batches for o in batch if o.id is not None]
+        # Ids are looked up and written in order, so that no page of an index is visited twice.
+        ids = sorted([o.id for batch in batches for o in batch if o.id is not None])
         found = self._database.where_in(f"SELECT id, {_TRIP} FROM observations WHERE id IN", ids)
         known = {row[0]: row for row in found}
         rows: list[Row] = []
@@ -115,7 +118,7 @@ class Store:
         publication = self._model.learn(self._unspent(rows), self._next_version())
         if rows:
             with self._commit(publication, self._state):
-                self._database.put("recent", rows)
+                self._database.put("recent", sorted(rows, key=lambda row: row[0] or ""))
             self.count += len(rows)
         return receipts, publication
 
