@@ -2,8 +2,8 @@
 
     python -m bench.imports [--rows N] [--segments N] [--shuffled]
 
-The rows go through `hivewise observe`. They cover four weeks, in time order unless shuffled, each
-on a random segment, so that most batches touch thousands of contexts.
+The rows go through `hivewise observe`. They cover four weeks in time order, each on a random
+segment, so that most batches touch thousands of contexts.
 """
 
 import argparse
@@ -29,7 +29,7 @@ TODAY = dt.datetime(2027, 1, 4)
 QUESTIONS_PER_S = 500
 
 
-def prepare(folder: Path, rows: int, segments: int, shuffled: bool) -> Config:
+def prepare(folder: Path, rows: int, segments: int, shuffled: bool = False) -> Config:
     random = Random(1)
     with (folder / "segments.csv").open("w") as file:
         print("segment,from_node,to_node,x,y,length_m,free_flow_s", file=file)
@@ -37,7 +37,7 @@ def prepare(folder: Path, rows: int, segments: int, shuffled: bool) -> Config:
             print(n, n, n + 1, n % 100 * 100, n // 100 * 100, 100, 30, sep=",", file=file)
     with (folder / "trips.csv").open("w") as file:
         print("segment,time,weather,seconds", file=file)
-        for row in random.sample(range(rows), rows) if shuffled else range(rows):
+        for row in Random(2).sample(range(rows), rows) if shuffled else range(rows):
             when = TODAY - dt.timedelta(seconds=28 * 86_400 * (rows - row) // rows)
             weather = "rain" if when.day % 4 == 0 else "clear"
             seconds = round(random.lognormvariate(4, 0.2), 1)
@@ -100,7 +100,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=1_000_000)
     parser.add_argument("--segments", type=int, default=1000)
-    parser.add_argument("--shuffled", action="store_true")
+    parser.add_argument("--shuffled", action="store_true", help="the rows come in no order")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
