@@ -9,11 +9,8 @@ from typing import Final
 import msgspec
 
 from hivewise.routing.messages import Ask, Query
-from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbour import SLOW_S, Neighbour, lateness
 
-SLOW_S: Final = 0.13
-"""A link that takes longer than this for a call starts to lose traffic."""
-_HOPELESS_S: Final = 0.24
 _TRUSTED_RTT_S: Final = 0.1
 """A longer round trip may be an old stall, so it is no reason to give up without trying."""
 _EXPERT_RTT_S: Final = 0.05
@@ -65,10 +62,8 @@ class Call:
             to.measured(took_s if took_s > 0.001 else 0.001)
         elif took_s > to.rtt_s:
             to.measured(1.25 * to.rtt_s)
-        if let_down or took_s > _HOPELESS_S:
-            to.feedback(now, 1.0)
-        else:
-            to.feedback(now, (took_s - SLOW_S) / (_HOPELESS_S - SLOW_S) if took_s > SLOW_S else 0.0)
+        to.replied_at = now
+        to.feedback(now, 1.0 if let_down else lateness(took_s))
 
     def abandon(self, now: float) -> None:
         if now - self.sent_at > SLOW_S:

@@ -15,6 +15,8 @@ FILLING: Final = 50
 """The load, in percent, from which an expert is spared."""
 _GATHER_S: Final = 0.1
 _DISTRUSTED: Final = 0.6
+_BENEFIT_S: Final = 0.2
+"""A few lost packets make a suspect too. A live one clears itself within this long."""
 
 Candidate: TypeAlias = tuple[int, Neighbour]
 
@@ -33,9 +35,12 @@ def untried(
         if confidence <= have or (trusted and confidence < trusted[0][0] * _SPREAD_UNDER_LOAD):
             break
         expert = neighbours.get(name)
-        if expert is None or expert.suspect_since is not None or name in visited:
+        if expert is None or name in visited:
             continue
-        if expert.fault > _DISTRUSTED and expert.blame(now) > _DISTRUSTED:
+        if expert.suspect_since is not None:
+            if now - expert.suspect_since < _BENEFIT_S:
+                distrusted.append((confidence, expert))
+        elif expert.fault > _DISTRUSTED and expert.blame(now) > _DISTRUSTED:
             distrusted.append((confidence, expert))
         else:
             trusted.append((confidence, expert))
@@ -59,7 +64,7 @@ def pick(candidates: list[Candidate], now: float, random: Callable[[], float]) -
 
 def gather_s(expert: Neighbour, now: float, deadline: float) -> float:
     """How long to wait before asking an expert that is filling up, so that more questions merge."""
-    if now - expert.judged_at > 1.0:
+    if now - expert.replied_at > 1.0:
         return 0.0
     pressure = min((expert.load - FILLING) / (100 - FILLING), 1.0)
     return min(pressure * _GATHER_S, deadline - now - 2.5 * expert.rtt_s)

@@ -57,6 +57,7 @@ class FarTable:
                 if rank < first:
                     appeal = hub.appeal(now)
                     if appeal < 1.0 and self._random() >= appeal:
+                        hub.retest(now)
                         # Behind every keeper that is willing, and among the rest by its room.
                         room = appeal**3 * (hub.capacity + 1)
                         rank = _LAST * (1 - log(1 - self._random()) / room)
