@@ -157,7 +157,7 @@ def _script(case: Case, city: City) -> Census:
 
 def world_of(case: Case, cache: Path | None) -> World:
     shape = case.scenario, case.devices, case.rate, case.seconds, case.seed
-    make = partial(generate, *shape, fog=case.fog, segments=case.segments)
+    make = partial(generate, *shape, fog=case.fog, segments=case.segments, thin=False)
     if cache is None:
         return make()
     path = cache / "-".join(map(str, (*shape, case.fog, case.segments)))

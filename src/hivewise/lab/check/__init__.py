@@ -25,8 +25,8 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
     The world is by default the one that run.json names, or else the run's `world` folder.
     """
     run = Run(folder, world)
-    offers, observed = Offers(run), Observed(run)
-    scores = Scores(run, offers)
+    offers = Offers(run)
+    observed, scores = Observed(run, offers), Scores(run, offers)
     journeys, service = Journeys(run, scores), Service(run, scores)
     overlay = network.Overlay(run, offers)
 

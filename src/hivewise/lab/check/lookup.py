@@ -1,6 +1,6 @@
 """Array helpers that the checks share."""
 
-from typing import Any, SupportsFloat, TypeAlias
+from typing import Any, Final, Literal, SupportsFloat, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +10,8 @@ from hivewise.lab.world import Floats, Ints
 Bools: TypeAlias = NDArray[np.bool_]
 Section: TypeAlias = dict[str, Any]
 """A part of the report, fit for JSON."""
+
+_LONG: Final = 100_000
 
 
 class History:
@@ -44,15 +46,26 @@ class History:
     def _range(self, keys: Ints, times: NDArray[Any]) -> tuple[Ints, Ints]:
         ranks = position(self._keys, keys)
         base = ranks * self._stride  # an unknown key lands before every row
-        passed = np.searchsorted(self._times, times, side="right")
-        return np.searchsorted(self._places, base), np.searchsorted(self._places, base + passed)
+        passed = search(self._times, times, side="right")
+        return search(self._places, base), search(self._places, base + passed)
+
+
+def search(
+    ordered: NDArray[Any], values: NDArray[Any], side: Literal["left", "right"] = "left"
+) -> Ints:
+    """`np.searchsorted`. In a long array, values in order miss the processor's cache far less."""
+    if len(ordered) < _LONG:
+        return np.searchsorted(ordered, values, side)
+    order, places = np.argsort(values), np.empty(len(values), np.int64)
+    places[order] = np.searchsorted(ordered, values[order], side)
+    return places
 
 
 def position(ordered: NDArray[Any], values: NDArray[Any]) -> Ints:
     """Where each value stands in a sorted array, or -1."""
     if not len(ordered):
         return np.full(len(values), -1)
-    places = np.searchsorted(ordered, values).clip(max=len(ordered) - 1)
+    places = search(ordered, values).clip(max=len(ordered) - 1)
     return np.where(ordered[places] == values, places, -1)
 
 

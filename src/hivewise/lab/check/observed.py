@@ -1,31 +1,29 @@
 """How many observations each device had of each context, by the world's files and its own word."""
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Bools, History
+from hivewise.lab.check.lookup import Bools, History, position, search
+from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import CONTEXT_COLUMNS, Run
-from hivewise.lab.world import Floats, Ints
+from hivewise.lab.world import Floats, Ints, Observations
 
 ENOUGH: Final = 3
 """Observations that it takes to publish a context, or to move it."""
 _ABSURD_RATIO: Final = 5
+_SLICE_ROWS: Final = 1 << 21
+_SLICES_AT_ONCE: Final = 6
 _SAME_COMMIT_S: Final = 0.25
 """A publication may be recorded this long before the acknowledgement of what went into it."""
 
 
 class Observed:
-    def __init__(self, run: Run) -> None:
-        rows = run.world.observations
-        due_s = np.where(rows.is_history, -np.inf, rows.at_s)
-        holdings = run.holdings(
-            rows.device.astype(np.int64), run.contexts(rows.segment, rows.slots()), due_s
-        )
-        self._due = History(holdings, due_s)
-        self._trips = pl.DataFrame({"holding": holdings, "seconds": rows.seconds})
+    """It knows only of the holdings that were offered or acknowledged."""
 
+    def __init__(self, run: Run, offers: Offers) -> None:
         acks = run.read("acks.csv", {"at_s": float, "device": str, **CONTEXT_COLUMNS}, {"id": str})
         devices, contexts = (
             run.devices(acks["device"], "acks.csv"),
@@ -40,17 +38,19 @@ class Observed:
         )
         """Of a retry's repeats only `latest_s` is kept. One with no id is stored anew each time."""
         self._acked = History(self.acks["holding"].to_numpy(), self.acks["at_s"].to_numpy())
+        live = run.world.observations[~run.world.observations.is_history]
+        self._due = History(_holdings(run, live), live.at_s)
+        known = pl.Series(np.concatenate((offers.holding, holdings)))
+        self._known: Ints = known.sort().unique(maintain_order=True).to_numpy()
+        self._history, self._absurd = _tally(run, self._known)
 
     def has_absurd(self, holdings: Ints) -> Bools:
         """Where trips differ so much that some may not count toward publishing."""
-        ratio = pl.col("seconds").max() / pl.col("seconds").min()
-        spreads = self._trips.group_by("holding").agg(absurd=ratio > _ABSURD_RATIO)
-        return np.isin(holdings, spreads.filter("absurd")["holding"].to_numpy())
+        return self._absurd[search(self._known, holdings)]
 
     def at_least(self, holdings: Ints, at_s: Floats) -> Ints:
         """The history, and what had been acknowledged."""
-        history = self._due.count(holdings, np.full(len(holdings), -np.inf))
-        return history + self._acked.count(holdings, at_s)
+        return self._history[search(self._known, holdings)] + self._acked.count(holdings, at_s)
 
     def acknowledged_with(self, holdings: Ints, published_s: Floats) -> Ints:
         """How many of those a publication can have taken in."""
@@ -58,7 +58,9 @@ class Observed:
 
     def at_most(self, holdings: Ints, at_s: Floats) -> Ints:
         """All that were due count, as a device may store one and die before it says so."""
-        return np.maximum(self._due.count(holdings, at_s), self.acknowledged_with(holdings, at_s))
+        acked = self._acked.count(holdings, at_s + _SAME_COMMIT_S)
+        since = np.maximum(self._due.count(holdings, at_s), acked)
+        return self._history[search(self._known, holdings)] + since
 
     def taken_in(self, holdings: Ints, published_s: Floats, declared: Floats) -> Ints:
         """A starved node acknowledges long after it publishes, so its own count is believed too.
@@ -67,3 +69,37 @@ class Observed:
         """
         believed = np.minimum(np.nan_to_num(declared), self.at_most(holdings, published_s))
         return np.maximum(self.acknowledged_with(holdings, published_s), believed.astype(np.int64))
+
+
+def _holdings(run: Run, rows: Observations) -> Ints:
+    due_s = np.where(rows.is_history, -np.inf, rows.at_s)
+    contexts = run.contexts(rows.segment, rows.slots())
+    return run.holdings(rows.device.astype(np.int64), contexts, due_s)
+
+
+def _tally(run: Run, holdings: Ints) -> tuple[Ints, Bools]:
+    """For each of these sorted holdings, the size of its history and whether a trip is absurd.
+
+    A large world has hundreds of millions of observations, so they are taken a slice at a time.
+    """
+
+    def summarise(first: int) -> pl.DataFrame:
+        rows = run.world.observations[first : first + _SLICE_ROWS]
+        trips = pl.DataFrame(
+            {"holding": _holdings(run, rows), "past": rows.is_history, "seconds": rows.seconds}
+        )
+        sums = trips.group_by("holding").agg(
+            pl.col("past").sum(), least=pl.col("seconds").min(), most=pl.col("seconds").max()
+        )
+        rank = position(holdings, sums["holding"].to_numpy())
+        return sums.with_columns(holding=rank).filter(rank >= 0)
+
+    history = np.zeros(len(holdings), np.int64)
+    least_s, most_s = np.full(len(holdings), np.inf), np.zeros(len(holdings))
+    with ThreadPoolExecutor(_SLICES_AT_ONCE) as pool:
+        for sums in pool.map(summarise, range(0, len(run.world.observations), _SLICE_ROWS)):
+            rank, past, least, most = (column.to_numpy() for column in sums)
+            history[rank] += past
+            least_s[rank] = np.minimum(least_s[rank], least)
+            most_s[rank] = np.maximum(most_s[rank], most)
+    return history, most_s / least_s > _ABSURD_RATIO

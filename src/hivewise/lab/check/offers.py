@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Bools, History, continues, position, take
+from hivewise.lab.check.lookup import Bools, History, continues, position, search, take
 from hivewise.lab.check.run import CONTEXT_COLUMNS, DEADLINE_S, Run
 from hivewise.lab.world import Floats, Ints
 
@@ -137,7 +137,7 @@ class Offers:
 
     def _places(self, contexts: Ints) -> tuple[Ints, Ints]:
         ranked = self.context[self._ranking]
-        return np.searchsorted(ranked, contexts), np.searchsorted(ranked, contexts, side="right")
+        return search(ranked, contexts), search(ranked, contexts, side="right")
 
     def standing(self, asked: Asked) -> tuple[Ints, Ints]:
         """Each pair of a question and a row that stood, on a running device, when it was due."""

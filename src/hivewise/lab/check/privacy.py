@@ -88,12 +88,18 @@ def _unpublished_confidences(run: Run, offers: Offers) -> Finding:
     at_s, devices, contexts, holdings, confidence = (
         sent[name].to_numpy() for name in ("at_s", "device", "context", "holding", "confidence")
     )
-    published = History(_graded(offers.holding, offers.confidence), offers.at_s)
-    own = published.count(_graded(holdings, confidence), at_s)
-    withdrawn = History(offers.holding, offers.at_s).count(holdings, at_s)
-    hearsay = History(offers.context, offers.at_s).count(contexts, at_s)
     is_own = sent["own"].eq_missing("true").to_numpy()
-    backing = np.where(is_own, np.where(confidence > 0, own, withdrawn), hearsay)
+    backing = np.zeros(len(sent), np.int64)
+    for rows, offered, said in (
+        (
+            is_own & (confidence > 0),
+            _graded(offers.holding, offers.confidence),
+            _graded(holdings, confidence),
+        ),
+        (is_own & ~(confidence > 0), offers.holding, holdings),
+        (~is_own, offers.context, contexts),
+    ):
+        backing[rows] = History(offered, offers.at_s).count(said[rows], at_s[rows])
 
     def describe(row: int) -> str:
         return f"{run.describe(devices[row], contexts[row], at_s[row])}, said {confidence[row]}"

@@ -31,8 +31,12 @@ def generate(
     *,
     fog: int | None = None,
     segments: int | None = None,
+    thin: bool = True,
 ) -> World:
-    """What is left as None comes from the scenario. `fog` counts among the `devices`."""
+    """What is left as None comes from the scenario. `fog` counts among the `devices`.
+
+    Without `thin`, a very large city keeps all its history, whatever memory that takes.
+    """
     chosen = _scenario(scenario)
     rate = chosen.rate * min(1, devices / 1000) if rate is None else rate
     seconds = chosen.seconds if seconds is None else seconds
@@ -42,7 +46,7 @@ def generate(
         )
     if rate * seconds > MAX_QUESTIONS:
         raise ValueError(f"a world holds at most {MAX_QUESTIONS:,} questions")
-    city = make_city(scenario, devices, seed, map, fog=fog, segments=segments)
+    city = make_city(scenario, devices, seed, map, fog=fog, segments=segments, thin=thin)
     draft = Draft(city, rate, seconds, default_rng([seed, 2]))
     if chosen.alter:
         chosen.alter(draft)
@@ -57,6 +61,7 @@ def make_city(
     *,
     fog: int | None = None,
     segments: int | None = None,
+    thin: bool = True,
 ) -> City:
     """The city behind the world with the same arguments. It knows the true travel times."""
     chosen = _scenario(scenario)
@@ -74,7 +79,7 @@ def make_city(
         streets = list(read_map(map / "segments.csv" if map.is_dir() else map).segments.values())
     else:
         streets = invent_map(segments or chosen.segments(devices), default_rng([seed, 0]))
-    return City(Roads(streets), devices, fog, default_rng([seed, 1]))
+    return City(Roads(streets), devices, fog, default_rng([seed, 1]), thin)
 
 
 def _scenario(name: str) -> Scenario:

@@ -39,7 +39,9 @@ class Trip(NamedTuple):
 class City:
     """Fog boxes come first among the devices."""
 
-    def __init__(self, roads: Roads, devices: int, fog: int, rng: Generator) -> None:
+    def __init__(
+        self, roads: Roads, devices: int, fog: int, rng: Generator, thin: bool = True
+    ) -> None:
         self.roads = roads
         self.boxes, self.phones = np.split(np.arange(devices), [fog])
         self.traffic = Traffic(roads, devices, rng)
@@ -60,8 +62,9 @@ class City:
         rows = usual.trips @ (usual.route != NO_ROAD).sum(axis=1)
         if not rows:
             raise ValueError("the map has too few connected roads for anyone to commute")
-        thinned = replace(usual, trips=usual.trips * min(1, MAX_HISTORY_ROWS / rows))
-        self.habits = Habits.join(thinned, regular)
+        if thin and rows > MAX_HISTORY_ROWS:
+            usual = replace(usual, trips=usual.trips * (MAX_HISTORY_ROWS / rows))
+        self.habits = Habits.join(usual, regular)
 
     def history(self, of: Habits, rng: Generator) -> Observations:
         """Each habit's trips, spread evenly over the past weeks."""

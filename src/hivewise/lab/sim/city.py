@@ -1,24 +1,27 @@
 """A world's devices on a simulated network: their real models, their records and their events."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Final
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from hivewise.lab.records import Recorder, Tapes
 from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard
-from hivewise.lab.world import Action, World
+from hivewise.lab.world import Action, Ints, World
+from hivewise.links.wire import Address
 from hivewise.model.observation import Sample
 from hivewise.model.publishing import Model
 from hivewise.routing.interface import Router, Settings
 
 SEEDS: Final = 4
 _READY_POLL_S: Final = 0.05
+_CHUNK_ROWS: Final = 1 << 20
 
 
 @dataclass(slots=True)
@@ -41,9 +44,12 @@ class _Recorder(Recorder):
 
 
 class City:
-    """One shard's view: it knows of every device, and runs those that have a disk here."""
+    """It knows of every device, and runs those that have a disk here.
 
-    def __init__(self, world: World, network: Network, shard: Shard, lease_s: float) -> None:
+    It is made before the shards are forked, so that they share its memory. Each then calls `adopt`.
+    """
+
+    def __init__(self, world: World, network: Network, lease_s: float) -> None:
         self.world, self.network = world, network
         self.zero_s = 0.0
         """The network's time at which the world's clock reads 0."""
@@ -51,37 +57,48 @@ class City:
         """When each device that an event started became ready, on the world's clock."""
         self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
         """Sees each message's sender, receiver and contents."""
+        self.disks: dict[Device, Disk] = {}
         self._heals: defaultdict[frozenset[str], list[Callable[[], None]]] = defaultdict(list)
         self._recorders: dict[Device, Recorder] = {}
+        addresses: list[Address] = []
         self.devices = {
-            name: network.add(Settings(name, kind, capacity, None, (), True, lease_s), dialable)
-            for name, kind, capacity, dialable in world.devices
+            name: network.add(Settings(name, kind, capacity, None, addresses, True, lease_s), dial)
+            for name, kind, capacity, dial in world.devices
         }
         absent = {name for e in world.events if e.action == "absent" for name in e.devices}
-        in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
-        self.present = [device for device in in_order if device.name not in absent]
+        self._in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
+        self.present = [device for device in self._in_order if device.name not in absent]
         """In the order in which they join: fog boxes first."""
         self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
-        addresses = [device.address for device in self.seeds]
-        apart = SEEDS if shard.count > 4 * SEEDS else 0  # every device joins through the seeds
-        for rank, device in enumerate(in_order):
-            device.settings = replace(device.settings, seeds=addresses)
-            home = rank if rank < apart else apart + rank % (shard.count - apart)
-            if home != shard.index:
-                device.outbox = shard.outboxes[home]
-        self.runs_here = np.array([device.outbox is None for device in network.devices])
-        self.disks = dict(self._load_history())
+        addresses += (device.address for device in self.seeds)
+        self._runs_here = np.zeros(len(self.devices), bool)
 
-    def _load_history(self) -> Iterator[tuple[Device, Disk]]:
-        observations = self.world.observations
-        observations = observations[self.runs_here[observations.device]]
-        rows_of = observations.by_device(len(self.devices))
-        for device, rows in zip(self.network.devices, rows_of, strict=True):
-            if device.outbox is None:
-                own = observations[rows]
-                model = Model.from_history(own[own.is_history].samples(), self.world.today)
-                model.keep_learning({sample[0] for sample in own[~own.is_history].samples()})
-                yield device, Disk(model)
+    def adopt(self, shard: Shard) -> None:
+        """Take on this shard's devices, and train their models."""
+        apart = SEEDS if shard.count > 4 * SEEDS else 0  # every device joins through the seeds
+        for rank, device in enumerate(self._in_order):
+            home = rank if rank < apart else apart + rank % (shard.count - apart)
+            if home == shard.index:
+                self._runs_here[device.index] = True
+            else:
+                device.outbox = shard.outboxes[home]
+        observations, here = self.world.observations, np.flatnonzero(self._runs_here)
+        rows = self.rows_here(observations.device)
+        rows = rows[np.argsort(observations.device[rows], kind="stable")]
+        firsts = np.searchsorted(observations.device[rows], here[1:])
+        for index, its_rows in zip(here.tolist(), np.split(rows, firsts), strict=False):
+            own = observations[its_rows]
+            model = Model.from_history(own[own.is_history].samples(), self.world.today)
+            model.keep_learning({sample[0] for sample in own[~own.is_history].samples()})
+            self.disks[self.network.devices[index]] = Disk(model)
+
+    def rows_here(self, devices: NDArray[np.int32]) -> Ints:
+        """The rows of a table's column whose devices run here."""
+        chunks = (  # or each shard would hold a flag for every row of the world at once
+            first + np.flatnonzero(self._runs_here[devices[first : first + _CHUNK_ROWS]])
+            for first in range(0, len(devices) + 1, _CHUNK_ROWS)
+        )
+        return np.concatenate(list(chunks))
 
     def at(self, at_s: float, action: Callable[[], object]) -> None:
         """Do something at a time on the world's clock."""
@@ -142,13 +159,15 @@ class City:
             again = partial(self._watch_until_ready, device, life)
             self.network.at(self.network.now + _READY_POLL_S, again)
 
-    def observe(self, device: Device, id_: str, sample: Sample) -> None:
+    def observe(self, device: Device, samples: Mapping[str, Sample]) -> None:
+        """One call from the app, with its observations by id."""
+
         def store(router: Router) -> None:
             disk, recorder = self.disks[device], self._recorders[device]
-            publication = disk.model.learn([sample], disk.model.version + 1)
+            publication = disk.model.learn(samples.values(), disk.model.version + 1)
             disk.model.apply(publication)
-            disk.ids.append(id_)
-            recorder.acknowledged([(id_, sample[0])])
+            disk.ids += samples
+            recorder.acknowledged((id_, sample[0]) for id_, sample in samples.items())
             if publication.estimates:
                 recorder.published(disk.model, publication.estimates)
                 router.published(publication.estimates)

@@ -6,23 +6,19 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
 from pathlib import Path
 from typing import Final, NamedTuple
-
-import numpy as np
 
 from hivewise.api.questions import DEADLINE_MS
 from hivewise.lab.citylinks import Links
 from hivewise.lab.merge import merge
 from hivewise.lab.records import NodeRow, ReplyLog, RunInfo, RunLog, Tapes
-from hivewise.lab.sim.app import Question, ask
 from hivewise.lab.sim.city import City
+from hivewise.lab.sim.feed import Feed
 from hivewise.lab.sim.network import Network
 from hivewise.lab.sim.shards import Shard, in_shards
-from hivewise.lab.world import Floats, Ints, World, read_world
-from hivewise.model.context import context_of
-from hivewise.routing.interface import NEW_NETWORK_S, Kind, Outcome, RouterFactory
+from hivewise.lab.world import World, read_world
+from hivewise.routing.interface import NEW_NETWORK_S, Kind, RouterFactory
 from hivewise.routing.peer import Peer
 
 JOINS_PER_S: Final[dict[Kind, float]] = {"fog": 500, "phone": 2500}
@@ -73,9 +69,9 @@ def simulate(
         world = read_world(world_dir)
     run = _Run(world, out, seed, links, lease_ms, router, script, say)
     with _rare_collections():
-        results = in_shards(processes, run.play)
-    say("writing the run")
-    run.write(world_dir, results)
+        results = run.play(processes)
+        say("writing the run")
+        run.write(world_dir, results)
     return [result.scripted for result in results]
 
 
@@ -94,11 +90,16 @@ class _Run:
     def end_s(self) -> float:
         return self.world.duration_s + DEADLINE_MS / 1000
 
-    def play(self, shard: Shard) -> _Result:
-        say = self.say if shard.index == 0 else lambda _: None
-        say(f"training {len(self.world.devices):,} models")
+    def play(self, processes: int) -> list[_Result]:
+        self.say(f"training {len(self.world.devices):,} models")
         network = Network(self.world.city, self.router, seed=self.seed, links=self.links)
-        city = City(self.world, network, shard, self.lease_ms / 1000)
+        city = City(self.world, network, self.lease_ms / 1000)
+        _ = self.world.today, self.end_s  # worked out once, and not by each shard
+        return in_shards(processes, partial(self._play_shard, city, Feed(city)))
+
+    def _play_shard(self, city: City, feed: Feed, shard: Shard) -> _Result:
+        say, network = self.say if shard.index == 0 else lambda _: None, city.network
+        city.adopt(shard)
         unsettled = _join(city, shard, say)
         city.zero_s = network.now
         city.snapshot()
@@ -106,7 +107,7 @@ class _Run:
             city.at(at_s, partial(city.apply, action, names))
         scripted = self.script(city) if self.script else None
         replies = ReplyLog(self.out, shard.index)
-        feeds = zip(_feed_observations(city), _feed_questions(city, replies), strict=True)
+        feeds = zip(feed.observations(), feed.questions(replies), strict=True)
         for second in range(1, math.ceil(self.end_s) + 1):
             next(feeds)
             _run_until(shard, network, second, city.zero_s + min(second, self.end_s))
@@ -161,47 +162,6 @@ def _join(city: City, shard: Shard, say: Callable[[str], None]) -> int:
         if unsettled <= UNSETTLED_SHARE * len(city.present):
             break
     return unsettled
-
-
-def _by_second(rows: Ints, at_s: Floats) -> Iterator[Ints]:
-    """The rows that fall due in each second, so that the event queue stays short."""
-    rows = rows[np.argsort(at_s[rows], kind="stable")]
-    times, first = at_s[rows], 0
-    for second in count(1):
-        end = int(np.searchsorted(times, second))
-        yield rows[first:end]
-        first = end
-
-
-def _feed_observations(city: City) -> Iterator[None]:
-    table, devices = city.world.observations, city.network.devices
-    live = np.flatnonzero(city.runs_here[table.device] & ~table.is_history)
-    for rows in _by_second(live, table.at_s):
-        due = table[rows]
-        columns = rows.tolist(), due.at_s.tolist(), due.device.tolist(), due.samples()
-        for row, at_s, device, sample in zip(*columns, strict=True):
-            city.at(at_s, partial(city.observe, devices[device], str(row), sample))
-        yield
-
-
-def _feed_questions(city: City, replies: ReplyLog) -> Iterator[None]:
-    table, network = city.world.questions, city.network
-    slots = city.world.question_slots()
-    # The low bits make each id unique, and tell which question a reply belongs to.
-    row_bits = len(table).bit_length()
-    noise = np.random.default_rng(abs(network.seed)).integers(1 << 63 - row_bits, size=len(table))
-
-    def on_reply(question: Question, outcome: Outcome) -> None:
-        row = question.id & (1 << row_bits) - 1
-        replies.outcome(row, network.now - city.zero_s, question.id, outcome)
-
-    for rows in _by_second(np.flatnonzero(city.runs_here[table.device]), table.at_s):
-        ids = noise[rows] << row_bits | rows
-        columns = ids, table.at_s[rows], table.device[rows], table.segment[rows], slots[rows]
-        for id_, at_s, device, segment, slot in zip(*(c.tolist() for c in columns), strict=True):
-            question = Question(id_, network.devices[device], context_of(segment, slot), on_reply)
-            city.at(at_s, partial(ask, network, question))
-        yield
 
 
 def _run_until(shard: Shard, network: Network, second: int, end: float) -> None:
