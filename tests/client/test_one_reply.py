@@ -2,7 +2,6 @@
 
 import asyncio
 import signal
-import socket
 import time
 
 import pytest
@@ -45,22 +44,6 @@ async def test_a_paused_dead_or_restarted_node_gives_each_question_one_reply(tow
     await town.spawn(config)
     assert (await answered(client)).node == "box"
     assert (await client.status()).observations == 6
-
-
-async def test_the_last_timer_is_set_inside_the_deadline_counted_from_when_it_was_due(
-    town, monkeypatch
-):
-    loop, delays = asyncio.get_running_loop(), []
-    silent = town.closing.enter_context(socket.create_server(("127.0.0.1", 0)))
-    client = await town.client(f"http://127.0.0.1:{silent.getsockname()[1]}", "token")
-    real = loop.call_later
-    with monkeypatch.context() as patch:
-        patch.setattr(loop, "call_later", lambda s, *rest: delays.append(s) or real(s, *rest))
-        client.submit(
-            1, "08:10", "rain", lambda _: None, deadline_ms=5000, due=time.monotonic() - 1
-        )
-    assert len(delays) == 1
-    assert delays[0] < 4 - 0.02
 
 
 async def test_a_question_that_is_already_late_is_refused_unsent(box):

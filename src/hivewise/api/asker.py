@@ -5,7 +5,6 @@ import datetime as dt
 import time
 from collections.abc import Callable
 from email.parser import BytesHeaderParser
-from heapq import heappop, heappush
 from math import inf
 from random import Random
 from ssl import SSLContext
@@ -14,7 +13,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from hivewise.api import stream
+from hivewise.api import endings, stream
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
@@ -90,9 +89,9 @@ class Asker:
         self._unsent: list[stream.Ask] = []
         self._pending: dict[int, tuple[Callable[[Reply], None], float]] = {}
         self._throttle = Throttle(self._random)
-        self._endings: list[tuple[float, int]] = []
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = inf
+        self._endings = endings.Endings()
+        """That of the loop on which it was last asked."""
+        self._heard_at = -inf
         self._owed_at = inf
         """When the node must next have spoken, given what was asked since it last did."""
 
@@ -110,7 +109,9 @@ class Asker:
     ) -> None:
         now = time.monotonic()
         query_id = self._random.getrandbits(63)
-        ends = (now if due is None else due) + inside(deadline_ms, self._margin_s)
+        due = now if due is None else due
+        self._endings = endings.of_this_loop()
+        ends = self._endings.when(now, due, deadline_ms, self._margin_s)
         reason = self._reason_to_refuse(now, ends)
         if reason is not None:
             done(Reply(query_id, "refusal", [], reason))
@@ -122,11 +123,11 @@ class Asker:
             stream.Ask(query_id, segment, hour, weather, date, left_s, hop_limit, explain, now)
         )
         self._pending[query_id] = done, now
-        heappush(self._endings, (ends, query_id))
+        self._endings.add(
+            endings.Ending(ends, query_id, due, deadline_ms, self._pending, self._expire)
+        )
         if ends < self._owed_at:
             self._owed_at = ends
-        if ends < self._timer_at:
-            self._arm(ends, now)
 
     async def connect(self) -> None:
         if self._connection is None:
@@ -140,9 +141,6 @@ class Asker:
             self._connecting = None
         if self._connection is not None:
             self._connection.transport.close()
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer_at = inf
         self._give_up()
 
     def _reason_to_refuse(self, now: float, ends: float) -> Reason | None:
@@ -169,6 +167,7 @@ class Asker:
             ask.left_s -= now - (ask.sent or now)
             ask.sent = sent
         self._connection.send(asks)
+        self._endings.catch_up(now)
 
     def _start_connecting(self) -> asyncio.Task[None]:
         if self._connecting is None or self._connecting.done():
@@ -215,12 +214,13 @@ class Asker:
 
     def _replied(self, items: list[Reply | float]) -> None:
         self._owed_at = inf
-        now = time.monotonic()
+        now = self._heard_at = time.monotonic()
         for item in items:
             if isinstance(item, Reply):
                 self._end(item, now)
             else:
                 self._throttle.starved(now, item)
+        self._endings.catch_up(now)
 
     def _end(self, reply: Reply, now: float) -> None:
         if (pending := self._pending.pop(reply.id, None)) is None:
@@ -234,22 +234,8 @@ class Asker:
                 {"message": "a reply callback failed", "exception": error}
             )
 
-    def _arm(self, when: float, now: float) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer_at = when
-        self._timer = asyncio.get_running_loop().call_later(when - now, self._expire)
-
-    def _expire(self) -> None:
-        self._timer, self._timer_at = None, inf
-        now = time.monotonic()
-        endings = self._endings
-        while endings:
-            ends, query_id = endings[0]
-            waiting = query_id in self._pending
-            if waiting and ends > now + 0.001:  # loop timers are only good to a millisecond
-                self._arm(ends, now)
-                return
-            heappop(endings)
-            if waiting:
-                self._end(Reply(query_id, "refusal", [], "unavailable"), now)
+    def _expire(self, query_id: int) -> None:
+        """A node that has spoken since it was asked is up, and only lost the race with us."""
+        _, asked = self._pending[query_id]
+        reason: Reason = "timeout" if self._heard_at > asked else "unavailable"
+        self._end(Reply(query_id, "refusal", [], reason), time.monotonic())

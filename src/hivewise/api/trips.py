@@ -1,9 +1,8 @@
 """A whole trip, put together from one question for each leg."""
 
-import asyncio
 import datetime as dt
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Final, TypeAlias
 
 from hivewise.api.replies import Leg, Reply, Trip
@@ -21,7 +20,7 @@ FREE_FLOW_RANGE: Final = (0.9, 2.5)
 """The interval of a leg that nobody knows, as multiples of its free-flow time."""
 _Z80: Final = 1.2816
 
-AskAll: TypeAlias = Callable[[Sequence[Context]], "asyncio.Future[dict[Context, Reply]]"]
+AskAll: TypeAlias = Callable[[Sequence[Context]], Awaitable[dict[Context, Reply]]]
 """Asks together, and ends within the trip's one deadline."""
 
 

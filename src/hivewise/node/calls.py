@@ -28,8 +28,8 @@ class Conflict(BadRequest):
 class Call(NamedTuple):
     method: str
     path: str
-    handle: Callable[[Device, Any], Awaitable[object]]
-    """Its docstring is the call's summary."""
+    handle: Callable[..., Awaitable[object]]
+    """Takes the device, the argument and, if public, its arrival. Its docstring is the summary."""
     takes: Any
     """The query's type for a GET, and otherwise the body's."""
     returns: Any
@@ -38,14 +38,14 @@ class Call(NamedTuple):
     documented_as: Any = None
 
 
-async def ask(device: Device, question: Question) -> Reply:
+async def ask(device: Device, question: Question, arrived: float) -> Reply:
     """Ask about one segment. A refusal is a reply too, with status 200."""
-    return await device.desk.answer(question)
+    return await device.desk.answer(question, arrived)
 
 
-async def trip(device: Device, route: Route) -> Trip:
+async def trip(device: Device, route: Route, arrived: float) -> Trip:
     """Ask about a whole route, within one deadline."""
-    return await device.desk.trip(route)
+    return await device.desk.trip(route, arrived)
 
 
 async def observe(device: Device, items: list[msgspec.Raw]) -> Stored:

@@ -14,20 +14,20 @@ import msgspec
 
 from hivewise.api import stream
 from hivewise.api.errors import BadRequest
-from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, inside, time_of_day
+from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, time_of_day
 from hivewise.api.replies import Reply, Trip
 from hivewise.api.throttle import EASE_FROM_S, STARVED_S
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, Weather, context_of
 from hivewise.model.observation import slot_at
-from hivewise.node.driver import Driver, clock
+from hivewise.node.deadline import Deadline, question_margin_s
+from hivewise.node.driver import Driver
 from hivewise.routing.interface import MAX_DEADLINE_S, Observer, Outcome, Reason, Router
 
 WAIT_BUCKETS_S: Final = (0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0)
 MAX_PENDING: Final = 20_000
-_HTTP_TURNS: Final = 4
-"""Rounds of the loop that a request and its reply spend outside the handler."""
+_NO_TIME_S: Final = 0.0005
 
 _DECODER: Final = msgspec.msgpack.Decoder(list[stream.Ask])
 
@@ -98,45 +98,43 @@ class Desk:
     def is_pending(self, query_id: int) -> bool:
         return query_id in self._pending
 
-    async def answer(self, question: Question) -> Reply:
-        ends = self._ends(question.deadline_ms)
+    async def answer(self, question: Question, arrived: float) -> Reply:
+        """`arrived` is a reading of `time.monotonic()`, from which the deadline counts."""
         check_question(question.weather, question.deadline_ms, question.hop_limit)
         hour = time_of_day(question.time).hour
         context = self.context(question.segment, hour, question.weather, question.date)
-        replies = await self._ask_all([context], ends, question.hop_limit, question.explain)
+        margin_s = question_margin_s(question.deadline_ms)
+        deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
+        replies = await self._ask_all([context], deadline, question.hop_limit, question.explain)
         return replies[context]
 
-    def _ends(self, deadline_ms: int) -> float:
-        """When to reply to an HTTP caller, who has no timer of its own to make up for ours."""
-        pacer, turn_s = self.driver.pacer, self.driver.agenda.lag_s
-        if pacer is not None:
-            turn_s += pacer.nap_s
-            pacer.be_prompt(clock())
-        return (
-            time.monotonic() + inside(deadline_ms) - min(_HTTP_TURNS * turn_s, deadline_ms / 4000)
-        )
-
-    def _ask_all(
-        self, contexts: Sequence[Context], ends: float, hop_limit: int, explain: bool = False
-    ) -> asyncio.Future[dict[Context, Reply]]:
+    async def _ask_all(
+        self, contexts: Sequence[Context], deadline: Deadline, hop_limit: int, explain: bool = False
+    ) -> dict[Context, Reply]:
         """In one turn, so that queries bound for one neighbour share packets."""
-        future: asyncio.Future[dict[Context, Reply]] = asyncio.get_running_loop().create_future()
+        done = asyncio.Event()
+        ids = {context: self._random.getrandbits(63) for context in contexts}
         replies: dict[Context, Reply] = {}
 
         def collect(context: Context, reply: Reply) -> None:
             replies[context] = reply
-            if len(replies) == len(contexts) and not future.done():
-                future.set_result(replies)
+            if len(replies) == len(ids):
+                done.set()
 
+        # With no time left, a lease or this device's own model is as quick as a refusal.
+        left_s = max(deadline.left_s(), _NO_TIME_S)
         with self.driver:
-            left_s = ends - time.monotonic()
-            for context in contexts:
-                query_id = self._random.getrandbits(63)
+            for context, query_id in ids.items():
                 self.ask(query_id, context, left_s, hop_limit, explain, partial(collect, context))
-        return future
+        if len(replies) < len(ids):
+            with deadline.watched(left_s, done.set):
+                await done.wait()
+        return {
+            context: replies.get(context) or Reply(query_id, "refusal", [self._name], "busy")
+            for context, query_id in ids.items()
+        }
 
-    async def trip(self, route: Route) -> Trip:
-        ends = self._ends(route.deadline_ms)
+    async def trip(self, route: Route, arrived: float) -> Trip:
         check_question(route.weather, route.deadline_ms, route.hop_limit)
         if not 1 <= len(route.segments) <= MAX_LEGS:
             raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
@@ -144,7 +142,8 @@ class Desk:
             self._check_on_map(number)
         segments = [self._city.segments[number] for number in route.segments]
         departs = dt.datetime.combine(route.date or self.today, time_of_day(route.time))
-        ask_all = partial(self._ask_all, ends=ends, hop_limit=route.hop_limit)
+        deadline = Deadline(self.driver, arrived, route.deadline_ms)
+        ask_all = partial(self._ask_all, deadline=deadline, hop_limit=route.hop_limit)
         try:
             return await ask_trip(segments, departs, route.weather, ask_all)
         except OverflowError:

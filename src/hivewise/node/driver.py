@@ -16,6 +16,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
+from hivewise.api.lateness import Lateness
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import MAX_PACKET, Address
 from hivewise.node.hooks import Carry, Hooks
@@ -64,6 +65,7 @@ class Driver:
         """Each is called once, when the current turn ends."""
         self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
         self.pacer: Pacer | None = None
+        self.lateness = Lateness()
         self._socket = sock
         self._loop = asyncio.get_running_loop()
         self._to_wire: Carry | None = None
@@ -91,7 +93,7 @@ class Driver:
 
     def behind(self, lag_s: float) -> None:
         """The rest of this turn's input has waited this long."""
-        unwilled_s = lag_s if self.pacer is None else max(lag_s - self.pacer.nap_s, 0.0)
+        unwilled_s = self._note_wait(lag_s)
         self.agenda.lag_s += (min(unwilled_s, _MAX_SAMPLE_S) - self.agenda.lag_s) / 4
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
@@ -120,6 +122,12 @@ class Driver:
             self._arm()
             if self.pacer is not None and not self._backlogged:
                 self.pacer.turn_ended(self.agenda.now, self.agenda.lag_s)
+
+    def _note_wait(self, wait_s: float) -> float:
+        """Returns the part that was no nap."""
+        unwilled_s = wait_s if self.pacer is None else max(wait_s - self.pacer.nap_s, 0.0)
+        self.lateness.saw(unwilled_s)
+        return unwilled_s
 
     def _send(self, data: bytes, address: Address) -> None:
         try:
@@ -163,6 +171,7 @@ class Driver:
     def _on_timer(self) -> None:
         due, self._timer, self._timer_at = self._timer_at, None, inf
         with self:
+            self._note_wait(self.agenda.now - due)
             if self.agenda.now - due > _LATE_S or (self.pacer and self.pacer.nap_s > _LATE_S):
                 self._drain()  # what a timer waits for may have come while this process did not run
             self.agenda.run(self.agenda.now)

@@ -21,6 +21,7 @@ from hivewise.node import metrics, openapi
 from hivewise.node.calls import CALLS, Call, Conflict
 from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
 from hivewise.node.database import StoreError, StoreUnwritable
+from hivewise.node.deadline import arrival
 from hivewise.node.desk import AskStream
 from hivewise.node.device import Device
 
@@ -97,7 +98,8 @@ class Server:
     def _handler(self, call: Call) -> Handler:
         async def handle(request: web.Request) -> web.Response:
             self._admit(request, public=call.public)
-            return _json(await call.handle(self._device, await _argument(call, request)))
+            when = [arrival(request.transport)] if call.public else []
+            return _json(await call.handle(self._device, await _argument(call, request), *when))
 
         return handle
 

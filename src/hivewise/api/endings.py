@@ -1,0 +1,91 @@
+"""The last timer. All the clients on an event loop share it, since what delays one delays all."""
+
+import asyncio
+import time
+from collections.abc import Callable, Container
+from heapq import heapify, heappop, heappush
+from math import inf
+from typing import Final, NamedTuple
+from weakref import WeakValueDictionary
+
+from hivewise.api.lateness import Lateness
+from hivewise.api.questions import MARGIN_S, inside
+
+WORST_WAITS: Final = 3.0
+"""The margin is at least this many times the longest that the loop was lately held up."""
+LOOK_S: Final = 0.01
+"""While a question waits, the timer fires this often, and so shows how late timers are."""
+_TICK_S: Final = 0.001  # the loop's timers are no finer
+
+
+class Ending(NamedTuple):
+    ends: float
+    query_id: int
+    due: float
+    deadline_ms: float
+    pending: Container[int]
+    give_up: Callable[[int], None]
+
+
+class Endings:
+    def __init__(self) -> None:
+        self._lateness = Lateness()
+        self._heap: list[Ending] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = inf
+
+    def when(self, now: float, due: float, deadline_ms: float, least_margin_s: float) -> float:
+        """When to give up on a question that was due then."""
+        margin_s = WORST_WAITS * self._lateness.worst_s(now)
+        return due + inside(deadline_ms, margin_s if margin_s > least_margin_s else least_margin_s)
+
+    def add(self, ending: Ending) -> None:
+        """Calls `give_up` if the id is still `pending` at `ends`, or sooner if the loop lags."""
+        heappush(self._heap, ending)
+        if ending.ends < self._timer_at:
+            self._arm()
+
+    def catch_up(self, now: float) -> None:
+        """Timers wait for the end of a loop's round, which is long when many sockets are ready."""
+        if now > self._timer_at + _TICK_S:
+            self._look()
+
+    def _arm(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._timer_at = None, inf
+        if self._heap:
+            now = time.monotonic()
+            self._timer_at = min(self._heap[0].ends, now + LOOK_S)
+            self._timer = asyncio.get_running_loop().call_later(self._timer_at - now, self._look)
+
+    def _look(self) -> None:
+        now, heap = time.monotonic(), self._heap
+        late_s = now - self._timer_at
+        # An app that blocks between its questions keeps none of them waiting.
+        held_up = (first := self._first()) is not None and first.due < self._timer_at
+        if held_up and self._lateness.saw(late_s) and WORST_WAITS * late_s > MARGIN_S:
+            heap[:] = [
+                e._replace(ends=min(e.ends, self.when(now, e.due, e.deadline_ms, MARGIN_S)))
+                for e in heap
+                if e.query_id in e.pending
+            ]
+            heapify(heap)
+        while (first := self._first()) is not None and first.ends <= now + _TICK_S:
+            heappop(heap)
+            first.give_up(first.query_id)
+        self._arm()
+
+    def _first(self) -> Ending | None:
+        heap = self._heap
+        while heap and heap[0].query_id not in heap[0].pending:
+            heappop(heap)
+        return heap[0] if heap else None
+
+
+_by_loop: Final[WeakValueDictionary[asyncio.AbstractEventLoop, Endings]] = WeakValueDictionary()
+
+
+def of_this_loop() -> Endings:
+    loop = asyncio.get_running_loop()
+    return _by_loop.get(loop) or _by_loop.setdefault(loop, Endings())

@@ -1,0 +1,118 @@
+"""A node's timers allow for its being kept waiting. Nothing here races a clock."""
+
+import asyncio
+import socket
+import sys
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from hivewise.api import lateness
+from hivewise.api.lateness import HALF_LIFE_S, LONGEST_S, Lateness
+from hivewise.api.questions import Question
+from hivewise.node.driver import Driver, open_socket
+from hivewise.node.hooks import Hooks
+from tests.client.town import ASK, eventually
+
+STALL_S = 0.15
+
+
+@pytest.fixture
+async def stuck(box, monkeypatch):
+    """A node whose router never replies about segment 2, and the seconds it was given for it."""
+    node, _ = box
+    router, given = node.device.desk.router, []
+
+    class Stuck:
+        def __getattr__(self, name):
+            return getattr(router, name)
+
+        def ask(self, query_id, context, left_s, *rest):
+            if context >> 8 == 2:
+                given.append(left_s)
+            else:
+                router.ask(query_id, context, left_s, *rest)
+
+    monkeypatch.setattr(node.device.desk, "router", Stuck())
+    return node, given
+
+
+async def first(items):
+    async def check():
+        return items
+
+    return (await eventually(check))[0]
+
+
+def test_the_worst_wait_is_remembered_up_to_a_limit_and_fades(monkeypatch):
+    late = Lateness()
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    assert (late.saw(5.0), late.saw(0.004)) == (True, False)
+    assert (late.worst_s(100), late.worst_s(100 + HALF_LIFE_S)) == (LONGEST_S, LONGEST_S / 2)
+
+
+async def test_a_node_that_speaks_but_is_too_slow_is_not_called_unavailable(box, stuck):
+    _, client = box
+    await client.connect()
+    slow = asyncio.ensure_future(client.ask(2, "08:10", "rain", deadline_ms=1500))
+    await first(stuck[1])
+    await client.ask(1, "08:10", "rain", deadline_ms=5000)
+    assert ((await slow).reason, (await slow).path) == ("timeout", [])
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells when a request came")
+async def test_an_http_deadline_counts_from_when_the_request_reached_the_machine(stuck):
+    node, given = stuck
+    url, ask = urlsplit(node.api), ASK.replace("segment=1", "segment=2")
+    node.device.driver.lateness = type("Never", (Lateness,), {"saw": lambda *_: None})()
+    with socket.create_connection((url.hostname, url.port)) as sock:
+        head = f"GET {ask}&deadline_ms=5000 HTTP/1.0\r\nAuthorization: Bearer {node.token}\r\n\r\n"
+        sock.sendall(head.encode())
+        time.sleep(2 * STALL_S)
+        assert await first(given) < 5 - 2 * STALL_S - 0.08  # the margin, less the kernel's tick
+
+
+async def test_a_node_notices_a_timer_that_fires_late(monkeypatch):
+    monkeypatch.setattr(lateness, "HALF_LIFE_S", 1e6)
+    driver, fired = Driver(open_socket(("127.0.0.1", 0)), Hooks()), asyncio.Event()
+    with driver:
+        driver.agenda.at(driver.agenda.now, fired.set)
+    time.sleep(STALL_S)
+    await fired.wait()
+    driver.close()
+    assert driver.lateness.worst_s(time.monotonic()) == pytest.approx(LONGEST_S, rel=0.01)
+
+
+@pytest.mark.parametrize(("waited_s", "margin_s"), [(0, 0.1), (STALL_S, 0.4)])
+async def test_the_margin_over_http_is_wide_and_grows_with_the_nodes_waits(
+    stuck, monkeypatch, waited_s, margin_s
+):
+    node, given = stuck
+    monkeypatch.setattr(lateness, "HALF_LIFE_S", 1e6)
+    node.device.driver.lateness.saw(waited_s)
+    question = Question(2, "08:10", "rain", deadline_ms=5000)
+    asking = asyncio.ensure_future(node.device.desk.answer(question, time.monotonic()))
+    assert await first(given) < 5 - margin_s
+    asking.cancel()
+
+
+async def test_a_node_that_becomes_starved_gives_up_on_a_question_in_flight(stuck, monkeypatch):
+    node, given = stuck
+    question = Question(2, "08:10", "rain", deadline_ms=4000)
+    asking = asyncio.ensure_future(node.device.desk.answer(question, time.monotonic()))
+    await first(given)
+    monkeypatch.setattr(Lateness, "worst_s", lambda *_: 10.0)
+    reply = await asyncio.wait_for(asking, 30)
+    assert (reply.outcome, reply.reason, reply.path) == ("refusal", "busy", ["box"])
+
+
+async def test_with_no_time_left_a_node_still_gives_its_own_answer(box):
+    node, _ = box
+    question = Question(1, "08:10", "rain")
+
+    async def answered():
+        reply = await node.device.desk.answer(question, time.monotonic() - 1)
+        return reply.node
+
+    assert await eventually(answered) == "box"
