@@ -4,7 +4,8 @@
     python -m bench.scale storm --devices 10000 --seconds 120 --design textbook
     python -m bench.scale rush-hour --devices 10000 --rate 100 --slow-share 0.1 --wake-ms 500
 
-`python -m bench.scale_report` turns the stored lines into tables and plots.
+`python -m bench.scale_all` runs every case of docs/scale.md, and `python -m bench.scale_report`
+turns the stored lines into tables and plots.
 """
 
 import argparse
@@ -12,8 +13,6 @@ import pickle
 import resource
 import sys
 import time
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -21,30 +20,20 @@ from tempfile import TemporaryDirectory
 from typing import Any, Final
 
 import msgspec
-import numpy as np
 
-from bench.churn import bytes_held
 from bench.rivals.textbook.router import Textbook
+from bench.scale_census import Census, Measures, Spreads, summarise
 from hivewise.lab.check import broken, check_run
 from hivewise.lab.generate import SCENARIOS, generate
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.medium import Radio
-from hivewise.lab.sim.network import Device
 from hivewise.lab.sim.simulate import simulate
-from hivewise.lab.sim.wire import OVERHEAD_BYTES
 from hivewise.lab.world import World
-from hivewise.routing import messages
 from hivewise.routing.peer import Peer
 
 RESULTS: Final = Path(__file__).parent / "results" / "scale.jsonl"
 FORMAT: Final = 1
 DESIGNS: Final = {"hivewise": Peer, "textbook": Textbook}
-_FOR_QUESTIONS: Final = {messages.Query, messages.Ask, messages.Reply, messages.Working}
-_LAST_REPLY_S: Final = 0.399
-"""By then no question is pending, so a router refers to nothing of the simulator's."""
-_CAST_BYTES: Final = OVERHEAD_BYTES + 2
-_WEIGHED: Final = 400
-"""About how many devices of each kind have their memory added up."""
 _HEADLINE: Final = ("good_share", "good_share_worst_5s", "p50_ms", "p99_ms", "max_load_ratio")
 
 
@@ -65,94 +54,19 @@ class Result(msgspec.Struct):
     format: int
     case: Case
     service: dict[str, Any]
-    nodes: dict[str, dict[str, tuple[float, float, float]]]
-    """By kind of device and by measure: the mean, the 99th percentile and the highest."""
+    nodes: Spreads
     cost: dict[str, float]
     """Of the simulation itself."""
-
-
-@dataclass
-class Census:
-    """Measures the nodes of one of the simulator's processes."""
-
-    measures: defaultdict[tuple[str, str], list[float]] = field(
-        default_factory=partial(defaultdict, list)
-    )
-    memory_mib: float = 0.0
-    _sent: Counter[tuple[str, str]] = field(default_factory=Counter)
-
-    def on_sent(self, sender: str, _: str, message: msgspec.Struct) -> None:
-        if type(message) in _FOR_QUESTIONS:
-            self._sent[sender, "question_packets"] += 1
-            self._sent[sender, "question_bytes"] += len(_encode(message)) + _CAST_BYTES
-        elif type(message) in (messages.Find, messages.Found):
-            self._sent[sender, "find_packets"] += 1
-
-    def tap(self, device: Device) -> None:
-        recorded = device.on_packet
-        assert recorded is not None
-
-        def on_packet(size: int) -> None:
-            recorded(size)
-            self._sent[device.name, "packets"] += 1
-            self._sent[device.name, "bytes"] += size
-
-        device.on_packet = on_packet
-
-    def take(self, city: City, stayers: list[Device]) -> None:
-        """Of the nodes that ran from start to end. Rates are means over the whole run."""
-        kinds = Counter(device.kind for device in city.world.devices)
-        for device in stayers:
-            if device.starts == 1 and device.state == "running" and not device.leaving:
-                for name, value in self._measure(city, device).items():
-                    self.measures[device.kind, name].append(value)
-                if device.index % (1 + kinds[device.kind] // _WEIGHED) == 0:
-                    not_routing = device.model, city.world.city.zone_of
-                    held = bytes_held((device.router, not_routing)) - bytes_held(not_routing)
-                    self.measures[device.kind, "state_kib"].append(held / 1024)
-        self._sent.clear()
-        rollup = Path("/proc/self/smaps_rollup").read_text().split()
-        self.memory_mib = int(rollup[rollup.index("Pss:") + 1]) / 1024
-
-    def _measure(self, city: City, device: Device) -> dict[str, float]:
-        status, router = city.network.status(device), device.router
-
-        def rate(counted: str) -> float:
-            return self._sent[device.name, counted] / city.world.duration_s
-
-        measures = {
-            "links": len(status.neighbours),
-            "known": len(device.model.estimates),
-            "packets": rate("packets"),
-            "bytes": rate("bytes"),
-        }
-        if isinstance(router, Peer):
-            measures |= {
-                "hub_links": status.gauges["hub_links"],
-                "near": status.gauges["near_contexts"],
-                "far": status.gauges["far_entries"],
-                "zones": len({city.world.city.zone_of[c >> 8] for c in device.model.estimates}),
-                "upkeep_packets": rate("packets") - rate("question_packets"),
-                "upkeep_bytes": rate("bytes") - rate("question_bytes"),
-                "find_packets": rate("find_packets"),
-            }
-        return measures
-
-
-_encode: Final = msgspec.msgpack.Encoder().encode
+    hubs: list[Measures] = []
+    """The means of each fifth of the fog boxes, from the least known zones to the best known."""
 
 
 def _script(case: Case, city: City) -> Census:
-    census, stayers = Census(), list(city.running())
-    city.on_sent = census.on_sent
-    for device in stayers:
-        census.tap(device)
-    city.at(city.world.duration_s + _LAST_REPLY_S, partial(census.take, city, stayers))
     draw = Random(case.seed).random
     for device in city.network.devices:
         if device.kind == "phone" and draw() < case.slow_share:
             device.radio = Radio(case.wake_ms / 1000)
-    return census
+    return Census(city)
 
 
 def world_of(case: Case, cache: Path | None) -> World:
@@ -188,6 +102,8 @@ def measure(case: Case, world: World, run: Path, processes: int) -> Result:
     }
     say("checking")
     report = check_run(run, world)
+    cost["check_wall_s"] = round(time.monotonic() - began) - cost["wall_s"]
+    cost["launcher_peak_mib"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
     service = {name: report[name] for name in (*_HEADLINE, "misses", "answerable")} | {
         "mean_hops": report["hops"]["mean"],
         "busiest": report["load"]["busiest"]["served"],
@@ -196,17 +112,11 @@ def measure(case: Case, world: World, run: Path, processes: int) -> Result:
         "unsettled": report["run"]["extra"]["unsettled"],
         "segments": len(world.segments),
         "zones": len(world.city.zones),
+        "observations": len(world.observations),
+        "needless_share": report["labels"]["needless_share"],
     }
-    return Result(FORMAT, case, service, _spreads(censuses), cost)
-
-
-def _spreads(censuses: list[Census]) -> dict[str, dict[str, tuple[float, float, float]]]:
-    spreads: dict[str, dict[str, tuple[float, float, float]]] = {}
-    for kind, name in sorted({key for census in censuses for key in census.measures}):
-        values = np.concatenate([census.measures[kind, name] for census in censuses])
-        figures = np.round([values.mean(), *np.percentile(values, [99, 100])], 2)
-        spreads.setdefault(kind, {})[name] = tuple(figures.tolist())
-    return spreads
+    nodes, hubs = summarise(censuses)
+    return Result(FORMAT, case, service, nodes, cost, hubs)
 
 
 def read_results(path: Path) -> list[Result]:

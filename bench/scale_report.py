@@ -5,6 +5,7 @@ python -m bench.scale_report [--results FILE] [--out FOLDER]
 
 import argparse
 from collections.abc import Callable, Iterable
+from math import log2
 from pathlib import Path
 from typing import Final
 
@@ -12,6 +13,7 @@ from matplotlib.figure import Figure
 
 from bench.plots import COLOURS
 from bench.scale import RESULTS, Result, read_results
+from bench.scale_census import Measures
 
 PEAK: Final = 20_000
 _MEAN, _P99, _HIGHEST = range(3)
@@ -74,6 +76,38 @@ def nodes(results: list[Result], kind: str) -> str:
     return _table((kind, *measures), rows)
 
 
+def _growth(hub: Measures, hubs: int) -> list[str]:
+    """Each cost, and then that cost over what it may grow with."""
+    knowers, pairs, doublings = hub["zone_knowers"], hub["zone_pairs"], log2(max(hubs, 2))
+    against = (
+        (hub["hub_links"], doublings),
+        (hub["links"], knowers + doublings),
+        (hub["near"] + hub["far"], pairs + doublings),
+        (hub["upkeep_packets"], knowers + doublings),
+        (hub["find_packets"], knowers + doublings),
+        (hub["upkeep_bytes"], pairs + doublings),
+    )
+    costs = (f"{_figure(cost)} ({cost / allowed:.3g})" for cost, allowed in against)
+    return [_figure(knowers), _figure(pairs), *costs]
+
+
+def growth(results: list[Result]) -> str:
+    """A fog box's costs against K, P and L: its zones' knowers and pairs, and log2 of the hubs."""
+    head = (
+        *("Run", "Fog boxes", "K", "P", "Hub links (/ L)", "Links (/ K+L)", "Table (/ P+L)"),
+        *("Upkeep packets/s (/ K+L)", "Of those, finds (/ K+L)", "Upkeep B/s (/ P+L)"),
+    )
+    rows = []
+    for result in results:
+        if result.hubs and not result.case.slow_share:
+            everyone = {name: spread[_MEAN] for name, spread in result.nodes["fog"].items()}
+            least, most = result.hubs[0], result.hubs[-1]
+            groups = {"all": everyone, "least known fifth": least, "best known fifth": most}
+            for which, hub in groups.items():
+                rows.append((_name(result), which, *_growth(hub, result.case.fog)))
+    return _table(head, rows)
+
+
 def draw(results: list[Result], path: Path) -> None:
     figure = Figure((10, 5.6), layout="constrained")
     for axes, (title, value) in zip(figure.subplots(2, 3).flat, _CURVES.items(), strict=True):
@@ -112,6 +146,7 @@ def main(arguments: list[str] | None = None) -> None:
     results = read_results(args.results)
     results.sort(key=lambda r: (r.case.design, r.case.scenario, r.case.devices, r.case.wake_ms))
     print(service(results), nodes(results, "phone"), nodes(results, "fog"), sep="\n\n")
+    print("", growth.__doc__, growth(results), sep="\n\n")
     draw(results, args.out / "scale.png")
 
 
