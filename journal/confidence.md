@@ -55,4 +55,5 @@ Taking one part out of the chosen model:
 - On Aarhus, routing gains little over a random device. Dealing one sensor's rows makes devices that
   differ only in count, and a median of a few held-out trips is itself noisy.
 
-The formula is frozen, and a test pins it. Changing it changes the store's format version.
+These figures were taken on a 1% grid, before the [coarser rounding](publishing.md). The formula is
+frozen, and a test pins it. Changing it means raising `rounding.REVISION`, so that versions change.

@@ -18,6 +18,55 @@ for every way in which a step of 3 could really be a step of 1, and made each a 
 The cost: erasing one trip discards all that its context knew, and erased trips that are imported
 again are stored but not published.
 
+## A disk that forgets
+
+All of that needs memory. `tests/store/test_forgetting.py` plays eight stories on real stores and
+subtracts every pair of versions. On a 1% grid, five of them gave over 80% of the secret trips to
+within 3%: a wipe followed by an import with one more trip, in other batches, or months later; an
+old copy of the disk; and an erase followed by a wipe. Three gave nothing: an erase and import on
+the same disk, a private area set and lifted, and ageing.
+
+`bench/recovery.py` tries each rule against a reader that learns from 20,000 solved pairs, and uses
+the variance as well as the time. A leak is the share of trips guessed to within 2%, after 3 trips,
+on generated and then on Aarhus data. One version alone gives 6%, 10%. Our bar was what we already
+accepted, a step of 3 on the 1% grid: 11%, 16%. Error is against one held-out trip, with the error
+from the held-out median in brackets.
+
+| Rule | Leak, one more | Leak, one swapped | Error, 3 devices a context | Error, Aarhus | Error, `rush-hour` |
+| --- | --- | --- | --- | --- | --- |
+| A 1% grid | 67%, 73% | 34%, 41% | 21.3% (8.4%) | 17.6% (9.7%) | 21.1% (10.0%) |
+| Multiples of 3, in time order | 6%, 10% | 34%, 41% | 21.6% (9.0%) | 17.8% (10.0%) | 21.2% (10.1%) |
+| An 8% grid | 24%, 27% | 22%, 25% | 21.4% (8.5%) | 17.8% (10.0%) | 21.2% (10.3%) |
+| A trip-wide grid for the time alone | 16%, 21% | 14%, 21% | 21.8% (9.3%) | 17.8% (9.9%) | 21.3% (10.2%) |
+| Trip-wide noise | 12%, 18% | 13%, 18% | 21.6% (8.9%) | 17.8% (10.0%) | 21.2% (10.0%) |
+| **Trip-wide grids for time and deviation** | 12%, 17% | 15%, 17% | 21.8% (9.4%) | 17.8% (10.0%) | 21.3% (10.1%) |
+| Those, and multiples of 3 | 7%, 9% | 15%, 17% | 22.2% (10.0%) | 18.0% (10.2%) | 21.4% (10.3%) |
+
+Intervals covered 78.7 to 84.2% under every rule.
+
+- **Fixed counts** were our first guess, and are perfect while the same trips come back in order.
+  But one lost or late trip makes two sets of equal size that differ by a swap, and the mean and the
+  variance are two equations for its two trips. Added to the grids they leave that worst case as it
+  is, and they discard up to two trips in five.
+- **A fixed grid** is too fine for 3 trips and too coarse for 60. It raised the error from the median
+  with 50 devices a context from 4.2% to 4.6%, which the trip-wide grids leave at 4.2%.
+- **The time alone** would have left every confidence as it was. But the variance gives the trip's
+  distance from the mean. After 12 trips it leaked 15%, 24% against 11%, 19%. A one-off check with a
+  small neural network as the reader agreed, and showed where: of trips over 0.4 from the typical
+  log time it found 15%, against 3% with both grids.
+- **Noise** is a little cheaper for the same leak. But no secret outlasts a wipe, so it must be
+  seeded by the trips or drawn afresh. A reader who knows the other trips can try every seed, and
+  fresh noise averages out over repeated imports. A grid has neither weakness.
+
+The grids come near the bar and do not quite reach it. Widths of 5 and 5.9 times a trip's share
+leaked 14% and 12%. From 6 on, rounding could move a time by more than the trips' own deviation.
+Scaling by the prior's deviation would do that too, to three trips that agree.
+
+The prior is pooled from rounded deviations, or other contexts would repeat the exact one. Stores
+keep exact evidence, so their format is unchanged, and an upgrade publishes a coarser view of the
+same trips. The rounding's revision seeds the checksum that already gives a new map a new version.
+So an upgrade and a downgrade both take a new version, though the first release knows nothing of it.
+
 ## Versions
 
 A counter starts again on a wiped disk. A random epoch for each disk fixes that, but not a restored
