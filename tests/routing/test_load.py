@@ -1,4 +1,4 @@
-"""A node never serves much more than its capacity, and never refuses much less."""
+"""A node never serves more than its capacity, and never refuses much less."""
 
 from bisect import bisect_right
 from random import Random
@@ -10,7 +10,7 @@ from hivewise.routing.load import Load
 
 @pytest.mark.parametrize("capacity", [1, 7, 49, 200, 1000])
 @pytest.mark.parametrize("seed", range(3))
-def test_no_second_holds_more_than_a_tenth_over_capacity(capacity, seed):
+def test_no_second_holds_more_than_capacity(capacity, seed):
     random, now = Random(seed), 1e5
     load, served = Load(capacity, now), []
     for _ in range(150):
@@ -19,7 +19,7 @@ def test_no_second_holds_more_than_a_tenth_over_capacity(capacity, seed):
             now += random.random() * 1e-4
             served += [now] * load.admit(now, merged=random.random() < seed / 2)
     fullest = max(bisect_right(served, at + 1) - index for index, at in enumerate(served))
-    assert capacity <= fullest <= 1.1 * capacity
+    assert fullest == capacity
 
 
 @pytest.mark.parametrize(("rate", "least"), [(180, 180), (400, 190), (4000, 190)])

@@ -1,29 +1,20 @@
 """How much this node does for others, and when it must say that it is busy."""
 
+from collections import deque
 from typing import Final
 
 _SLICE_S: Final = 0.1
-_SLICES: Final = 11
-"""Any one second lies within this many slices, so no second can exceed what they admit."""
-_SPARE: Final = 1.05
+_WINDOW_S: Final = 1.04
+"""A second, and a little for work that is done later in a turn than it was admitted."""
 
 
 class Load:
-    __slots__ = (
-        "_admitted",
-        "_asked",
-        "_capacity",
-        "_demand",
-        "_ends_at",
-        "_merged",
-        "_room",
-        "percent",
-    )
+    __slots__ = ("_admitted", "_asked", "_capacity", "_demand", "_ends_at", "_merged", "percent")
 
     def __init__(self, capacity: int, now: float) -> None:
         self._capacity = capacity
-        self._admitted = [0] * _SLICES
-        self._room = int(capacity * _SPARE)
+        self._admitted: deque[float] = deque()
+        """When each query that was served lately stops counting."""
         self._ends_at = now + _SLICE_S
         self._asked = 0
         self._demand = 0.0
@@ -37,10 +28,13 @@ class Load:
             self._advance(now)
         self._asked += 1
         self._merged += merged
-        if self._room <= (0 if merged else min(self._merged, self._capacity / 2)):
+        admitted = self._admitted
+        while admitted and admitted[0] < now:
+            admitted.popleft()
+        room = self._capacity - len(admitted)
+        if room <= (0 if merged else min(self._merged, self._capacity / 2)):
             return False
-        self._room -= 1
-        self._admitted[-1] += 1
+        admitted.append(now + _WINDOW_S)
         return True
 
     def demand(self, now: float) -> float:
@@ -52,8 +46,6 @@ class Load:
     def _advance(self, now: float) -> None:
         slices = int((now - self._ends_at) / _SLICE_S) + 1
         self._ends_at += slices * _SLICE_S
-        self._admitted = self._admitted[slices:] + [0] * min(slices, _SLICES)
-        self._room = int(self._capacity * _SPARE) - sum(self._admitted)
         self._demand = (0.8 * self._demand + 0.2 * self._asked / _SLICE_S) * 0.8 ** (slices - 1)
         self._merged *= 0.75**slices
         self._asked = 0
