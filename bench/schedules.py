@@ -30,11 +30,10 @@ def trace(from_s: float, to_s: float, city: City) -> None:
     city.on_sent = show
 
 
-def play(seed: int, scale: int, keep: Path | None, window: list[float] | None) -> list[str]:
-    schedule = Schedule.draw(seed, scale)
+def play(schedule: Schedule, keep: Path | None, window: list[float] | None) -> list[str]:
     watch = partial(trace, *window) if window else None
     with tempfile.TemporaryDirectory() as scratch:
-        folder = keep / str(seed) if keep else Path(scratch)
+        folder = keep / str(schedule.seed) if keep else Path(scratch)
         try:
             return schedule.judge(schedule.play(folder, watch=watch))
         except Exception:
@@ -47,6 +46,7 @@ def main() -> int:
     parser.add_argument("count", type=int, nargs="?", default=1)
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--scale", type=int, default=1, help="multiplies devices and faults")
+    parser.add_argument("--rising", action="store_true", help="new experts keep overtaking")
     parser.add_argument("--keep", type=Path, help="keep each world and run in this folder")
     parser.add_argument("--trace", type=float, nargs=2, metavar=("FROM_S", "TO_S"))
     args = parser.parse_args()
@@ -55,17 +55,11 @@ def main() -> int:
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
     failed, kinds = 0, Counter[str]()
     with ProcessPoolExecutor(args.processes, multiprocessing.get_context("spawn")) as pool:
-        verdicts = pool.map(
-            partial(play, scale=args.scale, keep=args.keep, window=args.trace), seeds
-        )
-        for seed, wrong in zip(seeds, verdicts, strict=True):
+        schedules = [Schedule.draw(seed, args.scale, args.rising) for seed in seeds]
+        verdicts = pool.map(partial(play, keep=args.keep, window=args.trace), schedules)
+        for schedule, wrong in zip(schedules, verdicts, strict=True):
             if wrong or args.count == 1:
-                print(
-                    Schedule.draw(seed, args.scale),
-                    *(f"  !! {line}" for line in wrong),
-                    sep="\n",
-                    flush=True,
-                )
+                print(schedule, *(f"  !! {line}" for line in wrong), sep="\n", flush=True)
             failed += bool(wrong)
             kinds.update(line.partition(":")[0] for line in wrong)
     took_s = time.monotonic() - began

@@ -27,6 +27,7 @@ from hivewise.lab.world import (
     Action,
     Device,
     Event,
+    Floats,
     Ints,
     Observations,
     Questions,
@@ -70,6 +71,10 @@ _EVENTS: Final[dict[str, tuple[Action, Action]]] = {
     "partition": ("partition", "heal"),
 }
 _UNSTABLE_S: Final = 14.0
+_RISING_WEIGHTS: Final = {**_WEIGHTS, "partition": 20}
+_RISING_TRIPS: Final = (3, 6, 11, 20, 36, 64)
+"""Each count gives over 10% more confidence than the one before."""
+_AFTERMATH_S: Final = 16.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,9 +143,11 @@ class Schedule:
     faults: list[Fault]
     usual: Conditions | None
     """Every uplink's conditions throughout. They are mild, and excuse nothing."""
+    rising: bool = False
+    """Whether new experts keep overtaking the old, so that any stale keeper misses a label."""
 
     @classmethod
-    def draw(cls, seed: int, scale: int = 1) -> "Schedule":
+    def draw(cls, seed: int, scale: int = 1, rising: bool = False) -> "Schedule":
         """`scale` multiplies the numbers of devices and of faults."""
         random = Random(f"schedule {seed}")
         fog, phones = random.choice([0, 1, 2, 3, 4, 6, 10]), random.randint(6, 24)
@@ -148,13 +155,13 @@ class Schedule:
         devices += [Device(f"p{n}", "phone", 200, n % 3 != 2) for n in range(scale * phones)]
         faults: list[Fault] = []
         for _ in range(scale * random.randint(1, 6)):
-            fault = _draw_fault(random, devices)
+            fault = _draw_fault(random, devices, _RISING_WEIGHTS if rising else _WEIGHTS)
             taken = {name for other in faults if fault.clashes(other) for name in other.names}
             if names := tuple(name for name in fault.names if name not in taken):
                 faults.append(replace(fault, names=names))
         usual = Conditions(duplication=0.1, reordering=0.1, straggle_s=0.03)
         faults.sort(key=lambda fault: fault.at_s)
-        return cls(seed, devices, faults, random.choice([None, usual]))
+        return cls(seed, devices, faults, random.choice([None, usual]), rising)
 
     def __str__(self) -> str:
         fog = sum(device.kind == "fog" for device in self.devices)
@@ -233,34 +240,65 @@ class Schedule:
         segments = list(grid_city(12).segments.values())
         roads = random.choice(len(segments), 40, replace=False)
         seconds = max((fault.end_s for fault in self.faults), default=0.0) + CALM_S
-        asked = round(RATE * seconds)
+        due_s = self._due_s(seconds)
+        asked = len(due_s)
         questions = Questions(
-            at_s=np.arange(asked) / RATE,
+            at_s=due_s,
             device=random.integers(len(self.devices), size=asked, dtype=np.int32),
             segment=random.choice(roads, asked),
             weather=(random.random(asked) < 0.05).astype(np.uint8),
             minute=np.full(asked, 8 * 60 + 10, np.int16),
             actual_s=30 * random.lognormal(0, 0.2, asked),
         )
-        starts = [*[np.nan] * 120, *random.uniform(0, seconds, 20)]
-        batches = [self._trips(random, roads, at_s) for at_s in starts]
+        if self.rising:
+            batches = [trips for road in roads for trips in self._overtaking(random, road, seconds)]
+        else:
+            starts = [*[np.nan] * 120, *random.uniform(0, seconds, 20)]
+            batches = [self._trips(random, roads, at_s) for at_s in starts]
         events = sorted((e for fault in self.faults for e in fault.events()), key=lambda e: e.at_s)
         return World(segments, self.devices, Observations.join(batches), questions, events)
 
+    def _due_s(self, seconds: float) -> Floats:
+        """With rising offers, heals are watched closely, and half the cities idle during a cut."""
+        due_s = np.arange(round(RATE * seconds)) / RATE
+        if not self.rising:
+            return due_s
+        cuts = [fault for fault in self.faults if fault.kind == "partition"]
+        extra = np.arange(0, _AFTERMATH_S, 1 / (3 * RATE))
+        due_s = np.sort(np.concatenate([due_s, *(cut.end_s + extra for cut in cuts)]))
+        for cut in cuts if self.seed % 2 else ():
+            due_s = due_s[(due_s < cut.at_s - 1) | (due_s > cut.end_s)]
+        return due_s
+
+    def _overtaking(
+        self, random: np.random.Generator, road: int, seconds: float
+    ) -> Iterator[Observations]:
+        """One road's experts, each better than the last. None is new in the calm's last half."""
+        later = np.sort(random.uniform(0, seconds - 0.6 * CALM_S, len(_RISING_TRIPS) - 1))
+        devices = random.permutation(len(self.devices))
+        for count, at_s, device in zip(_RISING_TRIPS, [np.nan, *later], devices, strict=False):
+            yield _batch(at_s, device, road, 30 * 1.2 ** np.resize([1.0, -1.0], count))
+
     def _trips(self, random: np.random.Generator, roads: Ints, at_s: float) -> Observations:
         count = int(random.choice([2, 3, 5, 8, 12, 20, 40]))
-        return Observations(
-            at_s=at_s + np.arange(count) / 100,
-            device=np.full(count, random.integers(len(self.devices)), np.int32),
-            segment=np.full(count, random.choice(roads)),
-            weather=np.zeros(count, np.uint8),
-            time=np.full(count, _TODAY),
-            seconds=(30 * random.lognormal(0, 0.2, count)).round(2),
-        )
+        device, road = int(random.integers(len(self.devices))), random.choice(roads)
+        return _batch(at_s, device, road, 30 * random.lognormal(0, 0.2, count))
 
 
-def _draw_fault(random: Random, devices: Sequence[Device]) -> Fault:
-    (kind,) = random.choices(list(_WEIGHTS), list(_WEIGHTS.values()))
+def _batch(at_s: float, device: int, road: int, seconds: Floats) -> Observations:
+    count = len(seconds)
+    return Observations(
+        at_s=at_s + np.arange(count) / 100,
+        device=np.full(count, device, np.int32),
+        segment=np.full(count, road),
+        weather=np.zeros(count, np.uint8),
+        time=np.full(count, _TODAY),
+        seconds=seconds.round(2),
+    )
+
+
+def _draw_fault(random: Random, devices: Sequence[Device], weights: dict[str, int]) -> Fault:
+    (kind,) = random.choices(list(weights), list(weights.values()))
     # Half of all faults strike the first few devices, which are the seeds and the likely hubs.
     pool = random.choice([devices, devices[: max(4, sum(d.kind == "fog" for d in devices))]])
     for_s = random.choice([0.05, 0.5, 2, 6, 12, 30]) * random.uniform(0.7, 1.3)
