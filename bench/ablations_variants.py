@@ -21,6 +21,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.peer import Peer
 from hivewise.routing.queries import Queries
 from hivewise.routing.search import Search
+from hivewise.routing.tending import Tending
 
 Patch = tuple[object, str, object]
 
@@ -116,7 +117,7 @@ VARIANTS: Final[dict[str, Variant]] = {
     "wrong-tables": Variant(spoil=_mislead),
     "three-links": _set(
         (joining, "FEW_HUBS", 0),
-        (Peer, "_asks_often", _nothing),
+        (Tending, "note_asking", _nothing),
         (FarTable, "keeper", lambda far, c, zone, seen: _keeper(far, c, zone, _barred(far, seen))),
         (FarTable, "relay", lambda far, zone, seen: _relay(far, zone, _barred(far, seen))),
     ),

@@ -5,7 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.routing.joining import FEW_HUBS
 from hivewise.routing.line import holds
-from hivewise.routing.messages import Query
+from hivewise.routing.messages import CatchUp, Confidences, Handover, Query
 from hivewise.routing.peer import Peer
 from tests.sim.town import named, road, town
 
@@ -158,3 +158,71 @@ def test_a_restart_in_a_young_network_makes_no_keeper_start_over():
     story.start("p0")
     story.run(5)
     assert not any(story.status(fog).gauges["zones_catching_up"] for fog in named(story, "f"))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_an_expert_that_wakes_to_old_packets_still_finds_that_its_links_have_ended(seed):
+    story = town(seed=seed, relay=False)
+    story.pause("p4")
+    story.load(["p5", "p6"], [road("p4")], 50, 12)
+    story.resume("p4")
+    story.run(2)
+    assert story.ask("p0", road("p4")).node == "p4"
+
+
+@pytest.mark.parametrize("cut_s", [8.5, 10, 11.5, 13, 20])
+@pytest.mark.parametrize("seed", range(4))
+def test_an_idle_asker_notices_a_cut_during_which_an_offer_rose_on_its_side(seed, cut_s):
+    story = town(phones=0, seed=seed)
+    story.phone("ann", {EIGHT: 0.5}, relay=False)
+    for name in "asker", "learner":
+        story.phone(name, {NINE: 0.3}, relay=False)
+    story.run(60 + 1.3 * seed)
+    heal = story.partition("asker", "learner")
+    story.publish("learner", {EIGHT: 0.9})
+    story.run(cut_s)
+    heal()
+    story.run(max(0, 10 - cut_s))
+    for _ in range(20):
+        asked = story.ask("asker", EIGHT)
+        assert asked.node == "learner" or asked.outcome.reason is not None
+    story.run(15)
+    asked = story.ask("asker", EIGHT)
+    assert asked.node == "learner" and not asked.degraded
+
+
+def test_an_error_in_one_tick_does_not_end_the_ticking(monkeypatch):
+    story = town(phones=0)
+    gossip = story.devices["f0"].router.gossip
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(gossip, "tick", lambda: 1 / 0)
+        story.run(1)
+    ticks = []
+    monkeypatch.setattr(gossip, "tick", lambda: ticks.append(story.now))
+    story.status("f0")
+    story.ask("f0", EIGHT)
+    story.run(3)
+    assert len(ticks) >= 10
+
+
+def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
+    story = town(fog=2, phones=4, relay=False)
+    zone, handovers = story.network.city.zone_of[0], []
+    story.on_sent = lambda by, _, message: handovers.append((by, type(message)))
+
+    def flood(messages):
+        def send(router):
+            for message in messages:
+                router.overlay.neighbours["f0"].send(message)
+
+        story.network.call(story.devices["f1"], send)
+        story.run(3)
+
+    claims = [(f"ghost{n}", 60_000, Confidences.of([(road("p0"), 100 + n)])) for n in range(900)]
+    flood([Handover(zone, 0, claims)])
+    near = story.devices["f0"].router.keeper.near
+    assert near.doubted(road("p0")) == 999 and len(near.doubted_names()) <= 64
+    flood([CatchUp([zone], only_if_sure=False)] * 1000)
+    assert 0 < handovers.count(("f0", Handover)) < 150
+    story.run(20)
+    assert story.ask("p2", road("p1")).node == "p1"

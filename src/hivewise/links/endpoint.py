@@ -95,6 +95,8 @@ class Endpoint(Generic[L]):
         if old is not None:
             self.drop(old)
         link = session.receiver = self.links[session.name] = self._make_link(self, session)
+        if old is not None:
+            link.succeed(old)
         self.owner.linked(link)
 
     def _wins(self, old: Link, new: Session) -> bool:

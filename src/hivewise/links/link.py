@@ -43,6 +43,7 @@ class Link:
         "_flight",
         "_inbox",
         "_numbered",
+        "_probed_at",
         "_timer",
         "_tries",
         "heard_at",
@@ -59,7 +60,7 @@ class Link:
         self.session = session
         self.name = session.name
         self.open = True
-        self.opened_at = self.heard_at = endpoint.agenda.now
+        self.opened_at = self.heard_at = self._probed_at = endpoint.agenda.now
         self.rtt_s = 0.09
         self.suspect_since: float | None = None
         """Set while the peer owes a sign of life."""
@@ -126,7 +127,11 @@ class Link:
     def probe(self) -> None:
         """Ask for a sign of life."""
         if self.open and self.drained:
+            self._probed_at = self._endpoint.agenda.now
             self._launch(b"")
+
+    def probed(self, took_s: float, lost: bool) -> None:
+        """A probe was answered this long after its first send, perhaps only through a resend."""
 
     def suspect(self) -> None:
         """Count the peer as silent until it is next heard."""
@@ -144,10 +149,10 @@ class Link:
 
     def receive(self, payload: bytes) -> None:
         endpoint = self._endpoint
-        self.heard_at = endpoint.agenda.now
         if self.suspect_since is not None and self.open:
             endpoint.owner.recovered(self)
             self.suspect_since = None
+        self.heard_at = endpoint.agenda.now
         kind = payload[0] if payload else None
         if kind == 0:
             try:
@@ -164,6 +169,9 @@ class Link:
             self._on_ack(payload)
         else:
             endpoint.malformed += 1
+
+    def succeed(self, old: "Link") -> None:
+        """This link takes the place of another to the same peer."""
 
     def lost(self) -> None:
         self._endpoint.drop(self)
@@ -248,7 +256,10 @@ class Link:
             self.measured(rtt_s)
         else:
             self.rtt_s = min(rtt_s, 0.1)
-        flight.pop(number, None)
+        sent = flight.pop(number, None)
+        if sent is not None and not sent[1]:
+            took_s = self.heard_at - self._probed_at
+            self.probed(took_s, lost=took_s > rtt_s + 0.01)
         for earlier in range(self._acked, min(following, self._numbered)):
             flight.pop(earlier, None)
         self._acked = min(flight, default=self._numbered)

@@ -1,6 +1,7 @@
 """Finding a zone's keepers and bars with no link to them, and without saying who asks."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Final
 
 from hivewise.model.context import Context
@@ -30,21 +31,27 @@ class Finder:
 
     def on_find(self, neighbour: Neighbour, find: Find) -> None:
         if self._overlay.card is not None and find.zone in self._city.place_of:
-            self._pass_on(find, neighbour.cast, (neighbour.name,))
+            self._pass_on(find, partial(self._pass_back, neighbour), (neighbour.name,))
 
     def on_found(self, neighbour: Neighbour, found: Found) -> None:
         done = self.waiting.get(found.id)
         if done is not None:
             self.waiting.discard(found.id)
-            self._overlay.hear(found.keepers, neighbour.name)
+            found.wary_ms = max(found.wary_ms, self._overlay.reunions.wary_ms([neighbour]))
+            self._overlay.hear(found.keepers, neighbour, found.wary_ms)
             done(found)
+
+    def _pass_back(self, neighbour: Neighbour, found: Found) -> None:
+        found.wary_ms = max(found.wary_ms, self._overlay.reunions.wary_ms([neighbour]))
+        neighbour.cast(found)
 
     def _pass_on(self, find: Find, done: Callable[[Found], object], came: tuple[str, ...]) -> None:
         own, near = self._overlay.card, self._keeper.near
         if own is not None and find.zone in self._keeper.zones:
             keepers = [own, *(hub for hub in self._overlay.fellows() if holds(hub.span, find.zone))]
             bars = ((context, near.bar(context)) for context, _ in find.contexts.pairs())
-            done(Found(find.id, keepers[:MAX_FOUND], Confidences.of(bar for bar in bars if bar[1])))
+            raised = Confidences.of(bar for bar in bars if bar[1])
+            done(Found(find.id, keepers[:MAX_FOUND], raised, self._overlay.wary_ms(keepers)))
             return
         if not find.hops_left or self.waiting.get(find.id) or len(self.waiting) > _MAX_WAITING:
             return

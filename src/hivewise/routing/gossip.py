@@ -6,7 +6,7 @@ from typing import Final
 from hivewise.routing import line
 from hivewise.routing.interface import Host
 from hivewise.routing.load import Load
-from hivewise.routing.messages import Card, Cards, Gone, Swap
+from hivewise.routing.messages import Card, Gone, Swap
 from hivewise.routing.near import NearTable
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import MANY_LINKS, PLACE, Overlay
@@ -106,7 +106,7 @@ class Gossip:
             chosen = line.close_hubs(theirs, others) | {hub.name: hub for hub in hubs}
             chosen.pop(theirs.name, None)
         if chosen:
-            neighbour.send(Cards(list(chosen.values())))
+            overlay.tell(list(chosen.values()), neighbour)
 
     def _worth_telling(self, hub: Card) -> bool:
         return not hub.retiring and self._news.get(hub.name, -inf) <= self._agenda.now
@@ -117,10 +117,10 @@ class Gossip:
         due = [hubs[name].card for name, at in self._news.items() if at <= now and name in hubs]
         self._news = {name: at for name, at in self._news.items() if at > now}
         if cards := [card for card in due if card and not card.retiring]:
-            news, few = Cards(cards[:MANY_LINKS]), len(hubs) <= MANY_LINKS
-            for name, neighbour in self._overlay.neighbours.items():
-                if few or neighbour.card is None or name in self._near.held:
-                    neighbour.send(news)
+            few, held = len(hubs) <= MANY_LINKS, self._near.held
+            neighbours = self._overlay.neighbours.values()
+            told = (n for n in neighbours if few or n.card is None or n.name in held)
+            self._overlay.tell(cards[:MANY_LINKS], *told)
 
     def _choose_links(self, card: Card) -> None:
         overlay = self._overlay

@@ -4,6 +4,7 @@ A stretch grows at once but is advertised as served only once experts have had t
 offers. It shrinks late, so that whoever takes over has someone to catch up from.
 """
 
+from collections.abc import Iterable
 from heapq import nlargest
 from itertools import islice
 from math import inf
@@ -176,10 +177,10 @@ class Hub:
 
     def _relieved(self, card: Card) -> bool:
         """Whether fog boxes have turned up to do what this phone volunteered for."""
-        boxes = [hub.place for hub in self._overlay.present_cards() if hub.role == "fog"]
+        boxes = [hub for hub in self._overlay.present_cards() if hub.role == "fog"]
         if card.role == "helper":
             return bool(boxes) and not self._met_fog
-        return line.widest_around(card.place, boxes) < line.WIDEST
+        return _covered(card, boxes)
 
     def _recruit_helper(self, card: Card, usage: float, zone: int | None) -> None:
         """A helper joins the keepers of a slice that it can carry, and displaces nobody."""
@@ -204,12 +205,17 @@ class Hub:
 
     def _surplus(self, card: Card) -> bool:
         """Only stronger hubs are counted on, so that neighbours never step down for each other."""
-        stronger = [
-            hub.place
+        if card.role == "helper":
+            return not self._overlay.stranded()
+        stronger = (
+            hub
             for hub in self._overlay.present_cards()
             if hub.role == "fog"
             or (hub.role == "volunteer" and (hub.capacity, hub.name) > (card.capacity, card.name))
-        ]
-        if card.role == "helper":
-            return not self._overlay.stranded()
-        return line.widest_around(card.place, stronger) < line.WIDEST
+        )
+        return _covered(card, stronger)
+
+
+def _covered(card: Card, others: Iterable[Card]) -> bool:
+    """Whether these hubs could keep this one's place with no stretch too wide."""
+    return line.widest_around(card.place, [hub.place for hub in others]) < line.WIDEST

@@ -9,7 +9,7 @@ from hivewise.routing import line
 from hivewise.routing.finder import Finder
 from hivewise.routing.hub import Hub
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Apply, Card, Cards, Found
+from hivewise.routing.messages import Apply, Card, Found
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import MAX_LOST, Memory, Overlay
 from hivewise.routing.society import Society
@@ -122,7 +122,7 @@ class Joining:
         if neighbour.card is None and self._overlay.card is None:
             hubs = [h.card for h in self._overlay.hubs.values() if h.card and not h.suspect_since]
             if hubs:
-                neighbour.send(Cards(self._random.sample(hubs, min(len(hubs), HOME_HUBS))))
+                self._overlay.tell(self._random.sample(hubs, min(len(hubs), HOME_HUBS)), neighbour)
 
     def card_changed(self, hub: Neighbour, old: Card | None) -> None:
         """Groups that formed apart learn of each other through the phones between them."""
@@ -133,8 +133,7 @@ class Joining:
             others = present[:1] if card.role != "fog" else []
             if len(present) < HOME_HUBS:
                 others += (n for n in overlay.neighbours.values() if n.card is None)
-            for other in others:
-                other.send(Cards([card]))
+            overlay.tell([card], *others)
 
     def _take_place(self) -> None:
         if self._place is not None:

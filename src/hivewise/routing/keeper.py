@@ -21,6 +21,9 @@ from hivewise.routing.overlay import Overlay
 STALL_S: Final = 4.0
 """A keeper that did not run for this long may have been given up, and missed offers."""
 _ASK_AGAIN_S: Final = 2.0
+_CATCH_UP_S: Final = 0.5
+_CATCH_UP_BURST: Final = 40
+"""A hub may ask this many times at once, and then once in `_CATCH_UP_S`. Each walks the table."""
 
 
 def close_enough(confidence: int, best: int) -> bool:
@@ -48,6 +51,7 @@ class Keeper:
         self._span = NOTHING
         self._asked: dict[str, set[int]] = {}
         self._vanished: dict[str, float] = {}
+        self._caught_up_until: dict[str, float] = {}
         self._cut_off = False
         self._awake_until = inf
         self._ask_again_at = -inf
@@ -131,6 +135,7 @@ class Keeper:
                 if asked := self._asked.get(hub.name):
                     hub.send(CatchUp(sorted(asked), only_if_sure=False, about=names))
         self._vanished = {name: at for name, at in self._vanished.items() if at > old}
+        self._caught_up_until = {name: at for name, at in self._caught_up_until.items() if at > old}
 
     def on_offers(self, neighbour: Neighbour, message: Offers) -> None:
         self._vanished.pop(neighbour.name, None)
@@ -141,6 +146,9 @@ class Keeper:
         if request.only_if_sure:
             zones = [zone for zone in zones if not self._unsure_s(zone)]
         if not zones or neighbour.card is None or self._agenda.now > self._awake_until:
+            return
+        if self._floods(neighbour):
+            neighbour.lost()  # it must not think that it has been answered
             return
         zone_of = self._city.zone_of
         if request.about:
@@ -163,6 +171,14 @@ class Keeper:
                     if self._city.zone_of.get(context >> 8) == handover.zone:
                         self.near.doubt(name, context, confidence, min(for_ms / 1000, 2 * BAR_S))
         kept.sure_at = min(kept.sure_at, self._agenda.now + handover.unsure_ms / 1000)
+
+    def _floods(self, hub: Neighbour) -> bool:
+        now = self._agenda.now
+        until = max(self._caught_up_until.get(hub.name, now), now) + _CATCH_UP_S
+        if until > now + _CATCH_UP_BURST * _CATCH_UP_S:
+            return True
+        self._caught_up_until[hub.name] = until
+        return False
 
     def _unsure_s(self, zone: int) -> float:
         kept, now = self.zones[zone], self._agenda.now

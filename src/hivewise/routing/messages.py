@@ -142,6 +142,7 @@ class Found(Message, tag=6):
     id: int
     keepers: Annotated[list[Card], Meta(max_length=MAX_FOUND)]
     bars: Confidences
+    wary_ms: Millis = 0
 
 
 class Gone(Message, tag=7):
@@ -170,6 +171,8 @@ class Cards(Message, tag=9):
     """Hubs that the sender links to: both where it leads, and whom the receiver might dial."""
 
     cards: list[Card]
+    wary_ms: Millis = 0
+    """For this long, a link to any of them may cross a cut that has just healed."""
 
 
 class Swap(Message, tag=10):

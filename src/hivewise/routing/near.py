@@ -13,6 +13,7 @@ BAR_S: Final = 120.0
 """How long a runner-up may believe a bar before it asks again."""
 BAR: Final = ""
 """The name under which a bar is doubted."""
+_MAX_DOUBTS: Final = 64
 
 Entry: TypeAlias = tuple[int, str]
 """An offer's confidence in thousandths, and whose it is."""
@@ -71,6 +72,8 @@ class NearTable:
         if context in self.held.get(name, ()):
             return  # first-hand word outranks hearsay
         doubts = self._doubts.setdefault(context, {})
+        if len(doubts) >= _MAX_DOUBTS and name not in doubts:
+            name = BAR  # which no offer can clear, so nothing is forgotten early
         now = self._agenda.now
         old_confidence, old_until = doubts.get(name, (0, now))
         if old_until > now:

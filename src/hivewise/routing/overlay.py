@@ -15,6 +15,7 @@ from hivewise.routing.line import NOTHING, overlap
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
 from hivewise.routing.near import DOUBT_S
 from hivewise.routing.neighbour import ABSENT_S, Neighbour
+from hivewise.routing.reunions import Reunions
 
 MANY_LINKS: Final = 64
 """A hub that links to more hubs than this is in a city too large to see whole."""
@@ -23,9 +24,6 @@ _AROUND: Final = 10
 MAX_HEARD: Final = 192
 MAX_LOST: Final = 32
 HEARD_S: Final = 20.0
-_APART_S: Final = 3.0
-_WARY_S: Final = 10.0
-_APART_KEPT_S: Final = 600.0
 _YOUNG_S: Final = 3.0
 _ANCIENT_S: Final = 1e6
 
@@ -72,8 +70,7 @@ class Overlay:
         self._shared = NOTHING
         self._fellows: dict[str, Neighbour] = {}
         """The hubs whose spans overlap `_shared`."""
-        self._apart: dict[str, float] = {}
-        """Who was lost to a long silence, and when."""
+        self.reunions = Reunions(host.agenda)
         self._dial_after: dict[Address, float] = {}
         self._link_budget = 1024 + 8 * host.settings.capacity
 
@@ -134,6 +131,7 @@ class Overlay:
             return
         if self._dial_after.get(address, -inf) <= now and address != self.settings.address:
             self._dial_after[address] = now + DIAL_TIMEOUT_S + pause_s * self.random.random()
+            self.reunions.dialled(address)
             self.endpoint.dial(address)
 
     def dial_hubs(self, cards: Iterable[Card]) -> None:
@@ -167,7 +165,16 @@ class Overlay:
         for neighbour in self.neighbours.values():
             neighbour.send(message)
 
-    def hear(self, cards: Iterable[Card], source: str) -> None:
+    def tell(self, cards: list[Card], *neighbours: Neighbour) -> None:
+        wary_ms = self.wary_ms(cards)
+        for neighbour in neighbours:
+            neighbour.send(Cards(cards, max(wary_ms, self.reunions.wary_ms([neighbour]))))
+
+    def wary_ms(self, cards: Iterable[Card]) -> int:
+        return self.reunions.wary_ms(self.hubs.get(card.name) for card in cards)
+
+    def hear(self, cards: Iterable[Card], source: Neighbour, wary_ms: int) -> None:
+        wary_ms = max(wary_ms, self.reunions.wary_ms([source]))
         for card in cards:
             if card.retiring:
                 self.heard.pop(card.name, None)
@@ -179,7 +186,9 @@ class Overlay:
                 linked.suspect()  # it has restarted, unless this is old news
             if card.name != self.settings.name:
                 known = self.heard.pop(card.name, None)
-                self.heard[card.name] = card, source, self.agenda.now
+                self.heard[card.name] = card, source.name, self.agenda.now
+                if wary_ms:
+                    self.reunions.heard_of(card.name, wary_ms)
                 if known is None or known[0] != card:
                     self._events.wake()
         while len(self.heard) > MAX_HEARD:
@@ -188,7 +197,7 @@ class Overlay:
     def forget_stale(self) -> None:
         now = self.agenda.now
         self.heard = {name: h for name, h in self.heard.items() if now - h[2] < HEARD_S}
-        self._apart = {name: at for name, at in self._apart.items() if now - at < _APART_KEPT_S}
+        self.reunions.forget_stale()
         self._dial_after = {to: at for to, at in self._dial_after.items() if at > now}
 
     def probe_all(self, neighbours: Iterable[Neighbour]) -> None:
@@ -227,7 +236,7 @@ class Overlay:
             self._events.wake()
 
     def on_cards(self, neighbour: Neighbour, message: Cards) -> None:
-        self.hear(message.cards, neighbour.name)
+        self.hear(message.cards, neighbour, message.wary_ms)
 
     def on_gone(self, _: Neighbour, gone: Gone) -> None:
         hub = self.hubs.get(gone.name)
@@ -252,13 +261,11 @@ class Overlay:
             self._events.missed_offers()
             self.part(link)
         else:
-            if self._apart.pop(link.name, None) is not None:
-                link.wary_until = self.agenda.now + _WARY_S
+            self.reunions.linked(link)
             link.send(self._hello())
 
     def unlinked(self, link: Neighbour) -> None:
-        if self.agenda.now - (link.suspect_since or inf) > _APART_S:
-            self._apart[link.name] = self.agenda.now
+        self.reunions.unlinked(link)
         self._remember(link)
         self._forget(link, cleanly=False)
 
@@ -268,8 +275,7 @@ class Overlay:
 
     def recovered(self, link: Neighbour) -> None:
         del self.suspects[link.name]
-        if self.agenda.now - (link.suspect_since or inf) > _APART_S:
-            link.wary_until = self.agenda.now + _WARY_S
+        self.reunions.recovered(link)
         if link.absent(self.agenda.now):
             link.fault = 0.0  # it was away, which is not the same as being unreliable
         self.heard.pop(link.name, None)

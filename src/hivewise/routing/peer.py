@@ -1,9 +1,9 @@
 """One node's routing: the parts, the messages that go to each, and the tick that drives them.
 
-overlay, joining, gossip, society    who is linked to whom
-hub, keeper, near                    keeping zones and vouching for answers
-expert, finder                       getting this node's offers to their keepers
-far, queries, leases                 routing a question
+overlay, joining, gossip, society, tending    who is linked to whom
+hub, keeper, near, reunions                   keeping zones and vouching for answers
+expert, finder                                getting this node's offers to their keepers
+far, queries, leases                          routing a question
 """
 
 from collections.abc import Callable, Iterable
@@ -19,26 +19,22 @@ from hivewise.routing.finder import Finder
 from hivewise.routing.gossip import Gossip
 from hivewise.routing.hub import Hub
 from hivewise.routing.interface import MAX_DEADLINE_S, Host, Outcome, Status
-from hivewise.routing.joining import SPARE_LAG_S, Joining
+from hivewise.routing.joining import Joining
 from hivewise.routing.keeper import Keeper
 from hivewise.routing.load import Load
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 from hivewise.routing.queries import Queries
 from hivewise.routing.society import Society
+from hivewise.routing.tending import Tending
 
 TICK_S: Final = 0.2
 _SOON_S: Final = 0.05
 _STARVED_TICK_S: Final = 1.0
 _CHORES_S: Final = MAX_DEADLINE_S + 0.5
 """Replies are remembered for at least this long, which outlasts any caller's resends."""
-_READY_S: Final = 3.2
+_READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
-_WAKING_S: Final = 2.4
-"""A tick this late may mean a pause long enough for neighbours to have ended their links."""
-_ASKING_S: Final = 60.0
-_OFTEN: Final = 6
-"""A node that asks this many questions between two rounds of chores links to more hubs."""
 
 
 class Peer:
@@ -55,6 +51,9 @@ class Peer:
         self.society = Society(host, overlay, self.keeper, self.expert)
         self.joining = Joining(host, overlay, self.hub, self.society, self.finder)
         self.queries = Queries(host, overlay, self.far, self.keeper, self.load)
+        self.tending = Tending(
+            overlay, self.joining, self.gossip, self.society, self.expert, self.finder, self.queries
+        )
         overlay.endpoint.handle(
             {
                 m.Query: self.queries.on_query,
@@ -85,10 +84,9 @@ class Peer:
         self._timer: Timer = host.agenda.at(now, self._tick)
         self._stirred = True
         self._chores_at = now + _CHORES_S * host.random.random()
-        self._rested_at = self._expert_at = self._asking_until = self._detour_at = -inf
+        self._rested_at = self._expert_at = -inf
         self._started_at = now
-        self._woke_at = -inf
-        self._asked_before = self._chores = 0
+        self._chores = 0
         self._was_ready = False
         self._last_memory = b""
 
@@ -104,8 +102,7 @@ class Peer:
         explain: bool = False,
     ) -> None:
         self.queries.ask(query_id, context, deadline_s, hop_limit, done, explain)
-        if self._asking_until < self._agenda.now and self._asks_often():
-            self._asking_until = self._agenda.now + _ASKING_S
+        if self.tending.note_asking():
             self.wake()
 
     def published(self, contexts: Iterable[Context]) -> None:
@@ -199,11 +196,7 @@ class Peer:
     def went_silent(self, neighbour: Neighbour) -> None:
         if neighbour.card is not None:
             self.gossip.went_silent(neighbour)
-            overlay = self.overlay
-            if self._agenda.now - self._woke_at < _WAKING_S:
-                overlay.dial_hubs([neighbour.card])  # it has given this node up meanwhile
-            if overlay.card is None and sum(bool(n.card) for n in overlay.suspects.values()) == 2:
-                overlay.probe_all(overlay.hubs.values())  # two at once is rarely only two
+            self.tending.went_silent(neighbour)
             self.wake()
 
     def missed_offers(self) -> None:
@@ -231,10 +224,14 @@ class Peer:
     # The tick: five a second on a hub or while anything is unsettled, and rare on an idle phone
 
     def _tick(self) -> None:
+        try:
+            self._tick_parts()
+        finally:  # one part's error must not stop them all for good
+            self._arm()
+
+    def _tick_parts(self) -> None:
         overlay, now = self.overlay, self._agenda.now
-        if now - self._timer[0] > _WAKING_S:
-            self._woke_at = now
-            overlay.probe_all(overlay.hubs.values())
+        self.tending.note_lateness(now - self._timer[0])
         if now >= self._chores_at:
             self._do_chores()
         self.joining.tick()
@@ -245,49 +242,26 @@ class Peer:
         if self._stirred or now >= self._expert_at:
             self._stirred = False
             self._expert_at = min(self.expert.tick(), overlay.next_absence())
-            self._tend_links()
+            self.tending.tend()
             if self.joining.lacks_links or overlay.endpoint.dialling:
                 self._expert_at = min(self._expert_at, now + 1.0)
         self._note_readiness()
-        starved = self._agenda.starved and overlay.card is None
-        self._rested_at = due = now + (_STARVED_TICK_S if starved else TICK_S)
-        if overlay.card is None and self._was_ready and not (self._stirred or overlay.stranded()):
+
+    def _arm(self) -> None:
+        may_rest = self.overlay.card is None and self._was_ready
+        rest_s = _STARVED_TICK_S if may_rest and self._agenda.starved else TICK_S
+        self._rested_at = due = self._agenda.now + rest_s
+        if may_rest and not (self._stirred or self.overlay.stranded()):
             due = max(due, min(self._chores_at, self._expert_at, self.society.meet_at))
         cancel(self._timer)
         self._timer = self._agenda.at(due, self._tick)
-
-    def _tend_links(self) -> None:
-        overlay, queries, now = self.overlay, self.queries, self._agenda.now
-        if overlay.stranded():
-            return
-        asking = now < self._asking_until
-        needed = self.expert.keepers | self.gossip.wanted.keys() | set(self.society.peers())
-        needed.update(self.joining.home_hubs(needed, asking))
-        needed.update(overlay.suspects)
-        needed.update(call.to.name for search in queries.pending.values() for call in search.calls)
-        if self.expert.delivered or now - self._started_at > 10.0:
-            overlay.release_unless(needed)
-        if (
-            asking
-            and self.joining.links_to_all
-            and self._agenda.lag_s < SPARE_LAG_S
-            and queries.detour_zone is not None
-            and now >= self._detour_at
-        ):
-            self.finder.find(queries.detour_zone, (), lambda _: None)
-            self._detour_at, queries.detour_zone = now + 0.5, None
-
-    def _asks_often(self) -> bool:
-        return self.queries.counts["asked"] - self._asked_before >= _OFTEN
 
     def _do_chores(self) -> None:
         queries, now = self.queries, self._agenda.now
         self._chores_at = now + _CHORES_S
         self._chores += 1
         self._stirred = True
-        if self._asks_often():
-            self._asking_until = now + _ASKING_S
-        self._asked_before = queries.counts["asked"]
+        self.tending.do_chores()
         if queries.replied:  # not now: after a pause, repeats are still waiting in the socket
             self._agenda.at(now + 1.0, queries.replied.turn)
         queries.leases.held.turn()

@@ -18,14 +18,14 @@ from typing import Final
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
 from hivewise.routing import choice
-from hivewise.routing.call import MAX_TRIES, SLOW_S, Call, SentReply, spare_ms
+from hivewise.routing.call import MAX_TRIES, Call, SentReply, spare_ms
 from hivewise.routing.far import FarTable
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Answer, Host, Outcome, Reason
 from hivewise.routing.keeper import Keeper, close_enough
 from hivewise.routing.leases import Lease, Leases
 from hivewise.routing.load import Load
 from hivewise.routing.messages import Ask, Query, Reply, Working
-from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbour import SLOW_S, Neighbour
 from hivewise.routing.overlay import Overlay
 from hivewise.routing.recent import Recent
 from hivewise.routing.search import Search
