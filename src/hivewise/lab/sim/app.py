@@ -41,7 +41,10 @@ def ask(network: Network, question: Question) -> None:
         if question.node_replied:
             raise AssertionError(f"{question.asker.name} replied twice to query {question.id}")
         question.node_replied = True
-        reply(outcome)
+        if (waits := question.asker.waits) is None:
+            reply(outcome)
+        else:
+            network.at(network.now + waits.reply_s(), lambda: reply(outcome))
 
     def hand_over(router: Router) -> None:
         left_s = ends - RETURN_S - network.now

@@ -13,6 +13,7 @@ from random import Random
 from typing import Any, Final, TypeAlias
 
 from hivewise.lab.citylinks import FOG_S, LOST, Links, delay_s
+from hivewise.lab.sim.waits import Waits
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Kind
 
@@ -98,6 +99,7 @@ class Station:
         "radio",
         "sides",
         "uniform",
+        "waits",
     )
     address: Address
     nat: Nat | None
@@ -107,6 +109,7 @@ class Station:
         self.index, self.name, self.kind = index, name, kind
         self.conditions: Conditions | None = None
         self.radio: Radio | None = None
+        self.waits: Waits | None = None
         self.sides = 0
         """One bit for each partition that it is inside."""
         self.cut_from = self.cut_to = 0
@@ -182,6 +185,8 @@ class Medium:
         source = sender.address if sender.nat is None else sender.nat.outgoing(to, now)
         if sender.radio is not None:
             now = sender.radio.awake_at(now)
+        if sender.waits is not None:
+            now += sender.waits.packet_s(self.now)
         receiver = self._at_host.get(to[0])
         if receiver is None or (self.drops is not None and self.drops(sender, receiver, payload)):
             return

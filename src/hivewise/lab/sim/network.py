@@ -10,6 +10,7 @@ from typing import Final, Literal
 
 from hivewise.lab.citylinks import Links
 from hivewise.lab.sim.medium import Medium, Packet, Station
+from hivewise.lab.sim.waits import Waits
 from hivewise.lab.sim.wire import SimWire
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
@@ -80,8 +81,11 @@ class Network(Medium):
         seed: int = 1,
         links: Links = "city",
         now: float = 0.0,
+        waits: bool = False,
     ) -> None:
+        """With `waits`, nodes act as late as the cluster's do. Otherwise they take no time."""
         super().__init__(links, now)
+        self._waits = waits
         self.city, self.seed = city, seed
         self.devices: list[Device] = []
         self._router = router
@@ -105,6 +109,7 @@ class Network(Medium):
         seed = f"{self.seed}/{device.name}/{device.starts}"
         random = Random(seed)
         device.reseed(seed + "/links")
+        device.waits = Waits(device.uniform, self.now) if self._waits else None
         device.clock_s = _UPTIME_S * (1 + random.random())
         device.agenda = Agenda(self.now + device.clock_s)
         device.wire = SimWire(

@@ -44,6 +44,7 @@ def simulate(
     *,
     seed: int = 1,
     links: Links = "city",
+    waits: bool = True,
     lease_ms: int = 1000,
     router: RouterFactory = Peer,
     processes: int = 1,
@@ -53,6 +54,7 @@ def simulate(
 ) -> list[object]:
     """The run has the same rows for any number of `processes`. Raises ValueError for bad input.
 
+    On city links nodes act as late as a real cluster's, unless `waits` is false.
     `script` is called in each process at the world's time 0, to schedule further faults or
     measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
     A caller that holds the `world` already can pass it, to save reading `world_dir`.
@@ -67,7 +69,7 @@ def simulate(
     if world is None:
         say("reading the world")
         world = read_world(world_dir)
-    run = _Run(world, out, seed, links, lease_ms, router, script, say)
+    run = _Run(world, out, seed, links, waits and links == "city", lease_ms, router, script, say)
     with _rare_collections():
         results = run.play(processes)
         say("writing the run")
@@ -81,6 +83,7 @@ class _Run:
     out: Path
     seed: int
     links: Links
+    waits: bool
     lease_ms: int
     router: RouterFactory
     script: Callable[[City], object] | None
@@ -92,7 +95,9 @@ class _Run:
 
     def play(self, processes: int) -> list[_Result]:
         self.say(f"training {len(self.world.devices):,} models")
-        network = Network(self.world.city, self.router, seed=self.seed, links=self.links)
+        network = Network(
+            self.world.city, self.router, seed=self.seed, links=self.links, waits=self.waits
+        )
         city = City(self.world, network, self.lease_ms / 1000)
         _ = self.world.today, self.end_s  # worked out once, and not by each shard
         return in_shards(processes, partial(self._play_shard, city, Feed(city)))
