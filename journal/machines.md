@@ -38,6 +38,11 @@ expert that counts enough keepers does not look for more, which would explain it
 looks until a full set of fog boxes is linked. No machines were available for a fourth run, so that
 change is unconfirmed.
 
+**The simulator cannot stand in.** We played the same world and timeline there, on city links with one
+seed. `448eb8f` broke no promise, but neither did `165e7e7`, so that confirms nothing. Both had a good
+share of 98.3 to 98.4%, and were back above 98% within 4 s of each heal, against 18 and 19 s on the
+machines. The simulator charges no processor time, which is the likely difference.
+
 **Losing a machine at peak.** We first played 20,000 questions a second, and then saw that the lost
 machine took an eighth of the askers with it. The second world asks 23,000, so that 20,000 remain.
 
