@@ -8,7 +8,7 @@ from tests.client.town import eventually
 
 async def test_a_node_does_not_nap_while_packets_wait(monkeypatch):
     received, napped_after, count, sleep = [], [], BATCH + 20, time.sleep
-    monkeypatch.setattr(pacer.time, "sleep", lambda _: napped_after.append(len(received)))
+    monkeypatch.setattr(pacer.Pacer, "_sleep", lambda *_: napped_after.append(len(received)))
     monkeypatch.setattr(pacer, "SHORT_NAP_FROM", -1)
     sock = open_socket(("127.0.0.1", 0))
     driver = Driver(sock, Hooks())

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from typing import Final
 
 from hivewise.api.questions import MARGIN_S, inside
-from hivewise.node.driver import Driver, clock
+from hivewise.node.driver import Driver
 
 WORST_WAITS: Final = 4
 """The next wait for the processor may well be several times the worst so far."""
@@ -43,8 +43,7 @@ class Deadline:
     ) -> None:
         self._margin_s = margin_s
         self._driver, self._arrived, self._deadline_ms = driver, arrived, deadline_ms
-        if driver.pacer is not None:
-            driver.pacer.be_prompt(clock())
+        driver.be_prompt(deadline_ms / 1000)
 
     def left_s(self) -> float:
         """Until the node should reply. The less it gets of the processor, the sooner that is."""

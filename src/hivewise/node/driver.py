@@ -66,6 +66,8 @@ class Driver:
         self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
         self.pacer: Pacer | None = None
         self.lateness = Lateness()
+        self.listeners: list[int] = []
+        """The file descriptors on which the API is called."""
         self._socket = sock
         self._loop = asyncio.get_running_loop()
         self._to_wire: Carry | None = None
@@ -98,6 +100,10 @@ class Driver:
         self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
         if lag_s and self.router is not None:
             self.router.behind(lag_s)
+
+    def be_prompt(self, for_s: float) -> None:
+        if self.pacer is not None:
+            self.pacer.be_prompt(clock() + for_s)
 
     def __enter__(self) -> None:
         self._depth += 1

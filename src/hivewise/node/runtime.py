@@ -101,7 +101,7 @@ def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | N
         loop.add_signal_handler(signal.SIGHUP, lambda: None)  # too early to matter, but not fatal
         async with serve(config, router=router, hooks=hooks) as node:
             loop.add_signal_handler(signal.SIGHUP, node.device.try_reload)
-            node.device.driver.pacer = Pacer()
+            node.device.driver.pacer = Pacer(node.device.driver.listeners)
             await stop.wait()
             _log.info("saying goodbye")
 

@@ -1,5 +1,6 @@
 """The HTTP API: who may call, how a request is decoded, and what each error becomes."""
 
+import asyncio
 import hmac
 import logging
 import ssl
@@ -24,7 +25,9 @@ from hivewise.node.database import StoreError, StoreUnwritable
 from hivewise.node.deadline import arrival
 from hivewise.node.desk import AskStream
 from hivewise.node.device import Device
+from hivewise.node.pacer import CALLER_S
 
+KEPT_ALIVE_S: Final = 60.0
 MAX_BODY_BYTES: Final = 32 << 20
 MAX_PUBLIC_BODY_BYTES: Final = 64 << 10
 
@@ -74,8 +77,18 @@ class Server:
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
         await runner.setup()
         closing.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, *split_address(bind), ssl_context=tls, backlog=1024).start()
-        return f"{'https' if tls else 'http'}://{join_address(*runner.addresses[0][:2])}"
+        listener = await asyncio.get_running_loop().create_server(
+            partial(self._connected, runner), *split_address(bind), ssl=tls, backlog=1024
+        )
+        closing.callback(listener.close)
+        self._device.driver.listeners += [sock.fileno() for sock in listener.sockets]
+        address = join_address(*listener.sockets[0].getsockname()[:2])
+        return f"{'https' if tls else 'http'}://{address}"
+
+    def _connected(self, runner: web.AppRunner) -> asyncio.Protocol:
+        self._device.driver.be_prompt(CALLER_S)
+        assert runner.server is not None
+        return runner.server()
 
     def _admit(self, request: web.Request, *, public: bool) -> None:
         # A proxy on this machine would make any caller look local.
@@ -98,6 +111,8 @@ class Server:
     def _handler(self, call: Call) -> Handler:
         async def handle(request: web.Request) -> web.Response:
             self._admit(request, public=call.public)
+            if call.public and request.keep_alive:  # the next question would not end a nap
+                self._device.driver.be_prompt(KEPT_ALIVE_S)
             when = [arrival(request.transport)] if call.public else []
             return _json(await call.handle(self._device, await _argument(call, request), *when))
 
