@@ -7,12 +7,15 @@ import sys
 import time
 from contextlib import contextmanager
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 
 from hivewise.lab.generate import generate
 from hivewise.lab.world import Event, write_world
 
 HIVEWISE = str(Path(sys.executable).with_name("hivewise"))
+HELD_UP_MS = 15
+"""The client's margin of 25 ms, less the grain with which the lab measures a stall."""
 
 
 def small_world(folder, *, devices=12, fog=3, seconds=5, rate=50, events=(), alter=None):
@@ -53,10 +56,15 @@ def eventually(condition, within_s=60):
 
 
 def broken_promises(report):
-    """All but lateness, which on a crowded test machine measures the machine."""
+    """Lateness counts too, unless the test machine held up the asking process itself.
+
+    No timer can fire in a process that does not run, and how long that lasts is not the product's
+    doing. A run over several machines keeps no such figure.
+    """
+    held_up = report["run"]["extra"].get("worst_app_lag_ms", inf) > HELD_UP_MS
     return {
         f"{promise}.{kind}": finding["examples"]
         for promise, findings in report["promises"].items()
         for kind, finding in findings.items()
-        if finding["count"] and (promise, kind) != ("one_reply", "late")
+        if finding["count"] and not (held_up and (promise, kind) == ("one_reply", "late"))
     }

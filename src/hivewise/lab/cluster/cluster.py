@@ -15,7 +15,7 @@ from hivewise.lab.cluster.board import Board, Cuts
 from hivewise.lab.cluster.fleet import Fleet
 from hivewise.lab.cluster.options import Options, refuse_if_used
 from hivewise.lab.cluster.ports import LOOPBACK, reserve_ports
-from hivewise.lab.cluster.processes import fork_server, raise_open_file_limit
+from hivewise.lab.cluster.processes import fork_server, processors, raise_open_file_limit
 from hivewise.lab.cluster.site import Node, Site
 from hivewise.lab.merge import merge
 from hivewise.lab.records import NodeRow, RunInfo, RunLog
@@ -184,8 +184,10 @@ class Cluster:
         )
         self.helpers = await enter(fork_server(load.preload))
         """Forks the lab's own workers, which may use numpy."""
-        forker = await enter(fork_server(partial(device.preload, stage)))
-        self.fleet = Fleet(forker, self.board, options.progress)
+        cpus = processors() if options.node_cpus is None else len(options.node_cpus)
+        servers = range(device.sessions(len(self.nodes), cpus))
+        forkers = [await enter(fork_server(partial(device.preload, stage))) for _ in servers]
+        self.fleet = Fleet(forkers, self.board, options.progress)
         self._stack.callback(self.fleet.live.clear)
         for node in self.nodes.values():
             site.configure(node, options.lease_ms)
@@ -270,7 +272,9 @@ class Cluster:
             if not await self.fleet.lacking([node], "ready") and node.name in self.running:
                 self.record("ready", [node.name])
                 return
-            await asyncio.sleep(0.05 if time.time() < started + 5 else 0.25)
+            # Each look wakes the node, so a crowd that starts together is looked at less often.
+            wait_s = 0.05 if time.time() < started + 5 else 0.25
+            await asyncio.sleep(wait_s + len(self._tasks) / 500)
 
     def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         self._tasks.add(task := asyncio.create_task(work))

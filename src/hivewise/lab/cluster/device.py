@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from importlib import import_module
 from pathlib import Path
 from typing import Final
 
@@ -18,6 +17,7 @@ from hivewise.lab.cluster.processes import schedule_apart
 from hivewise.lab.cluster.samples import write_sample
 from hivewise.lab.cluster.shim import Shim, Station
 from hivewise.lab.records import Recorder
+from hivewise.lab.rehearsal import rehearse
 from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.model.estimate import Published
@@ -35,6 +35,7 @@ PHONE_NICENESS: Final = 15
 """A real fog box has a processor to itself. A fair scheduler would give it the same share as each
 of a crowd of phones, and so starve the hubs first. Small clusters keep their priority, since they
 compete with other programs more than among themselves."""
+CPUS_A_SESSION: Final = 8
 
 
 @dataclass(frozen=True)
@@ -54,13 +55,21 @@ _stage: Stage
 """Set in the fork server, so that a thousand nodes share one copy."""
 
 
+def sessions(devices: int, cpus: int) -> int:
+    """How many fork servers, each a session, to spread the phones over.
+
+    Linux may give a whole session the share of one process. In a single one, a thousand phones
+    would all but stop whenever other programs, such as starting nodes, filled the processors.
+    In many, they would starve the hubs and the apps.
+    """
+    return max(1, min(devices // CROWD, cpus // CPUS_A_SESSION))
+
+
 def preload(stage: Stage) -> None:
     global _stage
     _stage = stage
     runtime.preload()
-    read_map(stage.map)
-    if stage.router is None:
-        import_module("hivewise.routing.peer")
+    rehearse(read_map(stage.map))
     for signum in (SNAPSHOT, PROBE):
         signal.signal(signum, signal.SIG_IGN)
 

@@ -3,7 +3,7 @@
 import asyncio
 import signal
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Final, Literal, TypeAlias
@@ -25,7 +25,9 @@ _CALLS_AT_ONCE: Final = 64
 
 
 class Fleet:
-    def __init__(self, forker: Forker, board: Board, report: Callable[[str], None]) -> None:
+    def __init__(
+        self, forkers: Sequence[Forker], board: Board, report: Callable[[str], None]
+    ) -> None:
         self.children: dict[str, Child] = {}
         """Each device's latest process, which may have ended."""
         self.live: set[str] = set()
@@ -33,14 +35,15 @@ class Fleet:
         self.paused: set[str] = set()
         self.crashes: list[str] = []
         """What is known of each process that ended unasked."""
-        self._forker, self._board, self._report = forker, board, report
+        self._forkers, self._board, self._report = forkers, board, report
         self._cpus: frozenset[int] | None = None
         self._calls = asyncio.Semaphore(_CALLS_AT_ONCE)
 
     async def start(self, node: Node) -> None:
         self._board.set_unshimmed(node.number, False)
         job = partial(run_device, node.name, node.address, node.config, node.log)
-        self.children[node.name] = child = await self._forker.spawn(job)
+        forker = self._forkers[node.number % len(self._forkers)]
+        self.children[node.name] = child = await forker.spawn(job)
         self.live.add(node.name)
         child.on_end(partial(self._ended, node))
         if self._cpus is not None:

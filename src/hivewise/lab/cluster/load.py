@@ -36,6 +36,7 @@ DEVICES: Final = 250
 FLUSH_S: Final = 0.25
 _CHUNK_ROWS: Final = 256
 _TICK_S: Final = 0.001
+_WATCH_S: Final = 0.005
 _CLOCK: Final = [f"{minute // 60:02}:{minute % 60:02}" for minute in range(24 * 60)]
 
 
@@ -77,27 +78,35 @@ class Apps:
 
     async def _ask(self, questions: Questions, clients: dict[int, Client], zero: float) -> None:
         clock, log = time.monotonic, ReplyLog(self.run, self.nodes[0].number)
-        record, lag_s = log.reply, self.board.app_lag_s
+        record = log.reply
 
         def replied(row: int, reply: Reply) -> None:
             record(row, clock() - zero, reply)
 
         flushing = asyncio.create_task(_keep_flushed(log))
+        watching = asyncio.create_task(self._note_lag())
         now = clock()
         for row, at_s, device, segment, minute, weather in _unpack(self.rows, questions):
             due = zero + at_s
             while due > now:
                 await asyncio.sleep(max(due - clock(), _TICK_S))
                 now = clock()
-                if now - due > lag_s[device]:
-                    lag_s[device] = now - due
             done = partial(replied, row)
             clients[device].submit(segment, _CLOCK[minute], WEATHERS[weather], done, due=due)
         await asyncio.sleep(DEADLINE_MS / 1000)
         for client in clients.values():
             await client.close()  # it would end, and so record, any reply that is overdue
         flushing.cancel()
+        watching.cancel()
         log.close()
+
+    async def _note_lag(self) -> None:
+        """The longest that this process was held up, which no client's timer can make up for."""
+        lag_s, cell = self.board.app_lag_s, self.nodes[0].number
+        while True:
+            due = time.monotonic() + _WATCH_S
+            await asyncio.sleep(_WATCH_S)
+            lag_s[cell] = max(lag_s[cell], time.monotonic() - due)
 
     async def _observe(self, live: Observations, clients: dict[int, Client], zero: float) -> None:
         """What is due together on one device goes in one call. A device that is down takes none."""
