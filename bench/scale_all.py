@@ -86,7 +86,7 @@ def run_all(waiting: dict[str, Plan], gib: float, logs: Path, results: Path) -> 
                     say(f"started {name}, as process {child.pid}")
             if not running:
                 return [*failed, *waiting]
-            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+            time.sleep(0.2)
             for name, (_, child) in list(running.items()):
                 if child.poll() is not None:
                     del running[name]

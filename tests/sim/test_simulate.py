@@ -70,3 +70,14 @@ def test_a_failure_in_one_shard_stops_them_all_and_is_reported(world, tmp_path):
 def test_an_earlier_run_is_never_overwritten(world, run):
     with pytest.raises(ValueError, match="not empty"):
         simulate(world, run)
+
+
+def test_records_and_history_may_be_taken_in_slices_of_any_size(world, run, tmp_path, monkeypatch):
+    whole = check_run(run)
+    monkeypatch.setattr("hivewise.lab.merge.BATCH_BYTES", 50_000)
+    monkeypatch.setattr("hivewise.lab.sim.city._CHUNK_ROWS", 777)
+    monkeypatch.setattr("hivewise.lab.check.observed._SLICE_ROWS", 777)
+    monkeypatch.setattr("hivewise.lab.check.lookup._LONG", 1)
+    simulate(world, tmp_path, seed=7)
+    assert rows(tmp_path) == rows(run)
+    assert check_run(tmp_path) == whole

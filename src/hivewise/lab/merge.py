@@ -1,9 +1,9 @@
 """Joins what the nodes and clients recorded apart into the files of a run."""
 
 import shutil
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Final
+from typing import IO, Final
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from hivewise.lab import records
 from hivewise.lab.records import Acknowledged, Erased, Note, Opaque, Snapshot, Tapes
 from hivewise.model.context import SLOTS, describe_slot
 
+BATCH_BYTES: Final = 64 << 20
 _VISIT: Final = np.dtype([("id", "<i8"), ("at_s", "<f8"), ("mark", "u1")])
 _STATEMENT: Final = np.dtype(
     [
@@ -26,6 +27,24 @@ _FIGURES: Final = ("confidence", "seconds", "low_s", "high_s", "count")
 _NOTES: Final[msgspec.json.Decoder[Note]] = msgspec.json.Decoder(Note)
 
 
+class _Output:
+    """Files that are written a part at a time. The first part replaces any older file."""
+
+    def __init__(self, run: Path) -> None:
+        self._run = run
+        self._begun: set[str] = set()
+
+    def open(self, name: str) -> IO[bytes]:
+        mode = "ab" if name in self._begun else "wb"
+        self._begun.add(name)
+        return (self._run / name).open(mode)
+
+    def add(self, name: str, rows: pl.DataFrame) -> None:
+        is_first = name not in self._begun
+        with self.open(name) as file:
+            rows.write_csv(file, include_header=is_first)
+
+
 def merge(run: Path, zero_s: float, tapes: Mapping[str, Tapes] | None = None) -> None:
     """Call once the nodes have stopped and each `ReplyLog` is closed.
 
@@ -36,13 +55,30 @@ def merge(run: Path, zero_s: float, tapes: Mapping[str, Tapes] | None = None) ->
     if tapes is None:
         nodes = sorted(parts.glob("nodes/*"))
         tapes = {bytes.fromhex(node.name).decode(): _read_tapes(node) for node in nodes}
-    _write_visits(run, _decode({d: t.visits for d, t in tapes.items()}, _VISIT, zero_s))
-    statements = _decode({d: t.statements for d, t in tapes.items()}, _STATEMENT, zero_s)
-    _write_statements(run, statements)
-    _write_notes(run, tapes, zero_s)
+    out, loads = _Output(run), []
+    for batch in _batches(tapes):
+        visits = _decode({d: t.visits for d, t in batch.items()}, _VISIT, zero_s)
+        out.add("visits.csv", visits.select("id", "device"))
+        loads.append(_load(visits))
+        statements = _decode({d: t.statements for d, t in batch.items()}, _STATEMENT, zero_s)
+        _write_statements(out, statements)
+        _write_notes(out, batch, zero_s)
+    out.add("load.csv", pl.concat(loads).sort("second", "device"))
     _write_replies(run, sorted(parts.glob("replies-*.csv")))
     if parts.exists():
         shutil.rmtree(parts)
+
+
+def _batches(tapes: Mapping[str, Tapes]) -> Iterator[dict[str, Tapes]]:
+    """At least one. Records take several times as much memory once they are decoded."""
+    batch, size = {}, 0
+    for device, its_tapes in tapes.items():
+        batch[device] = its_tapes
+        size += sum(map(len, its_tapes))
+        if size > BATCH_BYTES:
+            yield batch
+            batch, size = {}, 0
+    yield batch
 
 
 def _read_tapes(node: Path) -> Tapes:
@@ -69,15 +105,13 @@ def _decode(
     return frame.with_columns(at_s, device=devices).filter(pl.col("mark") != 0)
 
 
-def _write_visits(run: Path, visits: pl.DataFrame) -> None:
-    visits.select("id", "device").write_csv(run / "visits.csv")
+def _load(visits: pl.DataFrame) -> pl.DataFrame:
     mark = pl.col("mark")
-    load = (
+    return (
         visits.filter(mark != records.OWN)
         .group_by("device", second=pl.col("at_s").floor().cast(pl.Int64))
         .agg(served=(mark == records.SERVED).sum(), busy=(mark == records.BUSY).sum())
     )
-    load.sort("second", "device").write_csv(run / "load.csv")
 
 
 def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
@@ -87,25 +121,25 @@ def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
     )
 
 
-def _write_statements(run: Path, statements: pl.DataFrame) -> None:
+def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
     statements, mark = _spell_slots(statements), pl.col("mark")
     offers = statements.filter(mark == records.PUBLISHED)
     offers = offers.select("at_s", "device", "model_version", *_CONTEXT, *_FIGURES)
-    offers.write_csv(run / "offers.csv")
+    out.add("offers.csv", offers)
     claims = statements.filter(mark != records.PUBLISHED)
     answers = claims.filter(mark == records.ANSWER)
-    answers.select("at_s", "device", "model_version", *_FIGURES).write_csv(run / "sent_answers.csv")
+    out.add("sent_answers.csv", answers.select("at_s", "device", "model_version", *_FIGURES))
     confidences = claims.filter(mark != records.ANSWER).select(
         "at_s", "device", *_CONTEXT, "confidence", own=mark == records.OFFER
     )
-    confidences.write_csv(run / "sent_confidences.csv")
+    out.add("sent_confidences.csv", confidences)
 
 
-def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
+def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> None:
     acks: list[tuple[float, str, str | None, int, int]] = []
     erased: list[tuple[float, str, str]] = []
     opaque: list[tuple[float, str, str]] = []
-    with (run / "snapshots.jsonl").open("wb") as snapshots:
+    with out.open("snapshots.jsonl") as snapshots:
         for device, tape in tapes.items():
             for note in _NOTES.decode_lines(tape.notes):
                 at_s = round(note.at_s - zero_s, 6)
@@ -121,11 +155,11 @@ def _write_notes(run: Path, tapes: Mapping[str, Tapes], zero_s: float) -> None:
                         snapshots.write(msgspec.json.encode(row) + b"\n")
     schema = {"at_s": float, "device": str, "id": str, "segment": int, "slot": int}
     frame = _spell_slots(pl.DataFrame(acks, schema, orient="row"))
-    frame.select("at_s", "device", "id", *_CONTEXT).write_csv(run / "acks.csv")
+    out.add("acks.csv", frame.select("at_s", "device", "id", *_CONTEXT))
     schema = {"at_s": float, "device": str, "id": str}
-    pl.DataFrame(erased, schema, orient="row").write_csv(run / "erased.csv")
+    out.add("erased.csv", pl.DataFrame(erased, schema, orient="row"))
     schema = {"at_s": float, "device": str, "message": str}
-    pl.DataFrame(opaque, schema, orient="row").write_csv(run / "opaque.csv")
+    out.add("opaque.csv", pl.DataFrame(opaque, schema, orient="row"))
 
 
 def _write_replies(run: Path, parts: list[Path]) -> None:
