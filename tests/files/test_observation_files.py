@@ -185,5 +185,5 @@ def test_ordering_holds_back_no_more_than_its_window_and_loses_no_row_to_a_bad_f
     with pytest.raises(FileError, match="quote"):
         for observation in toward_time_order(read_observations(path, CITY, ZONE), window=2):
             ordered.append(observation)
-    assert [o.time.minute for o in ordered] == [10, 20, 20, 40, 30, 5, 50, 59]
+    assert [o.time.minute for o in ordered] == [50, 10, 20, 20, 30, 5, 40, 59]
     assert len({o.id for o in ordered}) == len(minutes)

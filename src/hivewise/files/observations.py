@@ -77,17 +77,18 @@ def toward_time_order(
 ) -> Iterator[Observation]:
     """Sorts as far as holding `window` rows back allows, since a store files ordered rows faster.
 
-    Every other row goes on while the window fills, so the store has work from the start. If the
+    The window grows only at a step back in time, so a sorted file passes straight through. If the
     file turns out to be bad, the rows before the fault come first, and then its `FileError`.
     """
     held: list[tuple[datetime, int, Observation]] = []
-    fault = None
+    previous, fault = datetime.min, None
     try:
         for row, o in enumerate(observations):
-            if row % 2 == 0 and len(held) < window:
+            if o.time < previous and len(held) < window:
                 heappush(held, (o.time, row, o))
             else:
                 yield heappushpop(held, (o.time, row, o))[2]
+            previous = o.time
     except FileError as error:
         fault = error
     while held:
