@@ -83,8 +83,8 @@ async def run(world, out, phones, cores, rounds):
         names = [name for name, node in cluster.nodes.items() if node.kind == "phone"][-phones:]
         for child in cluster.fleet.children.values():
             confine(child.pid, others)
-        status = Path(f"/proc/{child.pid}/stat").read_text()
-        confine(int(status.rpartition(")")[2].split()[1]), few)  # the fork server
+            stat = Path(f"/proc/{child.pid}/stat").read_text()
+            confine(int(stat.rpartition(")")[2].split()[1]), few)  # its fork server
         confine(os.getpid(), few)
         for _ in range(rounds):
             await restart(cluster, names)
