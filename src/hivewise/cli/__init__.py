@@ -2,6 +2,7 @@
 
 import gc
 import os
+import signal
 import sys
 
 
@@ -17,6 +18,7 @@ def main() -> None:
 
 def _start_node(path: str) -> None:
     """A node runs for months, perhaps on a phone, so it loads no more than it needs."""
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # a reload that comes this early must not kill it
     # Importing aiohttp parses every public root certificate, for a client that a node never uses.
     os.environ["SSL_CERT_FILE"] = os.devnull
     gc.disable()  # what is imported lives as long as the node, so no collection need visit it

@@ -36,7 +36,7 @@ def announce(config: Path) -> Iterator[None]:
 
 def find_config() -> Path:
     """It will not choose among several nodes, since a command may store or erase."""
-    if HERE.exists():
+    if os.path.exists(HERE):  # unlike Path.exists, false in a folder that this user may not read
         return HERE
     running = _running()
     if len(running) > 1:
@@ -44,7 +44,7 @@ def find_config() -> Path:
         raise BadRequest(f"several nodes are running here; choose one:{choices}")
     if running:
         return running[0]
-    if SYSTEM.exists():
+    if os.path.exists(SYSTEM):
         return SYSTEM
     raise Unavailable(
         "found no node. Start one with `hivewise demo` or `hivewise node --config FILE`, "
