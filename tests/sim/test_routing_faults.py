@@ -11,8 +11,11 @@ from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.peer import Peer
 from tests.sim.town import SPARE, named, road, shares, survey, town, visit_share
 
-PLAIN = {"lease_s": 0, "relay": False}
-"""Every question then goes from its asker through a fog box to an expert."""
+
+@pytest.fixture(params=[True, False], ids=["phones relay", "fog only"])
+def plain(request):
+    """No leases, so that every question reaches an expert."""
+    return {"lease_s": 0, "relay": request.param}
 
 
 def favourite_hub(story, asker, context):
@@ -23,8 +26,8 @@ def favourite_hub(story, asker, context):
 
 
 @pytest.mark.parametrize("hop", [0, 1, -1], ids=["asker", "hub", "expert"])
-def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped(hop):
-    story = town(**PLAIN)
+def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped(plain, hop):
+    story = town(**plain)
     frozen = story.ask("p0", road("p4")).visits[hop]
     asked = story.send("p0", road("p4"))
     story.run_until(lambda: frozen in asked.visits, within_s=0.4, step_s=0.0005)
@@ -39,8 +42,8 @@ def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped
 
 
 @pytest.mark.parametrize("lost", range(4))
-def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbour(lost):
-    story = town(links="none", **PLAIN)
+def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbour(plain, lost):
+    story = town(links="none", **plain)
     story.run(30)
     way = set(story.ask("p0", road("p4")).visits)
     before = {name: set(story.status(name).neighbours) for name in way}
@@ -52,8 +55,8 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
     assert all(before[name] <= set(story.status(name).neighbours) for name in way)
 
 
-def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back():
-    story = town(**PLAIN)
+def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back(plain):
+    story = town(**plain)
     hub = favourite_hub(story, "p0", road("p4"))
     story.pause(hub)
     asked = story.load(["p0"], [road("p4")], 5, 4)
@@ -64,8 +67,8 @@ def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back():
 
 
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.13}, {"loss": 0.3}], ids=["slow", "lossy"])
-def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(trouble):
-    story = town(**PLAIN)
+def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
+    story = town(**plain)
     hub = favourite_hub(story, "p0", road("p4"))
     story.impair(hub, **trouble)
     story.load(["p0"], [road("p4")], 20, 5)
@@ -77,9 +80,32 @@ def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(trouble):
     assert visit_share(story.load(["p0"], [road("p4")], 20, 5), hub) > 0.5
 
 
+def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
+    story = town(lease_s=0, relay=False)
+    hub = favourite_hub(story, "p0", road("p4"))
+    story.impair(hub, delay_s=0.13)
+    story.load(["p0"], [road("p4")], 20, 2)
+    assert visit_share(story.load(["p0"], [road("p4")], 2, 60), hub) < 0.02
+    links = story.devices["p0"].router.overlay.neighbours
+    old, address = links[hub], story.devices["p0"].address
+    story.network.call(story.devices[hub], lambda router: router.overlay.endpoint.dial(address))
+    story.run_until(lambda: links[hub] is not old and links[hub].card, within_s=2, step_s=0.01)
+    assert visit_share(story.load(["p0"], [road("p4")], 20, 2), hub) < 0.05
+
+
+def test_an_only_expert_is_still_asked_just_after_a_run_of_lost_packets():
+    story = town(lease_s=0, relay=False)
+    hub = favourite_hub(story, "p0", road("p4"))
+    mend = story.cut([hub], ["p4"])
+    story.send(hub, road("p4"))
+    story.run_until(lambda: story.status(hub).gauges["suspect_links"], within_s=0.4, step_s=0.001)
+    mend()
+    assert story.ask(hub, road("p4")).node == "p4"
+
+
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.2}, {"loss": 0.4}], ids=["slow", "lossy"])
-def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(trouble):
-    story = town(**PLAIN)
+def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(plain, trouble):
+    story = town(**plain)
     story.publish("p3", {SPARE: 0.8})
     story.publish("p4", {SPARE: 0.74})
     story.run(3)
@@ -102,8 +128,8 @@ def test_tables_turn_to_rain_within_2_s():
     assert shares(story.load(named(story, "p"), [wet], 50, 1))["p5"] == 1
 
 
-def test_questions_that_nobody_can_answer_teach_the_tables_nothing():
-    story = town(**PLAIN)
+def test_questions_that_nobody_can_answer_teach_the_tables_nothing(plain):
+    story = town(**plain)
     phones = named(story, "p")
     roads = [road(phone) for phone in phones]
     before = story.load(phones, roads, 100, 5)
@@ -115,8 +141,8 @@ def test_questions_that_nobody_can_answer_teach_the_tables_nothing():
     assert sum(len(a.visits) for a in after) <= 1.05 * sum(len(a.visits) for a in before)
 
 
-def test_a_dead_end_is_left_by_another_neighbour_and_no_node_is_visited_twice():
-    story = town(**PLAIN)
+def test_a_dead_end_is_left_by_another_neighbour_and_no_node_is_visited_twice(plain):
+    story = town(**plain)
     hub = favourite_hub(story, "p0", road("p4"))
     story.cut([hub], ["p4"])
     story.cut(["p4"], [hub])
@@ -127,8 +153,8 @@ def test_a_dead_end_is_left_by_another_neighbour_and_no_node_is_visited_twice():
 
 
 @pytest.mark.parametrize("hop_limit", range(4))
-def test_the_hop_limit_counts_every_attempt(hop_limit):
-    story = town(**PLAIN)
+def test_the_hop_limit_counts_every_attempt(plain, hop_limit):
+    story = town(**plain)
     for expert in ("p3", "p4", "p5", "p6"):
         story.publish(expert, {SPARE: 0.8})
     story.run(3)
@@ -140,8 +166,8 @@ def test_the_hop_limit_counts_every_attempt(hop_limit):
     assert all(one.node is None for one in asked)
 
 
-def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts():
-    story = town(**PLAIN)
+def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(plain):
+    story = town(**plain)
     hub = favourite_hub(story, "p0", road("p4"))
     story.kill("p4")
     story.run(40)
@@ -149,8 +175,8 @@ def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts():
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 
 
-def test_one_hot_question_is_spread_over_five_near_equal_experts():
-    story = town(**PLAIN)
+def test_one_hot_question_is_spread_over_five_near_equal_experts(plain):
+    story = town(**plain)
     experts = {"p3": 0.80, "p4": 0.79, "p5": 0.78, "p6": 0.77, "p7": 0.74}
     for name, confidence in experts.items():
         story.publish(name, {SPARE: confidence})
@@ -163,8 +189,8 @@ def test_one_hot_question_is_spread_over_five_near_equal_experts():
     assert max(story.served[name] for name in experts) <= 5 * 200
 
 
-def test_a_device_that_advertises_and_does_not_deliver_stops_attracting_queries():
-    story = town(**PLAIN)
+def test_a_device_that_advertises_and_does_not_deliver_stops_attracting_queries(plain):
+    story = town(**plain)
     story.publish("p3", {SPARE: 0.7})
     askers = ["p0", "p1", "p2"]
 
@@ -216,16 +242,16 @@ def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(seed):
-    story = town(fog=8, seed=seed, **PLAIN)
+def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(plain, seed):
+    story = town(fog=8, seed=seed, **plain)
     story.publish("p3", {SPARE: 0.5})
     story.publish("p4", {SPARE: 0.49})
     story.run(3)
-    keepers = {one.visits[1] for one in story.load(named(story, "p")[5:], [SPARE], 50, 2)}
+    before = story.load(named(story, "p")[5:], [SPARE], 50, 2)
     bystander = next(
         fog for fog in named(story, "f") if not story.devices[fog].router.entries().get(SPARE)
     )
-    assert bystander not in keepers
+    assert visit_share(before, bystander) == 0
     heal = story.partition("p0", "p3", bystander)
     story.load(["p0", "p1"], [SPARE], 5, 1)
     story.publish("p3", {SPARE: 0.9})
@@ -236,8 +262,8 @@ def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(seed):
     assert all(one.node == "p3" and not one.degraded for one in asked[-25:] if one.node)
 
 
-def test_an_expert_back_from_a_pause_that_outlasted_its_links_is_found_within_2_s():
-    story = town(**PLAIN)
+def test_an_expert_back_from_a_pause_that_outlasted_its_links_is_found_within_2_s(plain):
+    story = town(**plain)
     story.pause("p4")
     story.load(named(story, "p")[5:], [road("p4")], 50, 12)
     story.resume("p4")

@@ -63,7 +63,8 @@ class Call:
         elif took_s > to.rtt_s:
             to.measured(1.25 * to.rtt_s)
         to.replied_at = now
-        to.feedback(now, 1.0 if let_down else lateness(took_s))
+        if let_down or to.fault or took_s > SLOW_S:
+            to.feedback(now, 1.0 if let_down else lateness(took_s))
 
     def abandon(self, now: float) -> None:
         if now - self.sent_at > SLOW_S:
