@@ -20,9 +20,16 @@ FOUND_A_BUG = {
     1168: "wiped seeds found a new network, and pass its sureness on to the old",
 }
 
+RISING_FOUND_A_BUG = {
+    (396, 1): "a first link to a keeper from the other side of a healed cut",
+    (526, 1): "the same, after a cut that outlasts every doubt",
+    (96, 4): "the same, from a fog box",
+    (116, 4): "a standby's slow retry holds up the dial to it as a keeper",
+}
 
-def wrongs(seed, folder, router=Peer):
-    schedule = Schedule.draw(seed)
+
+def wrongs(seed, folder, router=Peer, **kind):
+    schedule = Schedule.draw(seed, **kind)
     return schedule.judge(schedule.play(folder, router))
 
 
@@ -34,6 +41,11 @@ def test_promises_hold_under_a_random_schedule(seed, tmp_path):
 @pytest.mark.parametrize("seed", FOUND_A_BUG, ids=FOUND_A_BUG.get)
 def test_promises_hold_under_a_schedule_that_once_broke_one(seed, tmp_path):
     assert wrongs(seed, tmp_path) == []
+
+
+@pytest.mark.parametrize(("seed", "scale"), RISING_FOUND_A_BUG, ids=RISING_FOUND_A_BUG.values())
+def test_promises_hold_under_rising_offers_that_once_broke_one(seed, scale, tmp_path):
+    assert wrongs(seed, tmp_path, scale=scale, rising=True) == []
 
 
 def test_a_late_start_is_excused_only_for_a_wiped_device_and_only_until_it_can_reach_a_seed():

@@ -15,7 +15,7 @@ from hivewise.routing.line import NOTHING, overlap
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
 from hivewise.routing.near import DOUBT_S
 from hivewise.routing.neighbour import ABSENT_S, Neighbour
-from hivewise.routing.reunions import Reunions
+from hivewise.routing.reunions import DIALS_KEPT_S, Reunions
 
 MANY_LINKS: Final = 64
 """A hub that links to more hubs than this is in a city too large to see whole."""
@@ -71,7 +71,8 @@ class Overlay:
         self._fellows: dict[str, Neighbour] = {}
         """The hubs whose spans overlap `_shared`."""
         self.reunions = Reunions(host.agenda)
-        self._dial_after: dict[Address, float] = {}
+        self._dialled: dict[Address, tuple[float, float]] = {}
+        """When each address was last dialled, and what share of a caller's pause to wait."""
         self._link_budget = 1024 + 8 * host.settings.capacity
 
     @property
@@ -129,8 +130,10 @@ class Overlay:
         linked = self.neighbours.get(known_as or "")
         if (linked and not linked.suspect_since) or known_as == self.settings.name or self.leaving:
             return
-        if self._dial_after.get(address, -inf) <= now and address != self.settings.address:
-            self._dial_after[address] = now + DIAL_TIMEOUT_S + pause_s * self.random.random()
+        # The pause is this caller's own: a slow retry must not hold up an urgent dial.
+        at, share = self._dialled.get(address, (-inf, 0.0))
+        if at + DIAL_TIMEOUT_S + pause_s * share <= now and address != self.settings.address:
+            self._dialled[address] = now, self.random.random()
             self.reunions.dialled(address)
             self.endpoint.dial(address)
 
@@ -198,7 +201,7 @@ class Overlay:
         now = self.agenda.now
         self.heard = {name: h for name, h in self.heard.items() if now - h[2] < HEARD_S}
         self.reunions.forget_stale()
-        self._dial_after = {to: at for to, at in self._dial_after.items() if at > now}
+        self._dialled = {to: d for to, d in self._dialled.items() if now - d[0] < DIALS_KEPT_S}
 
     def probe_all(self, neighbours: Iterable[Neighbour]) -> None:
         for neighbour in neighbours:

@@ -22,7 +22,7 @@ WARY_S: Final = 10.0
 _APART_S: Final = 3.4
 _APART_KEPT_S: Final = 600.0
 _MAX_RUMOURED: Final = 8192
-_CALLS_KEPT_S: Final = 30.0
+DIALS_KEPT_S: Final = 30.0
 """Longer than any pause between dials."""
 
 
@@ -69,7 +69,7 @@ class Reunions:
     def forget_stale(self) -> None:
         now = self._agenda.now
         self._apart = {name: at for name, at in self._apart.items() if now - at < _APART_KEPT_S}
-        self._calls = {to: at for to, at in self._calls.items() if now - at[1] < _CALLS_KEPT_S}
+        self._calls = {to: at for to, at in self._calls.items() if now - at[1] < DIALS_KEPT_S}
         self._rumoured = {name: until for name, until in self._rumoured.items() if until > now}
 
     def _long_silent(self, link: Neighbour) -> bool:
