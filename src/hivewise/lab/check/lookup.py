@@ -71,8 +71,7 @@ def position(ordered: NDArray[Any], values: NDArray[Any]) -> Ints:
 
 def take(values: NDArray[Any], rows: Ints, otherwise: float) -> NDArray[Any]:
     """The values at the rows, with another for row -1."""
-    taken: NDArray[Any] = np.concatenate((values, [otherwise]))[rows]
-    return taken
+    return np.where(rows < 0, otherwise, values[rows] if len(values) else values.dtype.type())
 
 
 def continues(keys: NDArray[Any]) -> Bools:

@@ -44,7 +44,10 @@ class Timeline:
                 life.apply(at_s, action, device)
         life.finish()
         self.starts = life.starts
-        device, self._from_s, self._to_s = np.array(life.spans, float).reshape(-1, 3).T
+        spans = np.array(life.spans, float).reshape(-1, 3)
+        unbroken = (spans[:, 1] == -inf) & (spans[:, 2] == inf)
+        self._always_runs = np.isin(np.arange(devices), spans[unbroken, 0])
+        device, self._from_s, self._to_s = spans[~unbroken].T
         self._spans = History(device.astype(np.int64), self._from_s)
         wipes = [(d, e.at_s) for e in self.events if e.action == "wipe" for d in e.devices]
         device, self._wiped_s = np.array(wipes, float).reshape(-1, 2).T
@@ -54,8 +57,11 @@ class Timeline:
 
     def running_since(self, devices: Ints, from_s: Floats, to_s: Floats) -> Floats:
         """Since when each device has run without a break. Infinity unless it runs throughout."""
-        span = self._spans.latest(devices, from_s)
-        return np.where(take(self._to_s, span, -inf) > to_s, take(self._from_s, span, inf), inf)
+        since_s, rows = np.full(len(devices), -inf), np.flatnonzero(~self._always_runs[devices])
+        span = self._spans.latest(devices[rows], from_s[rows])
+        lasts = take(self._to_s, span, -inf) > to_s[rows]
+        since_s[rows] = np.where(lasts, take(self._from_s, span, inf), inf)
+        return since_s
 
     def disk(self, devices: Ints, at_s: Floats) -> Ints:
         """How many times each device had been wiped before that moment."""
