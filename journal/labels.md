@@ -35,12 +35,36 @@ been reachable, asked a keeper from the other side. No keeper could have known. 
 back from a long silence carries no vouching for 10 s. Distrusting *every* hub after a heal would be
 simpler, but would label all answers for 10 s each time that one fog box was paused.
 
+## Schedules with rising offers
+
+Two thousand schedules had missed that hole because only 20 batches of trips arrive in each, so a
+stale keeper was nearly always right anyway. In the `--rising` schedules each road's expert is
+overtaken five times, half of the faults are partitions, and the 16 s after a heal get four times the
+questions. The code that had passed the plain 2,000 missed labels in 2 of 1,200 of these, and in 3 of
+200 at four times the size.
+
+| Hole | Fix |
+| --- | --- |
+| In the first second after a heal, an asker dialled a keeper from the other side that it had never linked to. Neither end had a silence to remember. | Wariness travels with the news of a hub, in `Cards` and `Found`. An address that had not been answering counts as a silence too. |
+| A phone stranded for two minutes retried its standbys every 20 s. After the heal some of them were its keepers, and the pause held up its offers for 12 s. | Each caller of `dial` waits only its own pause. |
+| Two idle phones were cut off together for 10 to 13 s, between two idle probes. A story found this, and no schedule did. | An idle phone probes one hub every 5.5 s, and all of them if that one is silent. |
+
+Other ways to close the first hole, rejected by argument:
+
+| Rule | Why not |
+| --- | --- |
+| Every new link is wary for 10 s | A rider who opens the app and asks at once would always get a label. |
+| A keeper that has lost a hub is wary of all new links | Among 4,000 boxes, nearly every keeper has lost one lately. |
+| A node that hears of a reunion becomes wary as a whole, and says so | Relayed `Find`s would carry one paused box's return across the city. |
+
 ## Wrong guesses
 
 - That "the network is new" could be a generous window. Any window longer than the 10 s that news is
   given to travel lets an early blackout go unlabelled.
 - That a restarted fog box could report ready once it had joined. An operator who restarted two boxes
   in turn, waiting for each to be ready, got two minutes of labels. It now waits until it has caught
-  up, for at most 3.2 s.
+  up, for at most 2.6 s.
+- That a test which passes shows that a woken expert is found in 2 s. It passed on its one seed and
+  failed on 20 of 40 others: packets that had waited out the pause made dead links look fresh.
 - That renewing every doubt would be cheap. Most came from catching up and were already matched by a
   first-hand offer. Asking about all of them cost 29,000 messages in four seconds in `weak-hubs`.

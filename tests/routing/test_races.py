@@ -226,3 +226,38 @@ def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     assert 0 < handovers.count(("f0", Handover)) < 150
     story.run(20)
     assert story.ask("p2", road("p1")).node == "p1"
+
+
+def test_a_slow_retry_of_an_address_does_not_hold_up_an_urgent_dial():
+    story = town(fog=1, phones=0)
+    story.phone("ann", relay=False)
+    address = story.phone("bob", relay=False, seeds=["f0"], start=False).address
+    story.run(1)
+    story.network.call(story.devices["ann"], lambda peer: peer.overlay.dial(address, pause_s=1e3))
+    story.run(4)
+    story.start("bob")
+    story.network.call(story.devices["ann"], lambda peer: peer.overlay.dial(address))
+    story.run(1)
+    assert "bob" in story.status("ann").neighbours
+
+
+@pytest.mark.parametrize("seeds", [["f3"], ["f3", "f0", "f1", "f2"]], ids=["hearsay", "seeds"])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_first_link_across_a_healed_cut_carries_no_vouching(seed, seeds):
+    story = town(fog=6, phones=6, seed=seed, relay=False)
+    story.phone("ann", {EIGHT: 0.5}, relay=False)
+    story.phone("learner", {EIGHT: 0.9}, relay=False, seeds=["f3"], start=False)
+    story.phone("asker", relay=False, lease_s=0, seeds=seeds, start=False)
+    story.run(10)
+    heal = story.partition("f3", "asker", "learner")
+    story.run(15)
+    story.start("learner")
+    story.start("asker")
+    story.run(20)
+    assert story.ask("asker", EIGHT).node == "learner"
+    strangers = keepers(story, 7) - {"f3"}
+    story.cut(["learner", "f3"], strangers)  # the asker is the first to reach them
+    heal()
+    asked = story.load(["asker"], [EIGHT], 20, 7)
+    assert any(set(one.visits) & strangers for one in asked)
+    assert all(one.node == "learner" or one.outcome.reason is not None for one in asked)

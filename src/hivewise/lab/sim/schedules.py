@@ -185,9 +185,11 @@ class Schedule:
                 watch(city)
 
         write_world(self.world(), folder / "world")
-        simulate(folder / "world", folder / "run", seed=self.seed, router=router, script=script)
-        _add_events(folder / "run", [event for fault in self.faults for event in fault.excuse()])
-        return folder / "run"
+        run = folder / "run"
+        # No measured waits: a seed that found a bug must not change when they are measured again.
+        simulate(folder / "world", run, seed=self.seed, router=router, script=script, waits=False)
+        _add_events(run, [event for fault in self.faults for event in fault.excuse()])
+        return run
 
     def judge(self, run: Path) -> list[str]:
         """All that is wrong with the run: broken promises, and failures to join or recover."""
