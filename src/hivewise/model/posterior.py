@@ -5,6 +5,7 @@ of many scores, so with a weak prior it would take whoever's few trips happened 
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from math import log, sqrt
 from typing import Final, TypeAlias
 
@@ -50,9 +51,12 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return (PRIOR_WEIGHT * prior + self.squares) / (PRIOR_WEIGHT + self.freedom)
 
 
-def credible(trips: Sequence[Trip]) -> list[Trip]:
+def credible(trips: list[Trip]) -> list[Trip]:
     """The trips that count. Judged among themselves, so that a road may really change."""
-    middle = _median([value for _, value in trips])
+    values = [value for _, value in trips]
+    if max(values) - min(values) <= _ABSURD:
+        return trips
+    middle = _median(values)
     return [trip for trip in trips if abs(trip[1] - middle) <= _ABSURD]
 
 
@@ -94,6 +98,7 @@ def _softened(values: list[float], evidence: Evidence, prior: float) -> list[flo
     ]
 
 
+@lru_cache(maxsize=1024)
 def _fade(age_days: int) -> float:
     return float(0.5 ** (age_days / HALF_LIFE_DAYS))
 

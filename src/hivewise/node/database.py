@@ -154,6 +154,7 @@ def _connect(path: Path) -> sqlite3.Connection:
             PRAGMA synchronous = FULL;
             PRAGMA fullfsync = ON;
             PRAGMA secure_delete = ON;
+            PRAGMA wal_autocheckpoint = 4000;
             PRAGMA journal_size_limit = 16777216;
         """)
     except BaseException:

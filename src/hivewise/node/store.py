@@ -33,7 +33,7 @@ from hivewise.node.database import stored_ids as stored_ids
 
 _CHANGES: Final = msgpack.Decoder(list[tuple[int, int, Cell]])
 _CELLS_A_ROW: Final = 2000
-_MOST_RECENT: Final = 50_000
+_MOST_RECENT: Final = 100_000
 _TRIP: Final = "segment, slot, time, seconds"  # each row here is some key, and then these
 
 
