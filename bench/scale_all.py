@@ -8,7 +8,6 @@ outnumber the cores on purpose: while one run's shards wait for their slowest, a
 """
 
 import argparse
-import os
 import signal
 import subprocess
 import sys
@@ -23,7 +22,7 @@ class Plan(NamedTuple):
     case: Case
     processes: int
     gib: int
-    """The most that it takes, from making its world to checking its run."""
+    """What is set aside for it, from making its world to checking its run."""
 
 
 def plans(seed: int) -> dict[str, Plan]:
@@ -42,20 +41,20 @@ def plans(seed: int) -> dict[str, Plan]:
     return {
         "storm-100k": Plan(city("storm", 100_000), 24, 38),
         "stable-100k": Plan(city("rush-hour", 100_000), 20, 32),
-        "storm-10k": Plan(city("storm", 10_000), 5, 12),
-        "stable-10k": Plan(city("rush-hour", 10_000), 3, 6),
+        "storm-10k": Plan(city("storm", 10_000), 8, 12),
+        "stable-10k": Plan(city("rush-hour", 10_000), 4, 6),
         "storm-1k": Plan(city("storm", 1000), 2, 7),
         "stable-1k": Plan(city("rush-hour", 1000), 1, 3),
         "dense": Plan(dense, 1, 3),
         "textbook-stable-1k": Plan(city("rush-hour", 1000, "textbook"), 1, 4),
         "textbook-storm-1k": Plan(city("storm", 1000, "textbook"), 3, 10),
-        "textbook-storm-10k": Plan(city("storm", 10_000, "textbook"), 16, 48),
-        "textbook-stable-10k": Plan(city("rush-hour", 10_000, "textbook"), 12, 42),
+        "textbook-storm-10k": Plan(city("storm", 10_000, "textbook"), 20, 54),
+        "textbook-stable-10k": Plan(city("rush-hour", 10_000, "textbook"), 16, 46),
         "awake": slow(0.0, 0),
         "slow-tenth-250": slow(0.1, 250),
         "slow-tenth-500": slow(0.1, 500),
         "slow-half-500": slow(0.5, 500),
-        "largest": Plan(largest, 28, 72),
+        "largest": Plan(largest, 28, 68),
     }
 
 
@@ -98,7 +97,8 @@ def run_all(waiting: dict[str, Plan], gib: float, logs: Path, results: Path) -> 
 
 
 def main(arguments: list[str] | None = None) -> None:
-    machine_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
+    memory = Path("/proc/meminfo").read_text().split()
+    free_gib = int(memory[memory.index("MemAvailable:") + 1]) / 2**20
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -106,7 +106,7 @@ def main(arguments: list[str] | None = None) -> None:
     parser.add_argument("--logs", type=Path, required=True, help="a folder, for each case's log")
     parser.add_argument("--only", nargs="+", choices=plans(0), default=list(plans(0)))
     parser.add_argument("--skip", nargs="+", choices=plans(0), default=[])
-    parser.add_argument("--gib", type=float, default=0.95 * machine_gib, help="to use in all")
+    parser.add_argument("--gib", type=float, default=0.97 * free_gib, help="default: what is free")
     parser.add_argument("--results", type=Path, default=RESULTS)
     args = parser.parse_args(arguments)
     stored = {result.case for result in read_results(args.results)} if args.results.exists() else ()
