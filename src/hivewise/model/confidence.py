@@ -31,8 +31,7 @@ def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
     # A weight's level is its logarithm, scaled so that it falls by one a day.
     level = round(HALF_LIFE_DAYS * log2(evidence.weight))
     faded = level - max(0, today - evidence.day)
-    # Old knowledge is still knowledge, and much of it is better than a little.
-    floor = min(level, round(HALF_LIFE_DAYS * log2(sqrt(evidence.count) / 2)))
+    floor = min(level, _lowest_level(evidence.count))
     confidence, entropy = _certainty(spread, max(faded, floor))
     variance, reach = _interval(spread, level)
     return Estimate(
@@ -55,6 +54,12 @@ def entropy_of(variance: float, weight: float) -> float:
 def confidence_of(entropy: float) -> float:
     """The mass within the tolerance, for the normal distribution that has this entropy."""
     return erf(TOLERANCE * sqrt(pi * e) * exp(-entropy))
+
+
+@lru_cache(maxsize=1 << 10)
+def _lowest_level(count: int) -> int:
+    """Old knowledge is still knowledge, and much of it is better than a little."""
+    return round(HALF_LIFE_DAYS * log2(sqrt(count) / 2))
 
 
 @lru_cache(maxsize=1 << 16)

@@ -118,7 +118,7 @@ class Model(Snapshot):
         arrived: defaultdict[Context, list[Trip]] = defaultdict(list)
         for context, day, seconds in samples:
             # A wrong date far ahead must not make every real trip look old.
-            arrived[context].append((min(day, today), log(seconds)))
+            arrived[context].append((day if day < today else today, log(seconds)))
 
         cells: dict[Context, Cell | None] = {}
         steps: dict[Context, tuple[Evidence, list[Trip]]] = {}

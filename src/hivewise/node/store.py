@@ -210,7 +210,7 @@ class Store:
             spent = {fingerprint for (fingerprint,) in found}
             rows = [row for row, own in zip(rows, prints, strict=True) if own not in spent]
         return [
-            (context_of(segment, slot), date.fromisoformat(when[:10]).toordinal(), seconds)
+            (context_of(segment, slot), datetime.fromisoformat(when).toordinal(), seconds)
             for _, segment, slot, when, seconds in rows
         ]
 
