@@ -89,3 +89,8 @@ work. The differences are far larger than that noise.
 We had guessed that Python would be the limit. It was pages: each scattered row rewrote a 4 KiB page,
 once in the log and again at the checkpoint. The large cache was dropped because a phone would pay
 for it in memory.
+
+The coarser rounding then added about a second. Sorting each commit's ids, filing at 100,000 rows
+instead of 50,000, and checkpointing at 16 MB won that back where rows are shuffled. Run side by side
+on the busy machine, the store's time for 1,000 segments went from 26.9 to 24.1 s shuffled, and from
+12.4 to 12.7 s in time order. Of the 24 s, learning takes 7, filing 4 and the log of cells 2.5.
