@@ -43,7 +43,8 @@ A longer memory costs little here. Its price is a slower return to a hub that ha
 these runs did not measure. No constant helps the first seconds: that would need hubs to tell their
 phones about a bad neighbour, as they do about a dead one.
 
-The shipped rule is now a 20 s fade and a first step of 0.6, for fog boxes only.
+The shipped rule is a 20 s fade and a first step of 0.6, for fog boxes only. [Probes](slow-hubs.md)
+now help the first seconds.
 
 ## What failed
 
