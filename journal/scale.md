@@ -35,6 +35,25 @@ links, and messages by type, for each kind of device.
   and so would a new keeper's catching up. That trades a load that fog boxes can carry for minutes of
   degraded labels.
 
+## Fitting the runs into one machine
+
+The profile of a large run is flat. Its hottest lines only follow a pointer, so the time goes on cache
+misses, and no change to routing promised over 5%. We took what lay outside it.
+
+| Change | Measured |
+| --- | --- |
+| Debian's optimised CPython 3.11 in place of a plain build | 53 s of processor against 64 s, on 1,500 devices |
+| And jemalloc on huge pages | 51 s, with 9% more memory. CPython 3.13 took 57 s, or 50 s with mimalloc. |
+| And observations that are due together in one call, as in the cluster | 44 s |
+| The checker tallies history in slices, searches in order, and skips the spans of devices that never stop | 29 s and 2.3 GiB against 98 s and 6.6 GiB, for the same report on 6 million offers and 62 million observations |
+| Shards share one table of devices, and records are merged in batches | Not measured apart |
+
+Each was timed once, on a busy machine. `bench.scale_all` starts a case only when the memory set aside
+for it is free.
+
+Past 280,000 devices the generator thins everyone's history. That would have made the largest run
+an easier city than the smaller ones, so the benchmark asks for all of it.
+
 ## Wrong guesses
 
 - We expected gossip among 4,000 hubs to leave zones with too few or too many keepers. It never did.
