@@ -54,7 +54,7 @@ def find_config() -> Path:
 
 def _running() -> list[Path]:
     configs = set()
-    for notice in _notices().glob("*"):
+    for notice in _notices().glob("*") if os.path.isdir(_notices()) else ():
         with suppress(OSError), notice.open("rb") as file:
             if not (config := file.read()):
                 continue  # still being written
