@@ -25,6 +25,8 @@ RISING_FOUND_A_BUG = {
     (526, 1): "the same, after a cut that outlasts every doubt",
     (96, 4): "the same, from a fog box",
     (116, 4): "a standby's slow retry holds up the dial to it as a keeper",
+    (250, 4): "a dial that is still being resent when the cut heals",
+    (398, 4): "offers crawl over a link that loses most packets",
 }
 
 

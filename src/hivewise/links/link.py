@@ -230,7 +230,9 @@ class Link:
             return
         overdue = agenda.now - 0.9 * self.resend_s
         late = [(n, chunk) for n, (at, chunk) in (self._flight or {}).items() if at <= overdue]
-        for number, chunk in late[: 1 if self._tries > 1 else _WINDOW]:
+        # A peer that is still heard is behind a lossy link, which one chunk a try would not cross.
+        lossy = silent_s < _SLOW_RESEND_S and self._tries > SUSPECT_TRIES
+        for number, chunk in late[: _WINDOW if self._tries == 1 or lossy else 1]:
             self._transmit(number, chunk)
         self._tries += 1
         backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)

@@ -15,11 +15,12 @@ from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Agenda
-from hivewise.links.wire import DIAL_TIMEOUT_S, Address
+from hivewise.links.wire import Address
 from hivewise.routing.neighbour import Neighbour
 
 WARY_S: Final = 10.0
 _APART_S: Final = 3.4
+_UNANSWERED_S: Final = 1.0
 _APART_KEPT_S: Final = 600.0
 _MAX_RUMOURED: Final = 8192
 DIALS_KEPT_S: Final = 30.0
@@ -48,7 +49,7 @@ class Reunions:
         now = self._agenda.now
         called_at, _ = self._calls.pop(link.session.address, (now, now))
         link.wary_until = self._rumoured.pop(link.name, -inf)
-        if self._apart.pop(link.name, None) is not None or now - called_at > DIAL_TIMEOUT_S:
+        if self._apart.pop(link.name, None) is not None or now - called_at > _UNANSWERED_S:
             link.wary_until = now + WARY_S
 
     def recovered(self, link: Neighbour) -> None:
