@@ -49,7 +49,7 @@ handshake and its offers, which is the last thing that a full machine needs. So 
 
 The nap also broke a promise. Over plain HTTP no client timer stands behind the node's, and 11 of
 1,430 replies came late, against none without naps. Replays could not see it, as they use the client.
-A node that is asked over HTTP now takes no long naps.
+So a node takes no long naps while it is asked over HTTP: see [replying in time](deadline.md).
 
 ## Wrong guesses
 

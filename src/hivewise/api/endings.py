@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 from hivewise.api.lateness import Lateness
 from hivewise.api.questions import MARGIN_S, inside
 
-WORST_WAITS: Final = 3.0
+WORST_WAITS: Final = 5.0
 """The margin is at least this many times the longest that the loop was lately held up."""
 LOOK_S: Final = 0.01
 """While a question waits, the timer fires this often, and so shows how late timers are."""
