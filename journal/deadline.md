@@ -43,6 +43,8 @@ Each row is one run of the audit.
 | 41 | 24 | The same, and a session for each of the audit's apps | 9 | 90.2% |
 | 42 | 8 | Wide HTTP margin, one timer for a loop, and a 0.4 ms slice for phones | 19 | 89.0% |
 | 42 | **4** | **No short slice, and a connection ends a nap** | 5 | 96.7% |
+| 41 | 4 | The same, a wider margin in the client, and newer routing and handshakes | 20 | 92.6% |
+| 42 | 4 | The same | 5 | 93.8% |
 
 More weight for phones comes out of the hubs and the apps, so the lab gives them just enough. The
 short slice (`sched_setattr`) did not help: a phone's share stays the same, and it is interrupted
@@ -63,6 +65,16 @@ when every phone learns of it and wakes. So the margin there starts at 100 ms. I
 | --- | --- | --- |
 | `rush-40k --seconds 25` | 99.35% good | 99.47% |
 | `blackout --seconds 75`, whose faults then overlap | 88.6% | 90.8% |
+
+That pair was measured with the margin at three times the worst wait.
+
+## What is left
+
+Late replies are fewer, but not gone. While the fog boxes return, the machine has more work than
+processors, and someone must wait. A phone that shares a processor with a starting node can wait
+400 ms at a stretch, which no margin covers. The weight that the phones gained also lengthened the
+stalls of the audit's apps, from 13 ms at worst to 30 to 103 ms, and one that came unannounced made 17
+replies late. Less work in that storm would help more than any other margin.
 
 ## In the tests
 
