@@ -54,7 +54,7 @@ def plans(seed: int) -> dict[str, Plan]:
         "slow-tenth-250": slow(0.1, 250),
         "slow-tenth-500": slow(0.1, 500),
         "slow-half-500": slow(0.5, 500),
-        "largest": Plan(largest, 28, 68),
+        "largest": Plan(largest, 28, 80),
     }
 
 
