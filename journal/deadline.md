@@ -1,6 +1,6 @@
 # Replying in time on a starved machine
 
-All runs had 1,000 processes on a 32-core AMD EPYC. Other work took 6 to 14 of the cores in the runs
+All runs had 1,000 processes on a 32-core AMD EPYC. Other work took 4 to 14 of the cores in the runs
 where that was sampled, so single runs differ. Current figures are in `docs/audit.md`.
 
 ## The problem
@@ -66,7 +66,8 @@ when every phone learns of it and wakes. So the margin there starts at 100 ms. I
 | `rush-40k --seconds 25` | 99.35% good | 99.47% |
 | `blackout --seconds 75`, whose faults then overlap | 88.6% | 90.8% |
 
-That pair was measured with the margin at three times the worst wait.
+Those had the margin at three times the worst wait. At five times, `rush-40k` gave 99.51%, on a
+quieter machine.
 
 ## What is left
 
