@@ -237,7 +237,12 @@ class Link:
         self._tries += 1
         backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)
         wait_s = self.resend_s * backoff
-        when = agenda.now + wait_s if wait_s < _SLOW_RESEND_S / 2 else agenda.beat(_SLOW_RESEND_S)
+        if wait_s >= _SLOW_RESEND_S / 2:
+            when = agenda.beat(_SLOW_RESEND_S)
+        elif self.suspect_since is not None:  # many may be, and each wake-up is costly
+            when = agenda.beat(_SLOW_RESEND_S / (4 if wait_s >= _SLOW_RESEND_S / 6 else 8))
+        else:
+            when = agenda.now + wait_s
         self._timer = agenda.at(when, self._resend)
 
     def _given_up(self, now: float) -> bool:

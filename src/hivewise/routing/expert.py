@@ -10,10 +10,10 @@ from hivewise.model.context import Context
 from hivewise.routing import line
 from hivewise.routing.finder import Finder
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Bars, Confidences, Found, Offers, Reopen, Watch
+from hivewise.routing.messages import Bars, Card, Confidences, Found, Offers, Reopen, Watch
 from hivewise.routing.near import BAR_S
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.overlay import Overlay
+from hivewise.routing.overlay import LEISURE_S, Overlay
 
 _MAX_BARS_ASKED: Final = 48
 _FINDS_A_TICK: Final = 16
@@ -108,8 +108,8 @@ class Expert:
             self._count_keepers(zone, state, len(keepers) + own)
             if state.active:
                 if missing := heard[zone]:
-                    overlay.dial_hubs(missing)
-                    wake_at = min(wake_at, now + 1.0)
+                    self._dial(missing, bool(keepers))
+                    wake_at = min(wake_at, now + LEISURE_S)
                 if not state.keepers or (missing and overlay.endpoint.dialling):
                     self.delivered = False
                 for hub in keepers:
@@ -140,6 +140,14 @@ class Expert:
         if not peer.watching:
             peer.watching = tuple(watch.zones)
             self._offer(peer, [zone for zone in peer.watching if zone not in peer.offered])
+
+    def _dial(self, keepers: Iterable[Card], covered: bool) -> None:
+        """A newcomer that does not serve yet can wait, if some other keeper has the offers."""
+        for card in keepers:
+            if covered and card.serves == line.NOTHING:
+                self._overlay.dial_at_leisure(card)
+            else:
+                self._overlay.dial(card.address, card.name)
 
     def _confidence(self, context: Context) -> int:
         estimate = self._model.estimates.get(context)
@@ -179,7 +187,7 @@ class Expert:
         state.found = True
         self._set_bars(zone, state, found.bars.pairs())
         if state.active:
-            self._overlay.dial_hubs(found.keepers)
+            self._dial(found.keepers, bool(state.keepers))
             state.find_at = max(state.find_at, self._agenda.now + 1.5)
         else:
             state.find_at = self._agenda.now + _RECHECK_S

@@ -1,7 +1,8 @@
 """This node as a hub: taking a place, sizing its stretch, recruiting help and stepping down.
 
 A stretch grows at once but is advertised as served only once experts have had time to send their
-offers. It shrinks late, so that whoever takes over has someone to catch up from.
+offers. It shrinks late, so that whoever takes over has someone to catch up from. A newcomer
+displaces nobody until it serves, so its experts can link to it at their leisure.
 """
 
 from collections.abc import Iterable
@@ -24,6 +25,9 @@ from hivewise.routing.overlay import Overlay
 
 SETTLE_S: Final = 1.5
 LINGER_S: Final = 5.0
+_GATHER_S: Final = 6.0
+"""The longest that a newcomer waits for the experts that its fellows have named."""
+_STRAGGLERS: Final = 0.02
 _LOOK_AROUND_S: Final = 0.7
 _OVERLOADED: Final = 0.95
 """Well above where senders start to spill: every phone must then link to the helper."""
@@ -93,8 +97,8 @@ class Hub:
             if card.role != "fog" and self._relieved(card):
                 self.step_down()
                 card = overlay.card or card
-            self._aim(self._slice or line.fair_reach(card, overlay.present_cards()))
-        if now - self._changed_at > SETTLE_S:
+            self._aim(self._slice or self._reach(card))
+        if now - self._changed_at > SETTLE_S and not self._gathering():
             self._served = self._target
         if self._claimed == self._target or len(overlay.fellows()) <= _CROWD:
             self._uncrowded_at = now
@@ -135,6 +139,18 @@ class Hub:
         if self._view is not None or self._slice is not None:
             return False
         return age_s < _LOOK_AROUND_S or (age_s < 2.0 and bool(self._overlay.endpoint.dialling))
+
+    def _reach(self, card: Card) -> Reach:
+        hubs = self._overlay.present_cards()
+        reach = line.fair_reach(card, hubs)
+        serving = [hub for hub in hubs if hub.serves != NOTHING]
+        if len(serving) == len(hubs) or len(self._overlay.fellows()) > _CROWD:
+            return reach
+        return reach.union(self._served.within(line.fair_reach(card, serving)))
+
+    def _gathering(self) -> bool:
+        new = self._served == NOWHERE and self._agenda.now - self._since < _GATHER_S
+        return new and self._keeper.near.unmatched_share() > _STRAGGLERS
 
     def _aim(self, target: Reach) -> None:
         if target != self._target:

@@ -95,7 +95,7 @@ class Joining:
             budget = MAX_ASKING_LINKS if asking else FEW_HUBS
             self.lacks_links = bool(heard) and len(hubs) < budget
             if self.lacks_links and len(overlay.endpoint.dialling) < _DIALS_AT_ONCE:
-                overlay.dial_hubs([self._random.choice(heard)])  # paced: all phones do this at once
+                overlay.dial_at_leisure(self._random.choice(heard))
             return [hub.name for hub in hubs[:budget]]
         self.lacks_links = False
         lacking = max(HOME_HUBS - sum(hub.name in others for hub in hubs), 0)

@@ -133,6 +133,12 @@ class NearTable:
             names.update(name for name, (confidence, _) in doubts.items() if confidence > best)
         return sorted(names - {BAR})
 
+    def unmatched_share(self) -> float:
+        """Of the contexts that are known of, the share whose best is known only by a doubt."""
+        rows = self.rows
+        unmatched = sum(c not in rows or rows[c][0][0] < self.doubted(c) for c in self._doubts)
+        return unmatched / max(len(rows), len(self._doubts), 1)
+
     def drop(self, zone_of: dict[int, int], zones: Container[int]) -> None:
         for context in [c for c in self.rows if zone_of[c >> 8] in zones]:
             for _, name in self.rows.pop(context):

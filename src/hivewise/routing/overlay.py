@@ -24,6 +24,7 @@ _AROUND: Final = 10
 MAX_HEARD: Final = 192
 MAX_LOST: Final = 32
 HEARD_S: Final = 20.0
+LEISURE_S: Final = 0.4
 _YOUNG_S: Final = 3.0
 _ANCIENT_S: Final = 1e6
 
@@ -73,6 +74,7 @@ class Overlay:
         self.reunions = Reunions(host.agenda)
         self._dialled: dict[Address, tuple[float, float]] = {}
         """When each address was last dialled, and what share of a caller's pause to wait."""
+        self._leisure_at = -inf
         self._link_budget = 1024 + 8 * host.settings.capacity
 
     @property
@@ -140,6 +142,14 @@ class Overlay:
     def dial_hubs(self, cards: Iterable[Card]) -> None:
         for card in cards:
             self.dial(card.address, card.name)
+
+    def dial_at_leisure(self, card: Card) -> None:
+        """For links that can wait. All phones want them at once, and a handshake is costly."""
+        now = self.agenda.now
+        if now >= self._leisure_at and card.address not in self.endpoint.dialling:
+            self.dial(card.address, card.name)
+            if card.address in self.endpoint.dialling:
+                self._leisure_at = max(self._leisure_at, now - LEISURE_S) + LEISURE_S
 
     def retry_lost(self) -> None:
         for address, (name, since) in self.lost.items():

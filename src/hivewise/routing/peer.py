@@ -23,7 +23,7 @@ from hivewise.routing.joining import Joining
 from hivewise.routing.keeper import Keeper
 from hivewise.routing.load import Load
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.overlay import Overlay
+from hivewise.routing.overlay import LEISURE_S, Overlay
 from hivewise.routing.queries import Queries
 from hivewise.routing.society import Society
 from hivewise.routing.tending import Tending
@@ -244,7 +244,7 @@ class Peer:
             self._expert_at = min(self.expert.tick(), overlay.next_absence())
             self.tending.tend()
             if self.joining.lacks_links or overlay.endpoint.dialling:
-                self._expert_at = min(self._expert_at, now + 1.0)
+                self._expert_at = min(self._expert_at, now + LEISURE_S)
         self._note_readiness()
 
     def _arm(self) -> None:
