@@ -85,6 +85,19 @@ def test_blocking_between_questions_costs_no_time(machine):
     assert machine.run(app) == pytest.approx(0.375, abs=0.002)
 
 
+def test_after_one_long_block_the_sockets_are_read_before_a_question_is_given_up(machine):
+    async def app(one, _):
+        replies = []
+        one.submit(1, "08:10", "rain", replies.append)
+        machine.now += 0.22
+        endings.of_this_loop().catch_up(machine.now)
+        at_once = len(replies)
+        await asyncio.sleep(0.17)
+        return at_once, len(replies)
+
+    assert machine.run(app) == (0, 1)
+
+
 def test_a_question_can_end_in_the_middle_of_a_long_round_of_the_loop(machine):
     async def app(one, _):
         replies = []

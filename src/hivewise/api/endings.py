@@ -8,7 +8,7 @@ from math import inf
 from typing import Final, NamedTuple
 from weakref import WeakValueDictionary
 
-from hivewise.api.lateness import Lateness
+from hivewise.api.lateness import LONGEST_S, Lateness
 from hivewise.api.questions import MARGIN_S, inside
 
 WORST_WAITS: Final = 5.0
@@ -71,9 +71,14 @@ class Endings:
                 if e.query_id in e.pending
             ]
             heapify(heap)
+        # After a long block, replies may be waiting unread. With time to spare, look once more.
+        again = now + MARGIN_S + LONGEST_S if late_s > LONGEST_S else inf
         while (first := self._first()) is not None and first.ends <= now + _TICK_S:
             heappop(heap)
-            first.give_up(first.query_id)
+            if again + LOOK_S < first.due + first.deadline_ms / 1000:
+                heappush(heap, first._replace(ends=now + LOOK_S))
+            else:
+                first.give_up(first.query_id)
         self._arm()
 
     def _first(self) -> Ending | None:
