@@ -59,6 +59,23 @@ Other ways to close the first hole, rejected by argument:
 | A keeper that has lost a hub is wary of all new links | Among 4,000 boxes, nearly every keeper has lost one lately. |
 | A node that hears of a reunion becomes wary as a whole, and says so | Relayed `Find`s would carry one paused box's return across the city. |
 
+## Spare keepers
+
+A zone that loses all three keepers is labelled for two minutes. When 12 of 20 boxes die, that is 19%
+of the line on average, but it depends on which 12, and on where the questions fall. So `blackout`
+passed its limit of 30% needless labels on some seeds and not on others. These are eleven seeds of it,
+simulated with 300 devices and 20 boxes; the middle row has eight.
+
+| A fog box holds offers for | Needless labels, mean and worst | Largest table, as a share of known contexts |
+| --- | --- | --- |
+| Its own three gaps | 20.1% and 31.4% | 26 to 43% |
+| Half a gap more on each side | 14.2% and 20.3% | 32 to 48% |
+| A gap more on each side | 12.2% and 22.6% | 36 to 48% |
+
+The last was chosen, with its cap lowered from 30% of the line to 25% to keep tables clear of half the
+city. It applies only on short lines. Among thousands of boxes the share lost hardly varies, and each
+spare keeper would cost every expert a link.
+
 ## Wrong guesses
 
 - That "the network is new" could be a generous window. Any window longer than the 10 s that news is

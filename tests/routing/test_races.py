@@ -1,5 +1,7 @@
 """Narrow interleavings that random schedules seldom reach."""
 
+from itertools import pairwise
+
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
@@ -61,7 +63,7 @@ def test_a_runner_up_that_becomes_the_best_tells_every_keeper():
     story.publish("learner", {EIGHT: 0.95})
     story.run(10)
     firsts = [story.devices[fog].router.entries().get(EIGHT) for fog in named(story, "f")]
-    assert [name for name in firsts if name] == ["learner"] * 3
+    assert [name for name in firsts if name] == ["learner"] * len(wanted)
 
 
 def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit():
@@ -261,3 +263,59 @@ def test_a_first_link_across_a_healed_cut_carries_no_vouching(seed, seeds):
     asked = story.load(["asker"], [EIGHT], 20, 7)
     assert any(set(one.visits) & strangers for one in asked)
     assert all(one.node == "learner" or one.outcome.reason is not None for one in asked)
+
+
+def servers(story, segment):
+    zone = story.network.city.zone_of[segment]
+    cards = (story.devices[fog].router.overlay.card for fog in named(story, "f"))
+    return {card.name for card in cards if card and holds(card.serves, zone)}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_on_a_short_line_a_zone_outlives_the_three_hubs_that_serve_it(seed):
+    story = town(fog=24, phones=0, seed=seed)
+    story.phone("ann", {EIGHT: 0.8}, relay=False)
+    story.phone("asker", relay=False)
+    story.run(30)
+    assert len(doomed := servers(story, 7)) == 3
+    story.kill(*doomed)
+    story.run(8)
+    asked = story.ask("asker", EIGHT)
+    assert asked.node == "ann" and not asked.degraded
+
+
+def test_hubs_that_return_together_are_dialled_in_turn_and_cost_no_answers():
+    story = town(fog=20, phones=0)
+    for n in range(8):
+        knows = {Story.context(segment): 0.8 for segment in range(n, 256, 8)}
+        story.phone(f"p{n}", knows, relay=False, lease_s=0)
+    story.run(20)
+    away = named(story, "f")[4:16]
+    story.kill(*away)
+    story.run(25)
+    for name in away:
+        story.start(name)
+    asked, links = [], [len(story.status("p0").neighbours)]
+    for _ in range(12):
+        asked += story.load(named(story, "p"), [Story.context(n) for n in range(256)], 100, 0.6)
+        links.append(len(story.status("p0").neighbours))
+    assert set(away) <= set(story.status("p0").neighbours)
+    assert max(after - before for before, after in pairwise(links)) <= 5
+    assert sum(one.node is not None for one in asked) >= 0.99 * len(asked)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_newcomers_that_died_do_not_keep_an_expert_from_those_that_serve(seed):
+    story = town(fog=30, phones=0, seed=seed, lease_s=0)
+    contexts = [Story.context(segment) for segment in range(0, 256, 2)]
+    story.phone("ann", dict.fromkeys(contexts, 0.5), relay=False)
+    story.phone("bob", dict.fromkeys(contexts, 0.3), relay=False)
+    story.run(15)
+    newcomers = [story.fog(f"n{n}", lease_s=0).name for n in range(60)]
+    story.run(2.5)
+    story.kill(*newcomers[:20])
+    story.publish("bob", dict.fromkeys(contexts, 0.9))
+    story.run(6)
+    asked = [story.send(name, context) for name in newcomers[20:] for context in contexts[::2]]
+    story.run(1)
+    assert not any(one.node == "ann" and not one.degraded for one in asked)

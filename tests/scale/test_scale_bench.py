@@ -1,7 +1,7 @@
 import pytest
 
 from bench import scale, scale_all, scale_report
-from hivewise.routing.line import KEEPERS
+from hivewise.routing import line
 
 
 def test_a_run_is_stored_and_reported(tmp_path, capsys):
@@ -17,13 +17,14 @@ def test_a_run_is_stored_and_reported(tmp_path, capsys):
     assert (tmp_path / "scale.png").exists()
 
 
-def test_a_hub_is_set_against_all_that_is_known_of_its_zones(tmp_path):
+def test_a_hub_is_set_against_all_that_is_known_of_its_zones(tmp_path, monkeypatch):
+    monkeypatch.setattr(line, "with_spare", lambda reach: reach)  # so that every zone has three
     case = scale.Case("hivewise", "rush-hour", 40, 20, 2000, 10, 2, 1, 0.0, 0)
     result = scale.measure(case, scale.world_of(case, None), tmp_path, processes=1)
     phone, fog = result.nodes["phone"], result.nodes["fog"]
     for own, of_zones in ("known", "zone_pairs"), ("zones", "zone_knowers"):
         known_by_all = 20 * (phone[own][0] + fog[own][0])
-        assert 20 * fog[of_zones][0] == pytest.approx(KEEPERS * known_by_all, rel=0.01)
+        assert 20 * fog[of_zones][0] == pytest.approx(line.KEEPERS * known_by_all, rel=0.01)
     knowers = [fifth["zone_knowers"] for fifth in result.hubs]
     assert len(knowers) == 5 and knowers == sorted(knowers)
 

@@ -18,6 +18,8 @@ from hivewise.routing.overlay import LEISURE_S, Overlay
 _MAX_BARS_ASKED: Final = 48
 _FINDS_A_TICK: Final = 16
 _RECHECK_S: Final = 300.0
+_PATIENCE_S: Final = 5.0
+"""A newcomer is dialled at leisure for this long. By then it serves, whatever its card said."""
 
 
 @dataclass(slots=True)
@@ -45,6 +47,8 @@ class Expert:
         self._random = host.random
         self._overlay, self._finder = overlay, finder
         self._zones: dict[int, _Zone] = {}
+        self._newcomers: dict[str, float] = {}
+        """When each keeper that has yet to be linked was first wanted."""
         self.keepers: set[str] = set()
         """The neighbours that hold offers of this node's."""
         self.delivered = False
@@ -97,6 +101,7 @@ class Expert:
         hubs, zones = overlay.present_hubs(), sorted(self._zones)
         linked = line.by_zone(zones, [(hub.card.span, hub) for hub in hubs if hub.card])
         heard = line.by_zone(zones, [(card.span, card) for card, _, _ in overlay.heard.values()])
+        self._newcomers = {n: at for n, at in self._newcomers.items() if n in overlay.heard}
         joined = bool(hubs) or overlay.card is not None
         due: dict[Neighbour, list[int]] = {}
         self.keepers, self.delivered, finds, wake_at = set(), True, 0, inf
@@ -143,8 +148,10 @@ class Expert:
 
     def _dial(self, keepers: Iterable[Card], covered: bool) -> None:
         """A newcomer that does not serve yet can wait, if some other keeper has the offers."""
+        now = self._agenda.now
         for card in keepers:
-            if covered and card.serves == line.NOTHING:
+            can_wait = covered and card.serves == line.NOTHING
+            if can_wait and now - self._newcomers.setdefault(card.name, now) < _PATIENCE_S:
                 self._overlay.dial_at_leisure(card)
             else:
                 self._overlay.dial(card.address, card.name)

@@ -47,7 +47,10 @@ class Hub:
         self._random = host.random
         self._overlay, self._keeper, self._load = overlay, keeper, load
         self._life = host.random.getrandbits(32)
-        self._target = self._claimed = self._served = NOWHERE
+        self._target = self._served = NOWHERE
+        """What it should serve, and what it says that it does."""
+        self._wanted = self._claimed = NOWHERE
+        """The same for what it holds offers for."""
         self._slice: Reach | None = None
         self._since = self._changed_at = self._calm_at = self._needed_at = self._recruit_at = -inf
         self._widened_at = self._uncrowded_at = -inf
@@ -57,7 +60,7 @@ class Hub:
 
     @property
     def steady(self) -> bool:
-        return self._view is not None and self._claimed == self._served == self._target
+        return self.serving and self._claimed == self._wanted
 
     @property
     def serving(self) -> bool:
@@ -100,10 +103,10 @@ class Hub:
             self._aim(self._slice or self._reach(card))
         if now - self._changed_at > SETTLE_S and not self._gathering():
             self._served = self._target
-        if self._claimed == self._target or len(overlay.fellows()) <= _CROWD:
+        if self._claimed == self._wanted or len(overlay.fellows()) <= _CROWD:
             self._uncrowded_at = now
         if now - self._changed_at > LINGER_S or now - self._uncrowded_at > SETTLE_S:
-            self._claimed = self._target
+            self._claimed = self._wanted
         self._declare(card)
         if overlay.card is not None and now >= self._recruit_at:
             self._recruit_at = now + 0.5
@@ -157,7 +160,9 @@ class Hub:
             if self._served != NOWHERE and target.width > self._target.width:
                 self._widened_at = self._agenda.now
             self._target, self._changed_at = target, self._agenda.now
-            self._claimed, self._served = self._claimed.union(target), self._served.within(target)
+            self._wanted = line.with_spare(target) if self._settings.kind == "fog" else target
+            self._claimed = self._claimed.union(self._wanted)
+            self._served = self._served.within(target)
 
     def _declare(self, card: Card) -> None:
         span = self._claimed.span(card.place, self._city)
@@ -202,7 +207,7 @@ class Hub:
         """A helper joins the keepers of a slice that it can carry, and displaces nobody."""
         if zone is None or zone not in self._keeper.zones:
             return
-        keepers = 1 + sum(hub.keeps(zone) for hub in self._overlay.present_hubs())
+        keepers = 1 + sum(line.holds(hub.serves, zone) for hub in self._overlay.present_cards())
         if keepers < _MAX_KEEPERS and (phone := self._pick_phone()) is not None:
             share = min(1.0, 1.5 * phone.capacity / (usage * card.capacity))
             width = max(int(min(self._target.width, line.WIDEST) * share), 2)

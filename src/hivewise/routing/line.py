@@ -11,6 +11,8 @@ T = TypeVar("T")
 KEEPERS: Final = 3
 WIDEST: Final = 3 * LINE // 10
 """A hub that keeps more of the line than this looks for volunteers."""
+_SHORT_LINE: Final = LINE // 16
+"""A hub that keeps more than this is one of a few dozen."""
 NEAR_LINKS: Final = 4
 NOTHING: Final[Span] = (0, 0)
 
@@ -96,6 +98,17 @@ def fair_reach(me: Card, hubs: list[Card]) -> Reach:
         return alone
     share = (WIDEST - mixed.width) / (alone.width - mixed.width)
     return Reach(*(int(m + (a - m) * share) for m, a in zip(mixed, alone, strict=True)))
+
+
+def with_spare(reach: Reach) -> Reach:
+    """What a fog box holds offers for. On a short line, zones get up to two spare keepers.
+
+    There a few deaths could take every keeper of half the city, and phones link to all hubs anyway.
+    """
+    spare = min(reach.width // KEEPERS, (LINE // 4 - reach.width) // 2)
+    if reach.width <= _SHORT_LINE or spare <= 0:
+        return reach
+    return Reach(reach.before + spare, reach.after + spare)
 
 
 def _gaps(place: int, others: Iterable[int]) -> list[int]:
