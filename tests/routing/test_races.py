@@ -277,7 +277,8 @@ def test_on_a_short_line_a_zone_outlives_the_three_hubs_that_serve_it(seed):
     story.phone("ann", {EIGHT: 0.8}, relay=False)
     story.phone("asker", relay=False)
     story.run(30)
-    assert len(doomed := servers(story, 7)) == 3
+    doomed = servers(story, 7)
+    assert len(doomed) == 3
     story.kill(*doomed)
     story.run(8)
     asked = story.ask("asker", EIGHT)

@@ -101,8 +101,7 @@ class Keeper:
         """Offers may have been missed: vouch for nothing until caught up again."""
         now = self._agenda.now
         self.zones = {zone: _Kept(inf, now + DOUBT_S) for zone in self.zones}
-        self._asked.clear()
-        self._changes_seen = -1
+        self._asked.clear()  # not asked again at once: this may repeat, and would count as a flood
 
     def unsure_zones(self) -> list[int]:
         return [zone for zone in self.zones if self._unsure_s(zone)]
