@@ -5,7 +5,7 @@ Real partitions and power cuts happen outside the lab, and take a machine's apps
 with its nodes. The checker must neither blame the network for that nor excuse too much.
 [The manual](../docs/machines.md) has the hardware and the current figures.
 
-**The same faults, three times.** Each run had about 2.15 million questions and 13 power cuts of a
+**The same faults, four times.** Each run had 2.15 to 2.19 million questions and 13 power cuts of a
 machine. None lost an acknowledged observation.
 
 | Nodes' commit | Change | Late replies | Missing labels | Good share |
@@ -13,13 +13,23 @@ machine. None lost an acknowledged observation.
 | `6f78d77` | | 30,517 | 1 | 86.28% |
 | `6f78d77` | A rejoining machine starts its apps before its nodes. | 1 | 1 | 87.48% |
 | `165e7e7` | Nothing is vouched for across a link that has just been reunited. | 1 | 4 | 89.95% |
+| `7c1a6f6` | Among much else: experts keep looking for fog keepers, a client that is kept waiting gives up sooner, and hubs pace handshakes. | 0 | 0 | 91.44% |
+
+The third run, to set beside the manual's figures for the fourth: 38% good in the worst 5 s, back
+above 98% 18 and 19 s after the heals, 927 of 1,625 restarts ready in time, the slowest in 11.5 s,
+18% needless labels, and a largest phone of 70 MiB. So the worst 5 s and the needless labels got
+worse, and the rest better. The runs had different virtual machines, and the founder's was 45% busy
+in the fourth against 74% in the third, so we cannot credit the code with these differences.
+
+**The power cuts do test `fsync`.** With SQLite's `synchronous` turned off in a copy of the code, one
+cut of all eight machines lost every one of 55,347 acknowledged observations, and `lab check` said so.
 
 **Late replies that were the lab's.** A rejoining machine gave its load generator 3 s to start,
 which was plenty for a dozen nodes on loopback. Behind 125 starting nodes it came up as much as 5.6 s
 after its first question was due. A longer lead would have left more questions out, and would still
 have been a guess. Started first, the generator is ready in about 1 s and asks while the nodes are
-still coming up, which is the harder test. The single late replies that remain missed by 1.6 and
-0.2 ms, on machines with no idle processor. They stay counted.
+still coming up, which is the harder test. The single late replies of the next two runs missed by
+1.6 and 0.2 ms, on machines with no idle processor. They stay counted.
 
 **A frozen machine.** Apps that woke from an 8 s freeze refused every overdue question, and a
 rehearsal counted 798 late replies. Excusing every reply near an outage would also hide real ones
@@ -35,8 +45,10 @@ The third run's four have another cause, which is not proven. The expert had res
 partition, and 17 s after the heal it still kept its own zone as a volunteer. Its new offer reached
 a keeper from its own side within 3 s, and had not reached one from the other side after 13 s. An
 expert that counts enough keepers does not look for more, which would explain it. Since `6ef5f3c` it
-looks until a full set of fog boxes is linked. No machines were available for a fourth run, so that
-change is unconfirmed.
+looks until a full set of fog boxes is linked. In the fourth run the same phone restarted inside the
+same partition and raised that offer at 89 s, and all 15 questions for the context from then until the
+next fault got the new answer. That agrees with the explanation without proving it: the five asked
+after the 10 s allowed all went through a keeper from the expert's own side.
 
 **The simulator cannot stand in.** We played the same world and timeline there, on city links with one
 seed. `448eb8f` broke no promise, but neither did `165e7e7`, so that confirms nothing. Both had a good
@@ -45,6 +57,16 @@ machines. The simulator charges no processor time, which is the likely differenc
 
 **Losing a machine at peak.** We first played 20,000 questions a second, and then saw that the lost
 machine took an eighth of the askers with it. The second world asks 23,000, so that 20,000 remain.
+Both ran on `6f78d77`, broke no promise and were back above 98% in 3 s. The first has seed 9002.
+
+| Questions a second, before and after | 20,000 and 17,500 | 23,000 and 20,100 |
+| --- | --- | --- |
+| Good share | 99.85% | 99.53% |
+| In the worst 5 s | 97.5% | 96.7% |
+| With contexts weighted equally | 99.82% | 99.27% |
+| Wait, p50 and p99 | 56 and 207 ms | 57 and 221 ms |
+| p99 in the 10 s after the loss | 352 ms | 368 ms |
+| Mean processor use of the busiest machine | 63% | 75% |
 
 **Wrong guesses.** We sized the machines for questions: six cores each were about 60% busy at 20,000
 a second. Half that rate with 3,000 synced writes a second filled them during restarts and heals. We
