@@ -28,7 +28,8 @@ class Plan(NamedTuple):
 def plans(seed: int) -> dict[str, Plan]:
     def city(scenario: str, devices: int, design: str = "hivewise") -> Case:
         fog = 4000 if devices == 100_000 else devices // 50
-        seconds = 300 if scenario == "storm" else 120  # bars are renewed about every 100 s
+        # Bars are renewed about every 100 s. The whole storm is too long for the largest city.
+        seconds = 300 if scenario == "storm" and devices < 100_000 else 120
         return Case(design, scenario, devices, fog, None, 20_000, seconds, seed, 0.0, 0)
 
     def slow(share: float, wake_ms: int) -> Plan:
@@ -39,7 +40,7 @@ def plans(seed: int) -> dict[str, Plan]:
     # A fifth of Marrowford. Joining takes longer than a bar lasts, so renewals are under way.
     largest = Case("hivewise", "rush-hour", 400_800, 800, 10_000, 4000, 60, seed, 0.0, 0)
     return {
-        "storm-100k": Plan(city("storm", 100_000), 24, 38),
+        "storm-100k": Plan(city("storm", 100_000), 32, 44),
         "stable-100k": Plan(city("rush-hour", 100_000), 20, 32),
         "storm-10k": Plan(city("storm", 10_000), 8, 12),
         "stable-10k": Plan(city("rush-hour", 10_000), 4, 6),

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Final
+from zlib import crc32
 
 import msgspec
 import numpy as np
@@ -77,7 +78,9 @@ class City:
         """Take on this shard's devices, and train their models."""
         apart = SEEDS if shard.count > 4 * SEEDS else 0  # every device joins through the seeds
         for rank, device in enumerate(self._in_order):
-            home = rank if rank < apart else apart + rank % (shard.count - apart)
+            # Not in turn: hubs join at a steady rate, so each shard's would all tick together.
+            turn = crc32(device.name.encode())
+            home = rank if rank < apart else apart + turn % (shard.count - apart)
             if home == shard.index:
                 self._runs_here[device.index] = True
             else:
