@@ -116,3 +116,26 @@ async def test_with_no_time_left_a_node_still_gives_its_own_answer(box):
         return reply.node
 
     assert await eventually(answered) == "box"
+
+
+async def test_a_packet_read_after_a_turn_was_held_up_is_handled_at_the_true_time(monkeypatch):
+    sock, seen, held_s = open_socket(("127.0.0.1", 0)), [], [0.0]
+    monkeypatch.setattr("hivewise.node.driver.clock", lambda: 100 + held_s[0])
+    driver = Driver(sock, Hooks())
+
+    def take(*_):
+        seen.append(driver.agenda.now)
+        held_s[0] += 2
+
+    driver.attach(None, driver.agenda, take)
+    with socket.socket(type=socket.SOCK_DGRAM) as peer:
+        for _ in range(2):
+            peer.sendto(b"x", sock.getsockname())
+    time.sleep(0.01)  # so that both have waited, and are read in one turn
+
+    async def both():
+        return len(seen) == 2
+
+    await eventually(both)
+    driver.close()
+    assert seen == [100, 102]

@@ -164,6 +164,7 @@ class Driver:
         try:
             for _ in range(BATCH):
                 data, notes, _, address = self._socket.recvmsg(MAX_PACKET + 1, 64)
+                self.agenda.now = clock()  # a turn can be held up, and a lease must not outlast it
                 seconds, microseconds = _TIMEVAL.unpack_from(notes[0][2])
                 self._arrived(data, address[:2], seconds + microseconds / 1e6)
                 if quiet and self._lag_s == 0:
