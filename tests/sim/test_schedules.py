@@ -27,6 +27,7 @@ RISING_FOUND_A_BUG = {
     (116, 4): "a standby's slow retry holds up the dial to it as a keeper",
     (250, 4): "a dial that is still being resent when the cut heals",
     (398, 4): "offers crawl over a link that loses most packets",
+    (2466, 1): "a keeper back from the small side passes on its sureness inside a second cut",
 }
 
 

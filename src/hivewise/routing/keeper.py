@@ -53,6 +53,7 @@ class Keeper:
         self._vanished: dict[str, float] = {}
         self._caught_up_until: dict[str, float] = {}
         self._cut_off = False
+        self._bypassed_at = inf
         self._awake_until = inf
         self._ask_again_at = -inf
         self._changes_seen = -1
@@ -115,10 +116,7 @@ class Keeper:
         if now > self._awake_until:
             self.start_over()
         self._awake_until = now + STALL_S
-        # Having lost most of its experts, a keeper is on the small side of a partition.
-        silent = sum(name in self.near.held for name in overlay.suspects)
-        alone = bool(overlay.seeds) and len(overlay.suspects) == len(overlay.neighbours)
-        self._cut_off = alone or len(self._vanished) + 2 * silent > len(self.near.held)
+        self._judge_side()
         if self.near.emptied and now >= self._ask_again_at:
             self._reopen()
         if self._changes_seen != overlay.changes or now >= self._ask_again_at:
@@ -170,6 +168,23 @@ class Keeper:
                     if self._city.zone_of.get(context >> 8) == handover.zone:
                         self.near.doubt(name, context, confidence, min(for_ms / 1000, 2 * BAR_S))
         kept.sure_at = min(kept.sure_at, self._agenda.now + handover.unsure_ms / 1000)
+
+    def _judge_side(self) -> None:
+        """Having lost most of its experts, a keeper is on the small side of a partition.
+
+        If it lost hubs too, those have taken offers meanwhile. Another cut may part it from them
+        before it hears, so the return of its experts is not enough to make it sure again.
+        """
+        overlay, now = self._overlay, self._agenda.now
+        silent = sum(name in self.near.held for name in overlay.suspects)
+        alone = bool(overlay.seeds) and len(overlay.suspects) == len(overlay.neighbours)
+        self._cut_off = alone or len(self._vanished) + 2 * silent > len(self.near.held)
+        if not self._cut_off:
+            if now - self._bypassed_at > STALL_S:
+                self.start_over()
+            self._bypassed_at = inf
+        elif overlay.lost:
+            self._bypassed_at = min(self._bypassed_at, now)
 
     def _floods(self, hub: Neighbour) -> bool:
         now = self._agenda.now
