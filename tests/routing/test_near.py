@@ -6,7 +6,7 @@ import pytest
 
 from hivewise.links.agenda import Agenda
 from hivewise.model.context import context_of, slot_of
-from hivewise.routing.near import BAR_S, DOUBT_S, EXPERTS, NearTable
+from hivewise.routing.near import BAR_S, DOUBT_S, EXPERTS, UNHEARD_S, NearTable
 
 ROAD = context_of(7, slot_of("weekday", 8, "clear"))
 ZONE_OF = {7: 70, 8: 80}
@@ -105,7 +105,7 @@ def test_a_zone_is_handed_over_whole_and_dropped_whole(near, agenda):
     agenda.now += 100
     claims = near.claims(ZONE_OF, [70])[70]
     assert list(claims.values()) == [[(ROAD, 500)]] * 2
-    assert dict(claims.keys()) == pytest.approx({"ann": DOUBT_S, "bob": DOUBT_S - 100}, abs=1)
+    assert dict(claims.keys()) == pytest.approx({"ann": UNHEARD_S, "bob": DOUBT_S - 100}, abs=1)
     near.drop(ZONE_OF, {70})
     assert near.held == {"ann": {ROAD + 256}} and not near.doubt_count
     assert near.nearest_known(ROAD) is None

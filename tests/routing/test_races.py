@@ -320,3 +320,23 @@ def test_newcomers_that_died_do_not_keep_an_expert_from_those_that_serve(seed):
     asked = [story.send(name, context) for name in newcomers[20:] for context in contexts[::2]]
     story.run(1)
     assert not any(one.node == "ann" and not one.degraded for one in asked)
+
+
+def test_a_new_keeper_allows_for_an_expert_that_is_cut_off_before_it_can_offer():
+    story = Story(Peer)
+    story.fog("old")
+    story.fog("new", start=False)
+    story.phone("ann", {EIGHT: 0.9}, relay=False)
+    story.phone("bob", {EIGHT: 0.4}, relay=False)
+    story.settle()
+    story.kill("old")
+    story.cut(["ann"], ["new"])
+    story.phone("host", seeds=["new", "bob"], relay=False)
+    story.start("new")
+    story.run_until(lambda: story.status("new").gauges["zones_kept"], within_s=10)
+    story.run(9)
+    story.partition("ann")
+    story.run(119)
+    assert story.ask("bob", EIGHT).degraded
+    story.run(6)
+    assert not story.ask("bob", EIGHT).degraded

@@ -14,7 +14,7 @@ from hivewise.model.context import Context
 from hivewise.routing.interface import NEW_NETWORK_S, Host, Reason
 from hivewise.routing.line import NOTHING, overlap
 from hivewise.routing.messages import Bars, CatchUp, Confidences, Handover, Offers, Reopen, Span
-from hivewise.routing.near import BAR_S, DOUBT_S, NearTable
+from hivewise.routing.near import BAR_S, DOUBT_S, UNHEARD_S, NearTable
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.overlay import Overlay
 
@@ -77,7 +77,7 @@ class Keeper:
         now, old = self._agenda.now, self.zones
         self._span, self._awake_until = span, min(self._awake_until, now + STALL_S)
         zones = self._city.zones_between(*span)
-        self.zones = {zone: old.get(zone) or _Kept(now, now + DOUBT_S) for zone in zones}
+        self.zones = {zone: old.get(zone) or _Kept(now, now + UNHEARD_S) for zone in zones}
         if dropped := old.keys() - self.zones.keys():
             self.near.drop(self._city.zone_of, dropped)
             for asked in self._asked.values():
@@ -101,7 +101,7 @@ class Keeper:
     def start_over(self) -> None:
         """Offers may have been missed: vouch for nothing until caught up again."""
         now = self._agenda.now
-        self.zones = {zone: _Kept(inf, now + DOUBT_S) for zone in self.zones}
+        self.zones = {zone: _Kept(inf, now + UNHEARD_S) for zone in self.zones}
         self._asked.clear()  # not asked again at once: this may repeat, and would count as a flood
 
     def unsure_zones(self) -> list[int]:
@@ -155,7 +155,7 @@ class Keeper:
             by_zone = self.near.claims(zone_of, zones)
         for zone, claims in by_zone.items():
             rows = [(name, 1000 * s, Confidences.of(held)) for (name, s), held in claims.items()]
-            unsure_s = DOUBT_S if self._cut_off or request.about else self._unsure_s(zone)
+            unsure_s = UNHEARD_S if self._cut_off or request.about else self._unsure_s(zone)
             neighbour.send(Handover(zone, int(1000 * unsure_s), rows))
 
     def on_handover(self, neighbour: Neighbour, handover: Handover) -> None:

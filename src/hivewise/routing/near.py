@@ -9,6 +9,8 @@ from hivewise.model.context import Context, slot_distance
 EXPERTS: Final = 4
 DOUBT_S: Final = 122.0
 """How long a vanished expert's confidence is remembered: silence may be a partition."""
+UNHEARD_S: Final = DOUBT_S + 10
+"""The same for one that has yet to offer here: it may vanish while it is still on its way."""
 BAR_S: Final = 120.0
 """How long a runner-up may believe a bar before it asks again."""
 BAR: Final = ""
@@ -106,7 +108,7 @@ class NearTable:
         for context, row in self.rows.items():
             if (claims := by_zone.get(zone_of[context >> 8])) is not None:
                 for confidence, name in row:
-                    claims.setdefault((name, int(DOUBT_S)), []).append((context, confidence))
+                    claims.setdefault((name, int(UNHEARD_S)), []).append((context, confidence))
         for context, doubts in self._doubts.items():
             if (claims := by_zone.get(zone_of[context >> 8])) is not None:
                 for name, (confidence, until) in doubts.items():
@@ -122,7 +124,7 @@ class NearTable:
             for context in self.held.get(name, ()):
                 confidence = next(value for value, whose in self.rows[context] if whose == name)
                 claims = by_zone.setdefault(zone_of[context >> 8], {})
-                claims.setdefault((name, int(DOUBT_S)), []).append((context, confidence))
+                claims.setdefault((name, int(UNHEARD_S)), []).append((context, confidence))
         return by_zone
 
     def doubted_names(self) -> list[str]:

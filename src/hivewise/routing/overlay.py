@@ -13,7 +13,7 @@ from hivewise.links.wire import DIAL_TIMEOUT_S, Address
 from hivewise.routing.interface import NEW_NETWORK_S, Host
 from hivewise.routing.line import NOTHING, overlap
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
-from hivewise.routing.near import DOUBT_S
+from hivewise.routing.near import UNHEARD_S
 from hivewise.routing.neighbour import ABSENT_S, Neighbour
 from hivewise.routing.reunions import DIALS_KEPT_S, Reunions
 
@@ -306,7 +306,7 @@ class Overlay:
         if network == self.network or age_s < own_age_s - NEW_NETWORK_S:
             return
         older = age_s > own_age_s + NEW_NETWORK_S
-        if older and own_age_s < DOUBT_S + NEW_NETWORK_S:
+        if older and own_age_s < UNHEARD_S + NEW_NETWORK_S:
             self._events.missed_offers()
         if older or network < self.network:
             self.network = network
