@@ -51,6 +51,7 @@ questions. The code that had passed the plain 2,000 missed labels in 2 of 1,200 
 | A keeper lost 60% of its packets for 14 s. Its expert resent one chunk of the stream a try, so three chunks took over 11 s. | While the peer is still heard, each try resends the whole window. |
 | A keeper came back from the small side of one cut while another still parted it from its fellows. Its experts returned, so it was sure again, and passed that on. | Having been on the small side, with hubs lost, it starts over. |
 | A new keeper with nobody to ask was sure after 122 s. An expert had been cut off 9 s into that wait, before it could offer. | The wait, and doubts that are handed on, last 10 s longer. |
+| A keeper woke from a pause and caught up, but kept an expert's old offer, since first-hand word outranked hearsay. | While it is unsure, higher hearsay becomes a doubt. |
 | Two idle phones were cut off together for 10 to 13 s, between two idle probes. A story found this, and no schedule did. | An idle phone probes one hub every 5.5 s, and all of them if that one is silent. |
 
 Other ways to close the first hole, rejected by argument:

@@ -28,6 +28,7 @@ RISING_FOUND_A_BUG = {
     (250, 4): "a dial that is still being resent when the cut heals",
     (398, 4): "offers crawl over a link that loses most packets",
     (2466, 1): "a keeper back from the small side passes on its sureness inside a second cut",
+    (3590, 1): "a keeper that wakes trusts its old entry over its fellow's newer one",
 }
 
 

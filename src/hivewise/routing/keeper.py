@@ -162,11 +162,13 @@ class Keeper:
         kept = self.zones.get(handover.zone)
         if kept is None or handover.zone not in self._asked.get(neighbour.name, ()):
             return
+        behind = self._unsure_s(handover.zone) > 0
         for name, for_ms, held in handover.claims:
+            for_s = min(for_ms / 1000, 2 * BAR_S)
             if name != self._name:
                 for context, confidence in held.pairs():
                     if self._city.zone_of.get(context >> 8) == handover.zone:
-                        self.near.doubt(name, context, confidence, min(for_ms / 1000, 2 * BAR_S))
+                        self.near.doubt(name, context, confidence, for_s, behind)
         kept.sure_at = min(kept.sure_at, self._agenda.now + handover.unsure_ms / 1000)
 
     def _judge_side(self) -> None:

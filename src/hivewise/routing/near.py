@@ -60,6 +60,9 @@ class NearTable:
         if (promised, name) in self.rows.get(context, ()):
             self.offer(name, context, delivered)
 
+    def _offer_of(self, name: str, context: Context) -> int:
+        return next((value for value, whose in self.rows.get(context, ()) if whose == name), 0)
+
     def bar(self, context: Context) -> int:
         row = self.rows.get(context, ())
         return row[-1][0] if len(row) >= EXPERTS else 0
@@ -70,9 +73,12 @@ class NearTable:
             if not cleanly:
                 self.doubt(name, context, confidence, DOUBT_S)
 
-    def doubt(self, name: str, context: Context, confidence: int, for_s: float) -> None:
-        if context in self.held.get(name, ()):
-            return  # first-hand word outranks hearsay
+    def doubt(
+        self, name: str, context: Context, confidence: int, for_s: float, behind: bool = False
+    ) -> None:
+        """First-hand word outranks hearsay, unless this table is `behind` and missed a rise."""
+        if (known := self._offer_of(name, context)) and not (behind and confidence > known):
+            return
         doubts = self._doubts.setdefault(context, {})
         if len(doubts) >= _MAX_DOUBTS and name not in doubts:
             name = BAR  # which no offer can clear, so nothing is forgotten early
@@ -122,7 +128,7 @@ class NearTable:
         by_zone: dict[int, Claims] = {}
         for name in names:
             for context in self.held.get(name, ()):
-                confidence = next(value for value, whose in self.rows[context] if whose == name)
+                confidence = self._offer_of(name, context)
                 claims = by_zone.setdefault(zone_of[context >> 8], {})
                 claims.setdefault((name, int(UNHEARD_S)), []).append((context, confidence))
         return by_zone
