@@ -66,5 +66,10 @@ an easier city than the smaller ones, so the benchmark asks for all of it.
   taken off since: 922, 1,987 and 4,002 KiB.
 - We ran too much at once. The `storm` of 100,000 devices played to its end, but the rival's 39 GiB
   beside it left no memory for the checker, and the run was lost unscored.
+- We did it again. The run of 400,800 devices played to its end beside that storm's second try, and was
+  stopped for lack of memory as it wrote its records.
+- That second try slowed from 7 s to 21 s a virtual second, with its shards at 30% of a core. Fog boxes
+  join at a steady rate and were dealt to shards in turn, so each shard's boxes all ticked in the same
+  few milliseconds. Dealt by a hash of their names, a shorter and so fiercer storm took 4 to 9 s.
 - A large network never counted as settled, since some probe is always on its way. Probes no longer
   count as work.
