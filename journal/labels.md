@@ -62,6 +62,11 @@ Other ways to close the first hole, rejected by argument:
 | A keeper that has lost a hub is wary of all new links | Among 4,000 boxes, nearly every keeper has lost one lately. |
 | A node that hears of a reunion becomes wary as a whole, and says so | Relayed `Find`s would carry one paused box's return across the city. |
 
+Starting over has a price. In a world of 27 phones with overlapping cuts, every keeper had been on a
+small side, so none was left to catch up from. Needless labels on five simulated seeds rose from 21-24%
+to 25-85%. We kept it, since a needless label breaks no promise. A keeper could instead be sure again
+once every hub and expert that it lost is back; that is not built.
+
 ## Spare keepers
 
 A zone that loses all three keepers is labelled for two minutes. When 12 of 20 boxes die, that is 19%
@@ -78,6 +83,10 @@ simulated with 300 devices and 20 boxes; the middle row has eight.
 The last was chosen, with its cap lowered from 30% of the line to 25% to keep tables clear of half the
 city. It applies only on short lines. Among thousands of boxes the share lost hardly varies, and each
 spare keeper would cost every expert a link.
+
+On 1,000 real processes, `blackout` with seed 9102 was then run three times each, alternating with
+0.1.0. Needless labels fell from 14/28/23% to 7.6/7.6/7.2%. The good share did not move: 94.9/94.1/95.9%
+against 95.5/95.2/94.0%.
 
 ## Wrong guesses
 
