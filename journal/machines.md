@@ -5,7 +5,7 @@ Real partitions and power cuts happen outside the lab, and take a machine's apps
 with its nodes. The checker must neither blame the network for that nor excuse too much.
 [The manual](../docs/machines.md) has the hardware and the current figures.
 
-**The same faults, five times.** Each run had 2.14 to 2.19 million questions and 13 power cuts of a
+**The same faults, seven times.** Each run had 2.14 to 2.19 million questions and 13 power cuts of a
 machine. None lost an acknowledged observation.
 
 | Nodes' commit | Change | Late replies | Missing labels | Good share |
@@ -15,41 +15,67 @@ machine. None lost an acknowledged observation.
 | `165e7e7` | Nothing is vouched for across a link that has just been reunited. | 1 | 4 | 89.95% |
 | `7c1a6f6` | Among much else: experts keep looking for fog keepers, a client that is kept waiting gives up sooner, and hubs pace handshakes. | 0 | 0 | 91.44% |
 | `ee3803a` | Spare keepers on a short line, a keeper starts over after the small side of a cut, and newcomers are dialled within 5 s. | 0 | 0 | 72.34% |
+| `4de1ef7` | A new keeper waits longer before it is sure, and believes a fellow's newer word. | 0 | 0 | 81.18% |
+| `4de1ef7`, altered | No spare keepers: `with_spare` returns its argument. | 0 | 0 | 87.68% |
 
-The third and fourth runs, to set beside the manual's figures for the fifth:
+The sixth run is the manual's. The seventh followed it on the same virtual machines, from empty disks.
 
-| | Third, `165e7e7` | Fourth, `7c1a6f6` |
-| --- | --- | --- |
-| Good share in the worst 5 s | 38% | 29% |
-| Back above 98% after the two heals | 18 and 19 s | 11 and 17 s |
-| Ready in time, of 1,625 restarts | 927 | 1,159 |
-| Slowest restart | 11.5 s | 9.5 s |
-| Good answers with a needless label | 18% | 20% |
-| Largest phone | 70 MiB | 41 MiB |
+| | Third | Fourth | Fifth | Sixth | Seventh |
+| --- | --- | --- | --- | --- | --- |
+| Good share in the worst 5 s | 38% | 29% | 0% | 4.6% | 0% |
+| Back above 98% after the two heals | 18 and 19 s | 11 and 17 s | 106 and 36 s | 106 and 36 s | 18 and 21 s |
+| Ready in time, of 1,625 restarts | 927 | 1,159 | 603 | 867 | 1,063 |
+| Slowest restart | 11.5 s | 9.5 s | 18.0 s | 15.5 s | 10.0 s |
+| Good answers with a needless label | 18% | 20% | 15% | 17% | 17% |
+| Largest phone | 70 MiB | 41 MiB | 36 MiB | 50 MiB | 20 MiB |
+
+The worst 5 s of the last three hold the few questions asked as all eight machines restarted. From 80
+to 85 s, under full load, their good shares were 8, 19 and 33%, and the fourth's was 34%.
 
 The fourth asked 2,185,255 questions, waited at most 395 ms and kept all 673,599 acknowledged
 observations. Of its 172,182 misses, 57% followed the two heals, and half were the client's own `busy`.
 Its one-way cut stayed near 85% good with no machine over 91% busy, so that loss is not for want of
-processors. Every run had different virtual machines. The founder's was 45% busy in the fourth against
-74% in the third, so we cannot credit the code with the differences.
+processors. The founder's machine was 45% busy in the fourth against 74% in the third, so we cannot
+credit the code with the differences.
 
-**Why the fifth run served so much worse is not settled.** Its machines were slower. Before the first
-fault, under the same questions, programs that had not changed also took more processor time:
+**Slower machines, or spare keepers?** The fifth run served far worse than the fourth, and both had
+changed. We ran the sixth and seventh on one set of machines to hold speed still, and that failed:
+the same machine took 34 ms over a Python loop before one run and 78 ms before the other. Our best
+measure of speed is what the unchanged programs cost before the first fault, under the same questions.
 
-| Cores in use on a machine, 5 to 18 s | Fourth | Fifth | Rise |
+| | Fourth | Seventh | Sixth | Fifth |
+| --- | --- | --- | --- | --- |
+| Spare keepers | No | No | Yes | Yes |
+| Cores a machine for tunnels, system, apps and lab, 5 to 18 s | 1.26 | 1.33 | 1.46 | 1.56 |
+| Cores a machine for nodes, 5 to 18 s | 1.95 | 2.14 | 2.38 | 2.61 |
+| Nodes' cores for each of the others' | 1.55 | 1.60 | 1.62 | 1.67 |
+| Fog boxes' cores, 80 to 90 s, on a machine that had been cut off | 1.46 | 1.69 | 1.93 | 1.85 |
+| Largest table, of the known contexts | 28% | 28% | 34% | 38% |
+| Bytes a second sent by a hub | 15,037 | 11,937 | 17,089 | 16,125 |
+| Good share | 91.44% | 87.68% | 81.18% | 72.34% |
+
+With no fault, spares cost next to nothing: from the seventh run to the sixth, nodes took 11% more
+and the unchanged programs 10% more. The good share falls in the order of speed, also within each
+pair that agrees on spares, and the line through the two runs without spares extends to 81% at the sixth's
+speed. So speed alone could explain the gap of 6.5 points, and is probably the main cause. It is not
+proven. Both runs with spares happen to be the slower ones, there is one run of each, and spares do
+give hubs more to hold and send. Several alternating runs, or machines whose cores are not shared,
+would settle it.
+
+**Privacy findings that were the clocks'.** `lab check` reported privacy broken once in the sixth run
+and twice in the seventh. Each time a fog box passed on a confidence just before a phone on another
+machine published that very figure, the context's first. All three fog records came from one machine.
+The separate ping showed its clock to be behind: pings reached it as much as 43 ms before they were sent.
+
+| Run | Passed on | Published | The fog box's clock was behind by |
 | --- | --- | --- | --- |
-| Tunnels | 0.27 | 0.33 | 21% |
-| Rest of the system | 0.55 | 0.68 | 25% |
-| Apps and lab | 0.46 | 0.59 | 27% |
-| Phones | 1.66 | 2.22 | 34% |
-| Fog boxes | 0.29 | 0.39 | 36% |
+| Sixth | `fog-14`, 21.403 s | `phone-203`, 21.411 s | 55 ms |
+| Seventh | `fog-6`, 57.600 s | `phone-675`, 57.607 s | 63 ms |
+| Seventh | `fog-6`, 218.576 s | `phone-327`, 218.578 s | 50 ms |
 
-That left 1.8 of 6 cores spare where there had been 2.8, and heals and restarts had already filled
-machines in the fourth run. We take this to be the main cause. But the nodes' use rose more than the
-rest, and spare keepers mean more offers to deliver after a heal: the largest table held 38% of the
-known contexts, up from 28%. Only running both commits on the same machines would separate the two, and
-we have not done that. A short Python loop timed before each run did not show the difference: 31 to
-77 ms, then 37 to 78 ms.
+So each was passed on about 50 ms after it was published. We left the verdicts as they are. The fourth
+and fifth runs' clocks were up to 28 ms apart too, and we had not looked. The lab neither measures the
+difference nor allows for it.
 
 **The power cuts do test `fsync`.** With SQLite's `synchronous` turned off in a copy of the code, one
 cut of all eight machines lost every one of 55,347 acknowledged observations, and `lab check` said so.
