@@ -83,3 +83,34 @@ No timer fires in a process that does not run, so a bare assertion on real proce
 machine. The client's timer is tested on a loop with a virtual clock and planted stalls. The replay
 tests fail on a late reply unless their load generator was itself held up for over 15 ms. In four runs
 on two busy cores it was held up for at most 8 ms, and no reply was late.
+
+## Earlier audits
+
+These had `--devices 1000 --rate 10000`. The slower machine also has 32 cores, and there the two
+commits took turns.
+
+| Machine | Commit | Seed | Good share | Late replies |
+| --- | --- | --- | --- | --- |
+| The EPYC, with 5 to 10 cores taken | 5dec7e1 and the wider margins | 41 | 92.6% | 17 by the client, up to 21 ms late; 3 over HTTP, up to 112 ms |
+| The EPYC, with 4 to 8 cores taken | The same | 42 | 93.8% | 5 over HTTP, 12 to 221 ms late |
+| A slower one, three runs | 5f2e167 | 42 | 91.8, 84.3, 87.1% | 13, 28, 48 |
+| A slower one, three runs | 7c1a6f6 | 42 | 85.7, 86.5, 87.0% | 32, 20, 21 |
+
+In the first two, every other check held. Four of the six on the slower machine had one restart that
+was ready only after 5.7 to 5.9 s. One run of 5f2e167 had one answer older than its `age_ms` said. A
+likely cause has since been fixed in the driver, but is not confirmed.
+
+The runs at 4de1ef7 had no late reply, but they also had the EPYC to themselves. So they cannot tell
+better code from a quieter machine.
+
+| Small runs, on earlier code | Questions | Good share | Outcome |
+| --- | --- | --- | --- |
+| `bench.audit`, on 3 cores | 42,000 | 99.4% | Every check held. |
+| Seed 1, on a copy with six planted bugs | 42,000 | 99.2% | All were found: no labels, long leases, a late timer, counted versions, a lost row, ignored private areas. |
+| `bench.audit.score` on the small `blackout`, seed 11 | 36,000 | 99.0% | No promise broke, and every count equalled the checker's. |
+| The same on the awkward world | 7,500 | 96.8% | The same. |
+| Both, with labels stripped and replies dropped, delayed and looped | 43,500 | | Both scorers found 1,288 missing labels, 197 missing or late replies and 103 loops. |
+
+The awkward world's needless labels rose with ee3803a, which starts a keeper over when it returns from
+the small side of a cut. Simulated with seeds 1 to 5, its parent gave 24, 21, 24, 24 and 23%, and it
+gave 54, 25, 80, 85 and 46%. Good share moved by at most 0.2 points, and no label was missing.
