@@ -35,7 +35,8 @@ class Layout:
         """The smallest moves from the first guess that put each midpoint between its two ends."""
         roads = self._roads
         cells = np.tile(np.arange(len(roads)), 2), np.append(roads.tail, roads.head)
-        halves = csr_array((np.full(2 * len(roads), 0.5), cells))
+        weights: Floats = np.full(2 * len(roads), 0.5)
+        halves = csr_array((weights, cells))
         error = roads.xy - halves @ roads.junction_xy
         moves = np.stack([lsqr(halves, axis, damp=0.2)[0] for axis in error.T], axis=1)
         return np.asarray(roads.junction_xy + moves)
