@@ -37,12 +37,12 @@ class Finder:
         done = self.waiting.get(found.id)
         if done is not None:
             self.waiting.discard(found.id)
-            found.wary_ms = max(found.wary_ms, self._overlay.reunions.wary_ms([neighbour]))
+            found.wary_ms = self._overlay.reunions.across(neighbour, found.wary_ms)
             self._overlay.hear(found.keepers, neighbour, found.wary_ms)
             done(found)
 
     def _pass_back(self, neighbour: Neighbour, found: Found) -> None:
-        found.wary_ms = max(found.wary_ms, self._overlay.reunions.wary_ms([neighbour]))
+        found.wary_ms = self._overlay.reunions.across(neighbour, found.wary_ms)
         neighbour.cast(found)
 
     def _pass_on(self, find: Find, done: Callable[[Found], object], came: tuple[str, ...]) -> None:

@@ -49,14 +49,19 @@ class Hub:
         self._life = host.random.getrandbits(32)
         self._target = self._served = NOWHERE
         """What it should serve, and what it says that it does."""
-        self._wanted = self._claimed = NOWHERE
-        """The same for what it holds offers for."""
+        self._claimed = NOWHERE
+        """What it says that it holds offers for."""
         self._slice: Reach | None = None
         self._since = self._changed_at = self._calm_at = self._needed_at = self._recruit_at = -inf
         self._widened_at = self._uncrowded_at = -inf
         self._met_fog = False
         self._view: tuple[int, int] | None = None
         self._given: list[tuple[int, float]] = []
+
+    @property
+    def _wanted(self) -> Reach:
+        """What it should hold offers for."""
+        return line.with_spare(self._target) if self._settings.kind == "fog" else self._target
 
     @property
     def steady(self) -> bool:
@@ -160,7 +165,6 @@ class Hub:
             if self._served != NOWHERE and target.width > self._target.width:
                 self._widened_at = self._agenda.now
             self._target, self._changed_at = target, self._agenda.now
-            self._wanted = line.with_spare(target) if self._settings.kind == "fog" else target
             self._claimed = self._claimed.union(self._wanted)
             self._served = self._served.within(target)
 

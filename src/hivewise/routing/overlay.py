@@ -181,13 +181,12 @@ class Overlay:
     def tell(self, cards: list[Card], *neighbours: Neighbour) -> None:
         wary_ms = self.wary_ms(cards)
         for neighbour in neighbours:
-            neighbour.send(Cards(cards, max(wary_ms, self.reunions.wary_ms([neighbour]))))
+            neighbour.send(Cards(cards, self.reunions.across(neighbour, wary_ms)))
 
     def wary_ms(self, cards: Iterable[Card]) -> int:
         return self.reunions.wary_ms(self.hubs.get(card.name) for card in cards)
 
     def hear(self, cards: Iterable[Card], source: Neighbour, wary_ms: int) -> None:
-        wary_ms = max(wary_ms, self.reunions.wary_ms([source]))
         for card in cards:
             if card.retiring:
                 self.heard.pop(card.name, None)
@@ -249,7 +248,7 @@ class Overlay:
             self._events.wake()
 
     def on_cards(self, neighbour: Neighbour, message: Cards) -> None:
-        self.hear(message.cards, neighbour, message.wary_ms)
+        self.hear(message.cards, neighbour, self.reunions.across(neighbour, message.wary_ms))
 
     def on_gone(self, _: Neighbour, gone: Gone) -> None:
         hub = self.hubs.get(gone.name)

@@ -67,6 +67,10 @@ class Reunions:
         now = self._agenda.now
         return int(1000 * (max([now, *(link.wary_until for link in links if link)]) - now))
 
+    def across(self, link: Neighbour, wary_ms: int) -> int:
+        """The wariness of news once it has crossed this link too."""
+        return max(wary_ms, self.wary_ms([link]))
+
     def forget_stale(self) -> None:
         now = self._agenda.now
         self._apart = {name: at for name, at in self._apart.items() if now - at < _APART_KEPT_S}
