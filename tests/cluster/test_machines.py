@@ -91,6 +91,12 @@ def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     assert broken_promises(report) == {}
     assert report["good_share"] > 0.5
 
+    # These machines share a clock, so what the queries show must allow for no difference.
+    assert {
+        r["device"]: int(r["machine"]) for r in rows(run / "machines.csv")
+    } == planned.machine_of
+    assert 0 <= report["clocks"]["apart_ms"] <= report["clocks"]["error_ms"]
+
     first, last = planned.devices_of(0), planned.devices_of(2)
     came_back, gone, asleep = report["run"]["outages"]
     assert (came_back["devices"], gone["devices"]) == (first, last)

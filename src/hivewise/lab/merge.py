@@ -55,15 +55,23 @@ def merge(run: Path, zero_s: float, tapes: Mapping[str, Tapes] | None = None) ->
     if tapes is None:
         nodes = sorted(parts.glob("nodes/*"))
         tapes = {bytes.fromhex(node.name).decode(): _read_tapes(node) for node in nodes}
-    out, loads = _Output(run), []
+    machine_of = _read_machines(parts)
+    out, loads, placed = _Output(run), [], []
     for batch in _batches(tapes):
         visits = _decode({d: t.visits for d, t in batch.items()}, _VISIT, zero_s)
         out.add("visits.csv", visits.select("id", "device"))
         loads.append(_load(visits))
+        if machine_of:
+            machine = pl.col("device").replace_strict(machine_of, default=None)
+            placed.append(visits.select("id", "at_s", "mark", machine=machine))
         statements = _decode({d: t.statements for d, t in batch.items()}, _STATEMENT, zero_s)
         _write_statements(out, statements)
         _write_notes(out, batch, zero_s)
     out.add("load.csv", pl.concat(loads).sort("second", "device"))
+    if machine_of:
+        machines = {"device": list(machine_of), "machine": list(machine_of.values())}
+        out.add("machines.csv", pl.DataFrame(machines))
+        out.add("transits.csv", _transits(pl.concat(placed)))
     _write_replies(run, sorted(parts.glob("replies-*.csv")))
     if parts.exists():
         shutil.rmtree(parts)
@@ -94,6 +102,13 @@ def _read_tapes(node: Path) -> Tapes:
     return tapes
 
 
+def _read_machines(parts: Path) -> dict[str, int]:
+    """Empty for a run on one machine. A power cut may have emptied a file."""
+    files = sorted(parts.glob(f"nodes/*/{records.MACHINE_FILE}"))
+    texts = {bytes.fromhex(file.parent.name).decode(): file.read_text() for file in files}
+    return {device: int(text) for device, text in texts.items() if text.isdecimal()}
+
+
 def _decode(
     tapes: Mapping[str, bytearray], layout: np.dtype[np.void], zero_s: float
 ) -> pl.DataFrame:
@@ -111,6 +126,21 @@ def _load(visits: pl.DataFrame) -> pl.DataFrame:
         visits.filter(mark != records.OWN)
         .group_by("device", second=pl.col("at_s").floor().cast(pl.Int64))
         .agg(served=(mark == records.SERVED).sum(), busy=(mark == records.BUSY).sum())
+    )
+
+
+def _transits(visits: pl.DataFrame) -> pl.DataFrame:
+    """The least time that a query seemed to take from its asker's machine to each other one."""
+    is_own = pl.col("mark") == records.OWN
+    asked = visits.filter(is_own).select("id", asked_s="at_s", sender="machine")
+    return (
+        visits.filter(~is_own)
+        .select("id", "at_s", receiver="machine")
+        .join(asked.unique("id", keep="none"), on="id")
+        .filter(pl.col("sender") != pl.col("receiver"))
+        .group_by(pl.col("asked_s").floor().cast(pl.Int64).alias("second"), "sender", "receiver")
+        .agg(least_s=(pl.col("at_s") - pl.col("asked_s")).min().round(6))
+        .sort("second", "sender", "receiver")
     )
 
 

@@ -23,6 +23,8 @@ from hivewise.routing.interface import Answer, Observer, Outcome, Status
 FORMAT: Final = 1
 PARTS: Final = "parts"
 """The folder, inside a run, of the records that are not yet merged."""
+MACHINE_FILE: Final = "machine"
+"""Beside a node's records in a run over several machines: whose clock they are on."""
 
 VISIT: Final = Struct("<qdB")
 """Query id, time, and one of the three marks below. The unwritten end of a tape has mark 0."""
@@ -142,6 +144,19 @@ def _appender(path: Path) -> Write:
     return append
 
 
+def _node_folder(run: Path, device: str) -> Path:
+    return run / PARTS / "nodes" / device.encode().hex()  # a name need not be a safe file name
+
+
+def record_machine(run: Path, devices: Iterable[str], machine: int) -> None:
+    for device in devices:
+        folder = _node_folder(run, device)
+        folder.mkdir(parents=True, exist_ok=True)
+        draft = folder / f"{MACHINE_FILE}.new"
+        draft.write_text(str(machine))
+        draft.replace(folder / MACHINE_FILE)
+
+
 class Recorder(Observer):
     """One node's records, from one start to the next. `merge` moves them to the world's clock."""
 
@@ -158,8 +173,7 @@ class Recorder(Observer):
         cls, run: Path, device: str, clock: Callable[[], float] = time.monotonic
     ) -> "Recorder":
         """For a real process. Whatever it has recorded survives SIGKILL."""
-        name = device.encode().hex()  # a device's name need not be a safe file name
-        folder = run / PARTS / "nodes" / name / f"{time.time_ns()}-{os.getpid()}"
+        folder = _node_folder(run, device) / f"{time.time_ns()}-{os.getpid()}"
         folder.mkdir(parents=True)
         visits, statements, notes = (folder / name for name in Tapes._fields)
         statements.touch()

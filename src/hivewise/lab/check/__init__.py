@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from hivewise.lab.check import durability, knowledge, network, one_reply, privacy, quality
+from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.lookup import Section
 from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.observed import Observed
@@ -28,18 +29,19 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
     offers = Offers(run)
     observed, scores = Observed(run, offers), Scores(run, offers)
     journeys, service = Journeys(run, scores), Service(run, scores)
-    overlay = network.Overlay(run, offers)
+    overlay, clocks = network.Overlay(run, offers), Clocks(run)
 
     quality_findings, quality_measures = quality.check(run, offers, scores)
     promises = {
         "one_reply": one_reply.check(run, offers, scores),
         "loops": journeys.check(),
-        "privacy": privacy.check(run, offers, observed),
+        "privacy": privacy.check(run, offers, observed, clocks),
         "durability": durability.check(run, observed),
         "quality": quality_findings,
     }
     offering, late_offers = durability.offer_delays(run, offers, observed)
     starting, late_starts = durability.start_delays(run)
+    skew, clocks_apart = clocks.report()
     load, shape = network.load(run, journeys), overlay.shape(journeys)
     report = {
         "violations": {
@@ -55,6 +57,7 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
             "late_offer": late_offers,
             "late_ready": late_starts,
             "unrecorded_visit": journeys.unrecorded(),
+            "clocks_apart": clocks_apart,
         },
         "offering": offering,
         "starting": starting,
@@ -67,6 +70,7 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
         "tables": overlay.tables(),
         "traffic": overlay.traffic(),
         "memory": network.memory(run),
+        "clocks": skew,
         "events": service.recoveries(),
         "per_second": service.per_second(),
         "unchecked": run.unchecked,

@@ -7,6 +7,7 @@ message is then held to saying nothing but what was published.
 import numpy as np
 import polars as pl
 
+from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.findings import Finding, Findings, found, listed
 from hivewise.lab.check.lookup import Bools, History, continues
 from hivewise.lab.check.observed import ENOUGH, Observed
@@ -15,7 +16,7 @@ from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
 
 
-def check(run: Run, offers: Offers, observed: Observed) -> Findings:
+def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findings:
     rows = _distinct_versions(offers)
     held = observed.at_most(offers.holding[rows], offers.at_s[rows])
     if len(rows) and np.isnan(offers.count).all():
@@ -32,7 +33,7 @@ def check(run: Run, offers: Offers, observed: Observed) -> Findings:
         opaque = run.read("opaque.csv", {"device": str, "message": str}).rows()
         findings |= {
             "unpublished_answer": _unpublished_answers(run, offers),
-            "unpublished_confidence": _unpublished_confidences(run, offers),
+            "unpublished_confidence": _unpublished_confidences(run, offers, clocks),
             "opaque_message": listed([f"{device} sent a {kind}" for device, kind in opaque]),
         }
     return findings
@@ -68,7 +69,10 @@ def _small_steps(holdings: Ints, held: Ints, declared: Floats) -> Bools:
 
 
 def _unpublished_answers(run: Run, offers: Offers) -> Finding:
-    """An answer names no context, so it is looked for by its figures."""
+    """An answer names no context, so it is looked for by its figures.
+
+    It is recorded only by the device that it names, so both times are on one clock.
+    """
     file, figures = "sent_answers.csv", {**offers.figures, "count": offers.count}
     sent = run.read(file, {"at_s": float, "device": str, **dict.fromkeys(figures, float)})
     published = pl.DataFrame({"device": offers.device, "published_s": offers.at_s, **figures})
@@ -82,8 +86,11 @@ def _unpublished_answers(run: Run, offers: Offers) -> Finding:
     return found(unbacked, lambda row: "{1} at {0:.3f} s, said {3} s".format(*sent.row(row)))
 
 
-def _unpublished_confidences(run: Run, offers: Offers) -> Finding:
-    """A device's own must be one that it published. Any other must be of a published context."""
+def _unpublished_confidences(run: Run, offers: Offers, clocks: Clocks) -> Finding:
+    """A device's own must be one that it published. Any other must be of a published context.
+
+    The publisher may be on another machine, so a relay's time is read on that machine's clock.
+    """
     sent = read_statements(run, "sent_confidences.csv", {"own": str})
     at_s, devices, contexts, holdings, confidence = (
         sent[name].to_numpy() for name in ("at_s", "device", "context", "holding", "confidence")
@@ -97,9 +104,14 @@ def _unpublished_confidences(run: Run, offers: Offers) -> Finding:
             _graded(holdings, confidence),
         ),
         (is_own & ~(confidence > 0), offers.holding, holdings),
-        (~is_own, offers.context, contexts),
     ):
         backing[rows] = History(offered, offers.at_s).count(said[rows], at_s[rows])
+    for machine in clocks.machines:
+        there = clocks.machine_of[offers.device] == machine
+        relayed = ~is_own & (backing == 0)
+        sent_s = clocks.read_on(machine, devices[relayed], at_s[relayed])
+        published = History(offers.context[there], offers.at_s[there])
+        backing[relayed] = published.count(contexts[relayed], sent_s)
 
     def describe(row: int) -> str:
         return f"{run.describe(devices[row], contexts[row], at_s[row])}, said {confidence[row]}"

@@ -39,6 +39,7 @@ _MEASURES: Final = {
     " {traffic[hub_bytes_per_s]:,.0f} by a hub",
     "Phone memory": "median {memory[phone_median_mib]:.1f} MiB,"
     " highest {memory[phone_max_mib]:.1f} MiB",
+    "Clocks": "up to {clocks[apart_ms]:.0f} ms apart, give or take {clocks[error_ms]:.0f} ms",
 }
 _EVENT: Final = (
     "  {at_s:7.1f} s  {action:<9} {devices:>5,} devices ({fog} fog): recovered in {recovery_s} s;"

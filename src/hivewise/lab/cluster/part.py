@@ -1,4 +1,4 @@
-"""One machine's part of a run over several. The machines share a plan and a clock, nothing else.
+"""One machine's part of a run over several. The machines share only a plan and a start time.
 
 Each start of a part is a *life*, with a folder of records to itself. A life that is cut short
 leaves its last pulse behind, which tells `gather` when the machine was lost.
@@ -19,6 +19,7 @@ from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.lab.cluster.plan import read_plan
 from hivewise.lab.cluster.replay import play
 from hivewise.lab.cluster.site import Site
+from hivewise.lab.records import record_machine
 from hivewise.node import folder
 
 PULSE_FILE: Final = "pulse.json"
@@ -83,6 +84,7 @@ class Part(Cluster):
         return Site(self.world, map, self._plan.addresses(), here, self._disks)
 
     async def _bring_up(self) -> None:
+        record_machine(self.out, self._names, self._machine)
         self._new_disks = not self._label.exists()
         if self._new_disks:
             shutil.copytree(self._plan_dir / "authority", self.site.authority)
