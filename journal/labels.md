@@ -53,6 +53,11 @@ questions. The code that had passed the plain 2,000 missed labels in 2 of 1,200 
 | A new keeper with nobody to ask was sure after 122 s. An expert had been cut off 9 s into that wait, before it could offer. | The wait, and doubts that are handed on, last 10 s longer. |
 | A keeper woke from a pause and caught up, but kept an expert's old offer, since first-hand word outranked hearsay. | While it is unsure, higher hearsay becomes a doubt. |
 | Two idle phones were cut off together for 10 to 13 s, between two idle probes. A story found this, and no schedule did. | An idle phone probes one hub every 5.5 s, and all of them if that one is silent. |
+| A keeper restarted on the asker's side of a cut, and at the heal caught up from a sure keeper on the other. Its own link to the asker crossed no cut, so it vouched at once. Seed 20124 at four times the size. | Sureness that crosses a wary link waits until the wariness ends. Needless labels rose by 0.2 to 0.4 points in `blackout`, and by 0 to 3 in the world of 27 phones below. |
+
+Seed 1084 at four times the size missed labels at `4d6f703`, and passed at `ee3803a`.
+Traced, it is the fifth hole: `f1` came back from 34 s on a small side while a second cut hid its
+fellows, was sure again, and passed that on to new keepers.
 
 Other ways to close the first hole, rejected by argument:
 
@@ -62,10 +67,47 @@ Other ways to close the first hole, rejected by argument:
 | A keeper that has lost a hub is wary of all new links | Among 4,000 boxes, nearly every keeper has lost one lately. |
 | A node that hears of a reunion becomes wary as a whole, and says so | Relayed `Find`s would carry one paused box's return across the city. |
 
+## Being sure sooner after overlapping cuts
+
 Starting over has a price. In a world of 27 phones with overlapping cuts, every keeper had been on a
 small side, so none was left to catch up from. Needless labels on five simulated seeds rose from 21-24%
-to 25-85%. We kept it, since a needless label breaks no promise. A keeper could instead be sure again
-once every hub and expert that it lost is back; that is not built.
+to 25-85%. We kept it, since a needless label breaks no promise.
+
+We tried letting a keeper that was sure before the cut be sure again 10 s after every neighbour that
+it lost is back, having asked its fellows once more. These are eight simulated seeds of
+`python -m bench.audit.awkward`, on a generated map.
+
+| Rule | Needless labels, seeds 1 to 8 |
+| --- | --- |
+| Start over (kept) | 84, 61, 44, 64, 64, 64, 74, 58% |
+| Sure once everyone is back | 46, 42, 39, 36, 47, 36, 35, 42% |
+
+It was rejected, because it misses labels that starting over does not. An expert joins the other side
+during the cut, so the keeper never meets it. Then that expert is cut off, and the hub that took its
+offer restarts. Everyone that the keeper lost comes back, and none of them knows of the offer. The
+story failed on 10 of 10 seeds with the rule and on none without, and is now a test.
+
+| Stricter rule | Why not, by argument |
+| --- | --- |
+| Lost hubs must return without having restarted | A hub may have handed the zone to a volunteer that is now cut off with the expert. And in this world a hub is killed during the cut, so little would be gained. |
+| All the zone's former keepers must have merged what they know | The same: the offer may have gone only to keepers that were recruited during the cut. |
+
+A safe rule needs every returning hub to say whom it has lost in turn, and that it has forgotten
+nothing. Even that would leave about 30% here: the cuts and the wary 10 s after them fill 30 of the
+world's 75 s.
+
+## A hole that is still open
+
+Both sides of a cut can stay sure, if each keeps most of its experts, and the large side always does.
+An offer rises on one side. A second cut then hides the expert and that side's keepers, and the first
+heals. The asker is wary for 10 s, and then trusts keepers that never heard of the offer. A story
+shows this on every seed tried, and is kept as an expected failure. No random schedule has shown it.
+
+| Rule | Why it is not built |
+| --- | --- |
+| A keeper is unsure after a reunion while any hub is still lost | One dead box and one paused box would label all their neighbours' zones for two minutes. |
+| An asker stays wary for two minutes after any long cut | Every rider out of a tunnel would get labels for that long. |
+| An asker labels a zone if, around a reunion, it lost all of that zone's keepers on its own side | The most promising. It helps only an asker that was linked to those keepers and has not restarted. |
 
 ## Spare keepers
 

@@ -262,6 +262,65 @@ def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(plain, 
     assert all(one.node == "p3" and not one.degraded for one in asked[-25:] if one.node)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_keeper_that_catches_up_across_a_healed_cut_waits_before_it_vouches(seed):
+    story = town(fog=3, phones=8, seed=seed, relay=False)
+    contexts = [story.context(segment, hour=9) for segment in range(0, 256, 8)]
+    story.phone("ann", dict.fromkeys(contexts, 0.5), relay=False)
+    for name in "asker", "learner":
+        story.phone(name, relay=False, lease_s=0)
+    story.settle()
+    heal = story.partition("f2", "asker", "learner")
+    story.publish("learner", dict.fromkeys(contexts, 0.9))
+    story.run(25)
+    rejoin = story.partition("learner")
+    story.start("f2")  # it forgets the learner, and its link to the asker crosses no cut
+    story.run(25)
+    heal()
+    asked = story.load(["asker"], contexts, 20, 8)
+    assert any(one.node == "ann" and "f2" in one.visits for one in asked)
+    assert all(one.degraded for one in asked if one.node == "ann")
+    rejoin()
+    story.run(8)
+    assert not story.status("f2").gauges["zones_catching_up"]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_keeper_back_from_the_small_side_is_not_sure_just_because_everyone_is_back(seed):
+    story = town(fog=2, phones=8, seed=seed, relay=False)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    story.phone("asker", relay=False, lease_s=0)
+    story.run(15)
+    heal = story.partition("f0")
+    story.run(5)
+    story.phone("learner", {SPARE: 0.9}, relay=False)  # f0 never meets it, so cannot miss it
+    story.run(20)
+    assert story.ask("asker", SPARE).node == "learner"
+    story.partition("learner")
+    story.start("f1")
+    story.run(5)
+    heal()
+    asked = story.load(["asker"], [SPARE], 2, 60)
+    assert {one.degraded for one in asked if one.node == "ann"} == {True}
+
+
+@pytest.mark.xfail(strict=True, reason="a known limit: see Labels in docs/architecture.md")
+def test_an_asker_that_changes_sides_alone_is_still_owed_a_label_after_10_s():
+    story = town(fog=3, phones=8, relay=False)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    for name in "asker", "learner":
+        story.phone(name, relay=False, lease_s=0)
+    story.settle()
+    heal = story.partition("f2", "asker", "learner")
+    story.publish("learner", {SPARE: 0.9})
+    story.run(25)
+    story.partition("f2", "learner")
+    heal()
+    story.run(15)
+    asked = story.load(["asker"], [SPARE], 20, 2)
+    assert {one.degraded for one in asked if one.node == "ann"} == {True}
+
+
 def test_an_expert_back_from_a_pause_that_outlasted_its_links_is_found_within_2_s(plain):
     story = town(**plain)
     story.pause("p4")

@@ -156,7 +156,8 @@ class Keeper:
         for zone, claims in by_zone.items():
             rows = [(name, 1000 * s, Confidences.of(held)) for (name, s), held in claims.items()]
             unsure_s = UNHEARD_S if self._cut_off or request.about else self._unsure_s(zone)
-            neighbour.send(Handover(zone, int(1000 * unsure_s), rows))
+            unsure_ms = self._overlay.reunions.across(neighbour, int(1000 * unsure_s))
+            neighbour.send(Handover(zone, unsure_ms, rows))
 
     def on_handover(self, neighbour: Neighbour, handover: Handover) -> None:
         kept = self.zones.get(handover.zone)
@@ -169,7 +170,9 @@ class Keeper:
                 for context, confidence in held.pairs():
                     if self._city.zone_of.get(context >> 8) == handover.zone:
                         self.near.doubt(name, context, confidence, for_s, behind)
-        kept.sure_at = min(kept.sure_at, self._agenda.now + handover.unsure_ms / 1000)
+        # Sureness from across a healed cut waits too, or this side's askers would get it unwarily.
+        unsure_ms = self._overlay.reunions.across(neighbour, handover.unsure_ms)
+        kept.sure_at = min(kept.sure_at, self._agenda.now + unsure_ms / 1000)
 
     def _judge_side(self) -> None:
         """Having lost most of its experts, a keeper is on the small side of a partition.
