@@ -27,7 +27,7 @@ ROUND_TRIP_S = 0.05
 WORKERS = 2
 PING_S = 0.002
 LENGTH_S = 4.0
-NO_ROUTER = SimpleNamespace(cork=lambda: None, uncork=lambda: None, behind=lambda lag_s: None)
+NO_ROUTER = SimpleNamespace(cork=lambda: None, uncork=lambda: None)
 
 
 class End:

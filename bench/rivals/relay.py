@@ -131,7 +131,7 @@ class Relay(ABC, Generic[L]):
         self.endpoint.handle({**common, **handlers})
         self.left = False
         self._bounded = bounded
-        self._booked_until = self._lag_s = 0.0
+        self._booked_until = 0.0
         self._calls: dict[int, _Call] = {}
         self._replies: dict[int, bytes | None] = {}
         self._older_replies: dict[int, bytes | None] = {}
@@ -181,7 +181,8 @@ class Relay(ABC, Generic[L]):
             if body := self._replies.get(query.id) or self._older_replies.get(query.id):
                 link.recast(body)
             return
-        if self._lag_s > BEHIND_S and query.left_ms < 1000 * self._lag_s:
+        waited_s = self.agenda.waited_s
+        if waited_s > BEHIND_S and query.left_ms < 1000 * waited_s:
             return  # it waited for the processor until its asker had given up
         self._replies[query.id] = None
         served = self._admit()
@@ -189,7 +190,7 @@ class Relay(ABC, Generic[L]):
         search = Search(
             query.id,
             context_of(query.segment, query.slot),
-            self.agenda.now + query.left_ms / 1000 - self._lag_s,
+            self.agenda.now + query.left_ms / 1000 - waited_s,
             query.hops_left,
             query.visited,
             query.have,
@@ -303,9 +304,6 @@ class Relay(ABC, Generic[L]):
 
     def uncork(self) -> None:
         self.endpoint.uncork()
-
-    def behind(self, lag_s: float) -> None:
-        self._lag_s = lag_s
 
     def allow_relay(self, allowed: bool) -> None:
         pass

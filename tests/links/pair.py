@@ -32,9 +32,6 @@ class Talker:
     def recovered(self, _):
         self.events.append("recovered")
 
-    def behind(self, lag_s):
-        pass
-
     def memory(self):
         return b""
 

@@ -52,7 +52,7 @@ def test_the_longest_names_and_payloads_fit_a_packet_and_are_hidden(network, aut
         out.send(payload + b"!")
 
 
-@pytest.mark.parametrize("kind", [kind for kind in Kind if kind != Kind.REFUSED])
+@pytest.mark.parametrize("kind", sorted(set(Kind) - {Kind.REFUSED, Kind.BUSY}))
 def test_losing_any_handshake_packet_costs_one_quick_resend(network, phone, fog, kind):
     lost = []
 

@@ -40,9 +40,6 @@ class Probe:
     def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False):
         self.pending.append(done)
 
-    def behind(self, lag_s):
-        pass
-
     def memory(self):
         return b"remembered"
 

@@ -17,11 +17,13 @@ def cancel(timer: Timer | None) -> None:
 class Agenda:
     """The driver sets `now` before each input, and calls `run` once `due()` has come."""
 
-    __slots__ = ("_count", "_phase", "_timers", "lag_s", "now")
+    __slots__ = ("_count", "_phase", "_timers", "lag_s", "now", "waited_s")
 
     def __init__(self, now: float) -> None:
         self.now = now
         """Seconds on a clock that never steps and keeps running through a pause."""
+        self.waited_s = 0.0
+        """How long the input that is being handled has waited for the processor."""
         self.lag_s = 0.0
         """How long this node's input has lately waited for the processor."""
         self._timers: list[Timer] = []

@@ -2,7 +2,7 @@
 
     dialler                                 answerer
     KNOCK  (padding)                  ->    keeps nothing
-                                      <-    COOKIE
+                                      <-    COOKIE, or BUSY (seconds to stay away)
     HELLO  (cookie, flight, padding)  ->
                                       <-    WELCOME (flight)
     FINISH (flight)                   ->    opens
@@ -20,6 +20,7 @@ from enum import IntEnum
 from typing import Final, Protocol
 
 from hivewise.links.agenda import Agenda, Timer, cancel
+from hivewise.links.calls import Calls
 from hivewise.links.certs import Fault, Identity
 from hivewise.links.session import SecureSession, Send
 from hivewise.links.tls import HandshakeError, Secrets, Tls
@@ -30,8 +31,6 @@ VERSION: Final = 1
 ID_BYTES: Final = 8
 HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16
-RESEND_S: Final = 0.25
-"""A range, so that a crowd that started together spreads out."""
 MAX_ANSWERING: Final = 512
 """Handshakes that await their FINISH. Each holds 55 KiB of OpenSSL's state."""
 BURST: Final = 64
@@ -49,16 +48,23 @@ class Kind(IntEnum):
     FINISH = 5
     DONE = 6
     REFUSED = 7
+    BUSY = 8
 
 
 def packet(kind: Kind, dial_id: bytes, body: bytes) -> bytes:
     return MAGIC + bytes((VERSION, kind)) + dial_id + body
 
 
+def resend_s(knocks: int) -> float:
+    """The wait for a reply. It grows while knocks go unanswered: the peer is swamped or away."""
+    return 0.25 * (1 << min(knocks // 3, 2))
+
+
 class Host(Protocol):
     """What handshakes need of the wire."""
 
     agenda: Agenda
+    calls: Calls
     send: Send
 
     def start_tls(self, *, dialler: bool) -> Tls: ...
@@ -89,6 +95,7 @@ class Dial:
         self._proof = b""
         self._packet = b""
         self._awaited = Kind.COOKIE
+        self._knocks = 0
 
     def start(self) -> None:
         self._send(Kind.KNOCK, bytes(COOKIE_BYTES), Kind.COOKIE)
@@ -96,6 +103,9 @@ class Dial:
     def take(self, kind: int, body: bytes) -> None:
         if kind == Kind.REFUSED and self._awaited == Kind.DONE and body in _FAULTS:
             self._host.count("refused_by_peer", self.address, f"it is {_FAULTS[body].text}")
+            self._fail()
+        elif kind == Kind.BUSY and self._awaited == Kind.COOKIE and len(body) == 1:
+            self._host.calls.turned_away(self.address, body[0])
             self._fail()
         elif kind != self._awaited:
             self._host.count("stale", self.address)
@@ -119,6 +129,14 @@ class Dial:
 
     def lost(self) -> None:
         self._fail()
+
+    def give_way(self) -> None:
+        """The peer's own call got through first.
+
+        A FINISH would replace that session there, and this end might never learn that it had.
+        """
+        if self._awaited != Kind.DONE:
+            self._fail()
 
     def _hello(self, cookie: bytes) -> None:
         self._tls = self._host.start_tls(dialler=True)
@@ -145,11 +163,13 @@ class Dial:
     def _send(self, kind: Kind, body: bytes, awaited: Kind) -> None:
         cancel(self._timer)
         self._packet, self._awaited = packet(kind, self.id, body), awaited
+        self._knocks = 0
         self._transmit()
 
     def _transmit(self) -> None:
         agenda = self._host.agenda
-        self._timer = agenda.at(min(agenda.beat(RESEND_S), self._deadline), self._silence)
+        again = agenda.beat(resend_s(self._knocks))
+        self._timer = agenda.at(min(again, self._deadline), self._silence)
         self._host.send(self._packet, self.address)
 
     def _silence(self) -> None:
@@ -157,6 +177,7 @@ class Dial:
             self._fail()
         else:
             self._host.count("handshake_resent", self.address)
+            self._knocks += self._awaited == Kind.COOKIE
             self._transmit()
 
     def _fail(self) -> None:
@@ -198,8 +219,7 @@ class Answerer:
 
     def take(self, kind: int, dial_id: bytes, body: bytes, address: Address) -> None:
         if kind == Kind.KNOCK and len(body) == COOKIE_BYTES:
-            cookie = self._cookie(dial_id, address, age=0)
-            return self._host.send(packet(Kind.COOKIE, dial_id, cookie), address)
+            return self._knock(dial_id, address)
         if kind == Kind.KNOCK or (kind == Kind.HELLO and HEADER_BYTES + len(body) != MAX_PACKET):
             return self._host.count("malformed", address)
         answer = self._answers.get(dial_id)
@@ -213,6 +233,14 @@ class Answerer:
             self._host.send(answer.reply, answer.address)
         else:
             self._host.count("stale", address)
+
+    def _knock(self, dial_id: bytes, address: Address) -> None:
+        if wait_s := self._host.calls.wait_for_caller_s():
+            self._host.count("turned_away", address)
+            reply = packet(Kind.BUSY, dial_id, bytes([wait_s]))
+        else:
+            reply = packet(Kind.COOKIE, dial_id, self._cookie(dial_id, address, age=0))
+        self._host.send(reply, address)
 
     def _cookie(self, dial_id: bytes, address: Address, *, age: int) -> bytes:
         """Good in this period and the next, which is as long as any dial lasts."""

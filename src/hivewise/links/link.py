@@ -7,6 +7,7 @@ A payload is one of
     ACK   2, number, stamp, next      that chunk arrived, as did all before `next`
 """
 
+from math import inf
 from struct import Struct
 from typing import TYPE_CHECKING, Any, Final
 
@@ -26,6 +27,8 @@ MAX_MESSAGE_BYTES: Final = 8 << 20
 MAX_BACKLOG_BYTES: Final = 64 << 20
 SUSPECT_TRIES: Final = 3
 _SLOW_RESEND_S: Final = 0.75
+_LATE_S: Final = 0.3
+_SWAMPED_S: Final = 5.0
 DEAD_S: Final = 8.0
 _DEAD_TRIES: Final = 8
 """Tries are made only while this node runs, so its own stall cannot condemn a neighbour."""
@@ -44,6 +47,7 @@ class Link:
         "_inbox",
         "_numbered",
         "_probed_at",
+        "_swamped_until",
         "_timer",
         "_tries",
         "heard_at",
@@ -64,6 +68,7 @@ class Link:
         self.rtt_s = 0.09
         self.suspect_since: float | None = None
         """Set while the peer owes a sign of life."""
+        self._swamped_until = -inf
         self._numbered = self._acked = self._expected = self._tries = 0
         self._timer: Timer | None = None
         # Most links are idle, so these exist only while they hold something.
@@ -75,6 +80,11 @@ class Link:
     @property
     def resend_s(self) -> float:
         return max(1.5 * self.rtt_s, 0.03)
+
+    @property
+    def swamped(self) -> bool:
+        """Whether the peer has lately acknowledged late. Resends would only lengthen its queue."""
+        return self._endpoint.agenda.now < self._swamped_until
 
     @property
     def drained(self) -> bool:
@@ -209,9 +219,8 @@ class Link:
         self._transmit(self._numbered, chunk)
         self._numbered += 1
         if self._timer is None:
-            agenda = self._endpoint.agenda
             self._tries = 1
-            self._timer = agenda.at(agenda.now + self.resend_s, self._resend)
+            self._arm()
 
     def _transmit(self, number: int, chunk: bytes) -> None:
         now = self._endpoint.agenda.now
@@ -222,6 +231,9 @@ class Link:
 
     def _resend(self) -> None:
         agenda = self._endpoint.agenda
+        if (unread_s := self._unread_s()) > 0:
+            self._timer = agenda.at(agenda.now + max(unread_s, self.resend_s), self._resend)
+            return
         silent_s = agenda.now - self.heard_at
         if self._tries >= SUSPECT_TRIES and silent_s > SUSPECT_TRIES * self.resend_s:
             self.suspect()
@@ -235,15 +247,34 @@ class Link:
         for number, chunk in late[: _WINDOW if self._tries == 1 or lossy else 1]:
             self._transmit(number, chunk)
         self._tries += 1
+        self._arm()
+
+    def _arm(self) -> None:
+        agenda = self._endpoint.agenda
         backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)
         wait_s = self.resend_s * backoff
-        if wait_s >= _SLOW_RESEND_S / 2:
+        if self.swamped and self.delivered:  # a probe can wait, and an offer cannot
+            when = agenda.beat(2 * _SLOW_RESEND_S)
+        elif self._tries == 1:
+            when = agenda.now + wait_s
+        elif wait_s >= _SLOW_RESEND_S / 2:
             when = agenda.beat(_SLOW_RESEND_S)
         elif self.suspect_since is not None:  # many may be, and each wake-up is costly
             when = agenda.beat(_SLOW_RESEND_S / (4 if wait_s >= _SLOW_RESEND_S / 6 else 8))
         else:
             when = agenda.now + wait_s
         self._timer = agenda.at(when, self._resend)
+
+    def _unread_s(self) -> float:
+        """How long until this node has read as far as where the acknowledgement should be.
+
+        A hub that resent to all its phones meanwhile would only lengthen its own queue.
+        """
+        agenda = self._endpoint.agenda
+        if agenda.waited_s < self.resend_s / 2 or not self._flight:
+            return 0.0
+        sent_at = min(at for at, _ in self._flight.values())
+        return sent_at + self.resend_s + agenda.waited_s - agenda.now
 
     def _given_up(self, now: float) -> bool:
         if not self.open:
@@ -255,10 +286,12 @@ class Link:
 
     def _on_ack(self, payload: bytes) -> None:
         _, number, stamp, following = _ACK.unpack(payload)
+        rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
+        late = rtt_s - self._endpoint.agenda.waited_s > _LATE_S
+        self._swamped_until = self.heard_at + _SWAMPED_S if late else -inf
         flight = self._flight
         if not flight:
             return
-        rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
         if self._acked:
             self.measured(rtt_s)
         else:

@@ -11,6 +11,7 @@ from typing import Final
 from cryptography.exceptions import InvalidTag
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.calls import Calls
 from hivewise.links.certs import CertificateError, Credentials, Fault, Identity
 from hivewise.links.handshake import (
     HEADER_BYTES,
@@ -35,6 +36,7 @@ EVENTS: Final[dict[str, str | None]] = {
     "dial_failed": None,
     "handshake_resent": None,
     "handshake_put_off": None,
+    "turned_away": None,
     "malformed": None,
     "stale": None,
     "bad_cookie": None,
@@ -69,6 +71,7 @@ class SecureWire:
     ) -> None:
         self.credentials = credentials
         self.agenda = agenda
+        self.calls = Calls(agenda)
         self.send = send
         self.listener: Listener | None = None
         self.counters = dict.fromkeys(EVENTS, 0)
@@ -76,7 +79,7 @@ class SecureWire:
         self._context = make_context(credentials)
         self._sessions: dict[int, SecureSession] = {}
         self._dials: dict[bytes, Dial] = {}
-        self._dialling: set[Address] = set()
+        self._dialling: dict[Address, Dial] = {}
         self._answerer = Answerer(self, max_answering)
         self._logged_at: dict[str, float] = {}
         self._review_regularly()
@@ -108,8 +111,7 @@ class SecureWire:
     def dial(self, address: Address) -> None:
         """While a dial to `address` is in progress, another joins it and shares its one outcome."""
         if address not in self._dialling:
-            self._dialling.add(address)
-            dial = Dial(self, address)
+            dial = self._dialling[address] = Dial(self, address)
             self._dials[dial.id] = dial
             dial.start()
 
@@ -150,6 +152,8 @@ class SecureWire:
 
     def opened(self, session: SecureSession) -> None:
         self.counters["opened"] += 1
+        if (dial := self._dialling.get(session.address)) is not None:
+            dial.give_way()
         if self.listener is None:
             session.close()
         else:
@@ -157,7 +161,7 @@ class SecureWire:
 
     def dial_ended(self, dial: Dial, session: SecureSession | None) -> None:
         del self._dials[dial.id]
-        self._dialling.remove(dial.address)
+        del self._dialling[dial.address]
         if session is not None:
             return self.opened(session)
         self.counters["dial_failed"] += 1

@@ -3,7 +3,10 @@
 `secure.SecureWire` is the real one. The simulator has another, without the cryptography.
 """
 
-from typing import Final, Protocol, TypeAlias
+from typing import TYPE_CHECKING, Final, Protocol, TypeAlias
+
+if TYPE_CHECKING:
+    from hivewise.links.calls import Calls
 
 Address: TypeAlias = tuple[str, int]
 """A numeric IP address and a port."""
@@ -49,6 +52,7 @@ class Listener(Protocol):
 
 class Wire(Protocol):
     listener: Listener | None
+    calls: "Calls"
 
     def dial(self, address: Address) -> None:
         """Ends, later and within `DIAL_TIMEOUT_S`, in one call of `opened` or `dial_failed`."""

@@ -74,7 +74,8 @@ class Driver:
         self._depth = 0
         self._read_at = -inf
         self._backlogged = False
-        self._lag_s: float | None = None
+        self._timed = False
+        """Whether this turn's wait has been measured."""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
         self._loop.add_reader(sock.fileno(), self._read)
@@ -97,9 +98,8 @@ class Driver:
         """The rest of this turn's input has waited this long."""
         unwilled_s = self._note_wait(lag_s)
         self.agenda.lag_s += (min(unwilled_s, _MAX_SAMPLE_S) - self.agenda.lag_s) / 4
-        self._lag_s = lag_s = lag_s if lag_s > _TICK_S else 0.0
-        if lag_s and self.router is not None:
-            self.router.behind(lag_s)
+        self.agenda.waited_s = lag_s if lag_s > _TICK_S else 0.0
+        self._timed = True
 
     def be_prompt(self, for_s: float) -> None:
         if self.pacer is not None:
@@ -119,10 +119,8 @@ class Driver:
         try:
             if self.router is not None:
                 self.router.uncork()
-                if self._lag_s:
-                    self.router.behind(0.0)
         finally:
-            self._lag_s = None
+            self._timed, self.agenda.waited_s = False, 0.0
             while self.after_turn:
                 self.after_turn.pop()()
             self._arm()
@@ -147,7 +145,7 @@ class Driver:
             with self:
                 self._receive(data, address, arrived)
         elif self._to_wire is not None:
-            if self._lag_s is None:  # a turn's first packet is the one that has waited longest
+            if not self._timed:  # a turn's first packet is the one that has waited longest
                 self.behind(max(0.0, time.time() - arrived))
             if self.pacer is not None:
                 self.pacer.packets += 1
@@ -167,7 +165,7 @@ class Driver:
                 self.agenda.now = clock()  # a turn can be held up, and a lease must not outlast it
                 seconds, microseconds = _TIMEVAL.unpack_from(notes[0][2])
                 self._arrived(data, address[:2], seconds + microseconds / 1e6)
-                if quiet and self._lag_s == 0:
+                if quiet and self._timed and not self.agenda.waited_s:
                     return  # almost surely alone; if not, the loop calls again at once
             self._backlogged = True  # a nap now would only lengthen the queue
         except BlockingIOError:

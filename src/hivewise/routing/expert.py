@@ -17,6 +17,8 @@ from hivewise.routing.overlay import LEISURE_S, Overlay
 
 _MAX_BARS_ASKED: Final = 48
 _FINDS_A_TICK: Final = 16
+_FIND_AGAIN_S: Final = 3.0
+_AT_EASE_S: Final = 30.0
 _RECHECK_S: Final = 300.0
 _PATIENCE_S: Final = 5.0
 """A newcomer is dialled at leisure for this long. By then it serves, whatever its card said."""
@@ -121,6 +123,8 @@ class Expert:
                     self.keepers.add(hub.name)
                     if zone not in hub.offered:
                         due.setdefault(hub, []).append(zone)
+            if state.found and now >= state.find_at and self._waits_for_any(heard[zone]):
+                state.find_at = now + _FIND_AGAIN_S  # it knows whom to dial
             if joined and now >= state.find_at and finds < _FINDS_A_TICK:
                 finds += 1
                 self._find(zone, state)
@@ -156,6 +160,16 @@ class Expert:
             else:
                 self._overlay.dial(card.address, card.name)
 
+    def _waits_for_any(self, keepers: list[Card]) -> bool:
+        return any(self._overlay.calls.waits_for(card.address) for card in keepers)
+
+    def _at_ease(self, keepers: int) -> bool:
+        """A full set of volunteers is no sign of a partition, unless some hub has gone missing."""
+        overlay = self._overlay
+        if keepers < line.KEEPERS or overlay.lost or overlay.suspects:
+            return False
+        return not any(hub.is_fog() for hub in overlay.hubs.values())
+
     def _confidence(self, context: Context) -> int:
         estimate = self._model.estimates.get(context)
         return round(estimate.confidence * 1000) if estimate else 0
@@ -170,8 +184,8 @@ class Expert:
         now = self._agenda.now
         if keepers != state.keepers and state.found and not state.complete:
             # Linked keepers will name any others, so ask only if they have not by then.
-            soon = self._agenda.beat(3.0 if keepers else 1.5)
-            if state.active or keepers < state.keepers:
+            soon = self._agenda.beat(_FIND_AGAIN_S if keepers else _FIND_AGAIN_S / 2)
+            if keepers < state.keepers or (state.active and not self._at_ease(keepers)):
                 state.find_at, state.tries = min(state.find_at, soon), int(state.active)
         if now >= state.bars_until and state.find_at > now + 10:
             state.find_at, state.tries = now, 0
@@ -195,7 +209,10 @@ class Expert:
         self._set_bars(zone, state, found.bars.pairs())
         if state.active:
             self._dial(found.keepers, bool(state.keepers))
-            state.find_at = max(state.find_at, self._agenda.now + 1.5)
+            pause_s, hubs = _FIND_AGAIN_S / 2, self._overlay.hubs
+            if all(card.name in hubs for card in found.keepers) and self._at_ease(state.keepers):
+                pause_s = _AT_EASE_S * (1 + self._random.random())
+            state.find_at = max(state.find_at, self._agenda.now + pause_s)
         else:
             state.find_at = self._agenda.now + _RECHECK_S
 

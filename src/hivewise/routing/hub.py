@@ -180,7 +180,7 @@ class Hub:
     def _review(self, card: Card, busy_zone: int | None) -> None:
         now = self._agenda.now
         usage = self._load.demand(now) / card.capacity
-        if usage < _OVERLOADED:
+        if usage < _OVERLOADED or self._congested():
             self._calm_at = now
         if usage > _UNDERUSED:
             self._needed_at = now
@@ -196,8 +196,18 @@ class Hub:
         if card.role != "fog" and now - self._needed_at > _STEP_DOWN_S and self._surplus(card):
             self.step_down()
 
+    def _congested(self) -> bool:
+        """Demand then comes in bursts, and a helper would cost every phone one more handshake."""
+        overlay = self._overlay
+        return overlay.calls.held_back or any(hub.swamped for hub in overlay.hubs.values())
+
     def _hopeful(self, card: Card) -> bool:
-        """A fog box can carry a lost neighbour's zones for a while, and it may well come back."""
+        """A fog box can carry a lost neighbour's zones for a while, and it may well come back.
+
+        Any hub that has been turned away may have more neighbours than it can see.
+        """
+        if self._overlay.calls.held_back:
+            return True
         return card.role == "fog" and self._agenda.now - self._widened_at < _HOPE_S
 
     def _relieved(self, card: Card) -> bool:

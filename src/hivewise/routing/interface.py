@@ -120,7 +120,7 @@ class Status:
 
 
 class Router(Protocol):
-    """Starts work when it is made. The driver sets `agenda.now` before each call."""
+    """Starts work when it is made. The driver sets the agenda's times before each call."""
 
     def ask(
         self,
@@ -143,9 +143,6 @@ class Router(Protocol):
         """Hold outgoing queries and replies until `uncork`, so that they share packets."""
 
     def uncork(self) -> None: ...
-
-    def behind(self, lag_s: float) -> None:
-        """The input that follows has waited this long for the processor. Holds until reset."""
 
     def allow_relay(self, allowed: bool) -> None: ...
 

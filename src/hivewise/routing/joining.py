@@ -23,7 +23,7 @@ _FAIR_SAMPLE: Final = 5
 _DIALS_AT_ONCE: Final = 2
 _VOLUNTEER_S: Final = 0.6
 _PATIENCE_S: Final = 4.0
-"""How long a stranded node waits for a stronger neighbour to volunteer."""
+"""How long a stranded node waits for a stronger neighbour to volunteer, or for its first hub."""
 SPARE_LAG_S: Final = 0.002
 """A shortcut costs a handshake, so it is dialled only while there is processor time to spare."""
 
@@ -158,7 +158,7 @@ class Joining:
         if overlay.hubs or now - self._stranded_at > 1.0:  # a restart first tries the hubs
             for address in self._society.standbys:
                 overlay.dial(address, pause_s=pause_s)
-        if overlay.card is None and overlay.willing:
+        if overlay.card is None and overlay.willing and not overlay.calls.held_back:
             self._consider_founding()
 
     def _consider_founding(self) -> None:
@@ -173,7 +173,7 @@ class Joining:
             n.willing and (n.capacity, n.name) > (settings.capacity, settings.name) for n in company
         )
         wait_s = _VOLUNTEER_S if overlay.seeds or overlay.lost else 0.0
-        if outranked:
+        if outranked or (overlay.heard and not (overlay.lost or overlay.hubs)):
             wait_s = _PATIENCE_S * (1 + self._random.random())
         if now - self._company_at >= wait_s:
             self._hub.begin(self._random.randrange(LINE) if self._place is None else self._place)

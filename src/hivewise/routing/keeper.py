@@ -66,7 +66,8 @@ class Keeper:
         doubted = self.near.doubted(context)
         if doubted and not close_enough(confidence, doubted):
             return "expert_lost"
-        if self._cut_off or self._agenda.now > self._awake_until or self._unsure_s(zone):
+        unheard = self._cut_off or self._overlay.calls.keeps_out
+        if unheard or self._agenda.now > self._awake_until or self._unsure_s(zone):
             return "catching_up"
         return None if confidence else "unknown"
 

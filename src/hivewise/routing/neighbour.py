@@ -89,7 +89,8 @@ class Neighbour(Link):
     def retest(self, now: float) -> None:
         """A hub that is passed over for its blame gets a probe in place of the question."""
         agenda = self._endpoint.agenda
-        if now - self._blamed_at > _RETEST_S and self.blame(now) > _BLAMED and not agenda.starved:
+        pause_s = 4 * _RETEST_S if self.swamped else _RETEST_S
+        if now - self._blamed_at > pause_s and self.blame(now) > _BLAMED and not agenda.starved:
             self.probe()
 
     def probed(self, took_s: float, lost: bool) -> None:

@@ -9,13 +9,13 @@ from typing import Final, Protocol
 import msgspec
 
 from hivewise.links.endpoint import Endpoint
-from hivewise.links.wire import DIAL_TIMEOUT_S, Address
+from hivewise.links.wire import Address
 from hivewise.routing.interface import NEW_NETWORK_S, Host
 from hivewise.routing.line import NOTHING, overlap
 from hivewise.routing.messages import Card, Cards, Gone, Goodbye, Hello, Message, Release
 from hivewise.routing.near import UNHEARD_S
 from hivewise.routing.neighbour import ABSENT_S, Neighbour
-from hivewise.routing.reunions import DIALS_KEPT_S, Reunions
+from hivewise.routing.reunions import Reunions
 
 MANY_LINKS: Final = 64
 """A hub that links to more hubs than this is in a city too large to see whole."""
@@ -72,8 +72,7 @@ class Overlay:
         self._fellows: dict[str, Neighbour] = {}
         """The hubs whose spans overlap `_shared`."""
         self.reunions = Reunions(host.agenda)
-        self._dialled: dict[Address, tuple[float, float]] = {}
-        """When each address was last dialled, and what share of a caller's pause to wait."""
+        self.calls = host.wire.calls
         self._leisure_at = -inf
         self._link_budget = 1024 + 8 * host.settings.capacity
 
@@ -127,15 +126,12 @@ class Overlay:
         return min((at for at in times if at >= self.agenda.now), default=inf) + 0.01
 
     def dial(self, address: Address, name: str | None = None, pause_s: float = 0.5) -> None:
-        now = self.agenda.now
         known_as = name or self.endpoint.name_at.get(address)
         linked = self.neighbours.get(known_as or "")
         if (linked and not linked.suspect_since) or known_as == self.settings.name or self.leaving:
             return
-        # The pause is this caller's own: a slow retry must not hold up an urgent dial.
-        at, share = self._dialled.get(address, (-inf, 0.0))
-        if at + DIAL_TIMEOUT_S + pause_s * share <= now and address != self.settings.address:
-            self._dialled[address] = now, self.random.random()
+        own = address == self.settings.address
+        if not own and self.calls.take_turn(address, pause_s, self.random.random):
             self.reunions.dialled(address)
             self.endpoint.dial(address)
 
@@ -210,7 +206,7 @@ class Overlay:
         now = self.agenda.now
         self.heard = {name: h for name, h in self.heard.items() if now - h[2] < HEARD_S}
         self.reunions.forget_stale()
-        self._dialled = {to: d for to, d in self._dialled.items() if now - d[0] < DIALS_KEPT_S}
+        self.calls.forget_stale()
 
     def probe_all(self, neighbours: Iterable[Neighbour]) -> None:
         for neighbour in neighbours:

@@ -118,9 +118,6 @@ class Peer:
     def uncork(self) -> None:
         self.overlay.endpoint.uncork()
 
-    def behind(self, lag_s: float) -> None:
-        self.queries.lag_s = lag_s
-
     def allow_relay(self, allowed: bool) -> None:
         if allowed != self.overlay.relay:
             self.overlay.relay = allowed
@@ -248,8 +245,10 @@ class Peer:
         self._note_readiness()
 
     def _arm(self) -> None:
-        may_rest = self.overlay.card is None and self._was_ready
-        rest_s = _STARVED_TICK_S if may_rest and self._agenda.starved else TICK_S
+        leaf = self.overlay.card is None
+        may_rest = leaf and self._was_ready
+        waiting = leaf and self.overlay.calls.left_to_wait_s > _STARVED_TICK_S
+        rest_s = _STARVED_TICK_S if waiting or (may_rest and self._agenda.starved) else TICK_S
         self._rested_at = due = self._agenda.now + rest_s
         if may_rest and not (self._stirred or self.overlay.stranded()):
             due = max(due, min(self._chores_at, self._expert_at, self.society.meet_at))

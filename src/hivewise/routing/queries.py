@@ -53,7 +53,6 @@ class Queries:
         self.pending: dict[int, Search] = {}
         self.replied: Recent[SentReply] = Recent()
         self.counts: defaultdict[str, int] = defaultdict(int)
-        self.lag_s = 0.0
         self.busy_zone: int | None = None
         """The zone of the latest query served: a sample of where the demand is."""
         self.detour_zone: int | None = None
@@ -94,7 +93,7 @@ class Queries:
         elif zone is None:
             self._reply(sender, Reply(query.id, self._load.percent, None, "no_route"))
         else:
-            deadline = now + min(query.left_ms / 1000, MAX_DEADLINE_S) - self.lag_s
+            deadline = now + min(query.left_ms / 1000, MAX_DEADLINE_S) - self._agenda.waited_s
             hops_left = min(query.hops_left, MAX_HOP_LIMIT + 1 - len(query.visited))
             search = Search(
                 query.id, context, zone, sender, now, deadline,
@@ -133,7 +132,8 @@ class Queries:
 
     def _admit(self, sender: Neighbour, query_id: int, merged: bool = False) -> bool:
         """Deal with a repeat or with having no room. True if the query is to be served."""
-        if self.lag_s > STALE_S:
+        waited_s = self._agenda.waited_s
+        if waited_s > STALE_S:
             return False
         replied = self.replied.new.get(query_id) or self.replied.old.get(query_id)
         if replied is not None and replied.to == sender.name:
@@ -143,8 +143,8 @@ class Queries:
         if search is not None and search.origin is sender:
             sender.cast(Working(query_id))
             return False
-        standing = self.lag_s > _STANDING_LAG_S and self._agenda.lag_s > _STANDING_LAG_S
-        able = self.lag_s < MAX_LAG_S and search is None and not (standing and self._keeper.zones)
+        standing = waited_s > _STANDING_LAG_S and self._agenda.lag_s > _STANDING_LAG_S
+        able = waited_s < MAX_LAG_S and search is None and not (standing and self._keeper.zones)
         served = able and self._load.admit(self._agenda.now, merged)
         if self._observer is not None:
             self._observer.visited(query_id, served)

@@ -15,6 +15,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.calls import DIALS_KEPT_S
 from hivewise.links.wire import Address
 from hivewise.routing.neighbour import Neighbour
 
@@ -23,8 +24,6 @@ _APART_S: Final = 3.4
 _UNANSWERED_S: Final = 1.0
 _APART_KEPT_S: Final = 600.0
 _MAX_RUMOURED: Final = 8192
-DIALS_KEPT_S: Final = 30.0
-"""Longer than any pause between dials."""
 
 
 class Reunions:

@@ -162,9 +162,9 @@ class Network(Medium):
             device.agenda.run(now)
         backlog, calls, device.backlog, device.calls = device.backlog, device.calls, [], []
         for packet in backlog:
-            device.router.behind(self.now - packet[0])
+            device.agenda.waited_s = self.now - packet[0]
             device.wire.receive(self.devices[packet[2]], packet)
-        device.router.behind(0.0)
+        device.agenda.waited_s = 0.0
         for call in calls:
             call(device.router)
         self._set_alarm(device)

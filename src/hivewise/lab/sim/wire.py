@@ -10,7 +10,8 @@ from typing import Final
 
 from hivewise.lab.sim.medium import Medium, Packet, Station
 from hivewise.links.agenda import Agenda, Timer, cancel
-from hivewise.links.handshake import RESEND_S
+from hivewise.links.calls import Calls
+from hivewise.links.handshake import resend_s
 from hivewise.links.session import HEADER, WINDOW
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD, Address, Listener, Receiver
 
@@ -18,7 +19,7 @@ OVERHEAD_BYTES: Final = HEADER.size + 16  # and the tag
 _WINDOW_MASK: Final = (1 << WINDOW) - 1
 
 # Data packets are numbered from 1, which leaves the negative numbers for the handshake.
-_KNOCK, _COOKIE, _HELLO, _WELCOME, _FINISH, _DONE = range(-1, -7, -1)
+_KNOCK, _COOKIE, _HELLO, _WELCOME, _FINISH, _DONE, _BUSY = range(-1, -8, -1)
 _FLIGHT_BYTES: Final = {
     _KNOCK: 28,
     _COOKIE: 28,
@@ -26,6 +27,7 @@ _FLIGHT_BYTES: Final = {
     _WELCOME: 900,
     _FINISH: 600,
     _DONE: 28,
+    _BUSY: 13,
 }
 
 
@@ -92,6 +94,7 @@ class _Call:
     gives_up_at: float
     flight: int = _KNOCK
     their_id: int = 0
+    knocks: int = 0
     timer: Timer | None = None
 
 
@@ -101,6 +104,7 @@ class SimWire:
         "_calls",
         "_ids",
         "_welcomed",
+        "calls",
         "listener",
         "medium",
         "sessions",
@@ -111,6 +115,7 @@ class SimWire:
         """`ids` must never repeat for a device, so that sessions die with a restart."""
         self.medium, self.station = medium, station
         self.listener: Listener | None = None
+        self.calls = Calls(agenda)
         self.sessions: dict[int, SimSession] = {}
         self._agenda, self._ids = agenda, ids
         self._calls: dict[int, _Call] = {}
@@ -141,23 +146,30 @@ class SimWire:
     def _push(self, call: _Call) -> None:
         now = self._agenda.now
         if now >= call.gives_up_at:
-            del self._calls[call.id]
-            if self.listener is not None:
-                self.listener.dial_failed(call.address)
+            self._fail(call)
             return
         self._send_flight(call.address, call.their_id, call.flight, call.id)
-        again = now + RESEND_S * (0.5 + self.station.uniform())
+        again = now + resend_s(call.knocks) * (0.5 + self.station.uniform())
+        call.knocks += call.flight == _KNOCK
         call.timer = self._agenda.at(min(again, call.gives_up_at), lambda: self._push(call))
+
+    def _fail(self, call: _Call) -> None:
+        cancel(self._calls.pop(call.id).timer)
+        if self.listener is not None:
+            self.listener.dial_failed(call.address)
 
     def _advance(self, sender: Station, packet: Packet) -> None:
         call = self._calls.get(packet[3])
-        if call is None or packet[4] != call.flight - 1:
+        if call is None or call.flight != (_KNOCK if packet[4] == _BUSY else packet[4] + 1):
             return
-        if packet[4] == _DONE:
+        if packet[4] == _BUSY:
+            self.calls.turned_away(call.address, packet[5])
+            self._fail(call)
+        elif packet[4] == _DONE:
             self._connect(sender, call)
         else:
             cancel(call.timer)
-            call.flight, call.their_id = packet[4] - 1, packet[5]
+            call.flight, call.their_id, call.knocks = packet[4] - 1, packet[5], 0
             self._push(call)
 
     def _connect(self, answerer: Station, call: _Call) -> None:
@@ -168,7 +180,8 @@ class SimWire:
     def _answer(self, sender: Station, packet: Packet) -> None:
         _, _, _, own_id, flight, their_id, source, _ = packet
         if flight == _KNOCK:
-            self._send_flight(source, their_id, _COOKIE, 0)
+            wait_s = self.calls.wait_for_caller_s()
+            self._send_flight(source, their_id, _BUSY if wait_s else _COOKIE, wait_s)
         elif flight == _HELLO:
             new_id = next(self._ids)
             expiry = self._agenda.now + DIAL_TIMEOUT_S
@@ -177,6 +190,9 @@ class SimWire:
         elif own_id in self._welcomed:
             self._unwelcome(own_id)
             self._send_flight(source, their_id, _DONE, own_id)
+            for call in list(self._calls.values()):
+                if call.address == source and call.flight != _FINISH:
+                    self._fail(call)  # it gives way
             self._open(sender.name, (own_id, their_id), source, dialled=False)
         elif own_id in self.sessions:
             self._send_flight(source, their_id, _DONE, own_id)

@@ -1,0 +1,84 @@
+"""Hubs whose input waits for the processor: nobody adds to it, and no label goes missing."""
+
+from collections import Counter
+
+from hivewise.links.link import Link
+from tests.links.pair import Note, Pair
+from tests.sim.town import SPARE, named, town
+
+
+def swamp(story, *names, waited_s=0.2):
+    for name in names:
+        story.devices[name].agenda.waited_s = waited_s
+
+
+def test_a_keeper_that_keeps_an_expert_out_does_not_vouch():
+    story = town(fog=1, phones=3, relay=False, lease_s=0)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    story.settle()
+    swamp(story, "f0")
+    story.phone("bob", {SPARE: 0.9}, relay=False, seeds=["f0"])
+    story.run(10)
+    asked = story.load(["f0"], [SPARE], 5, 20)
+    swamp(story, "f0", waited_s=0)
+    asked += story.load(["f0"], [SPARE], 5, 12)
+    assert {one.degraded for one in asked if one.node == "ann"} == {True}
+    assert (asked[-1].node, asked[-1].degraded) == ("bob", False)
+
+
+def test_turning_a_caller_away_once_costs_no_label():
+    story = town(fog=1, phones=3, relay=False, lease_s=0)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    story.settle()
+    swamp(story, "f0")
+    story.phone("bob", relay=False, seeds=["f0"])
+    story.run(0.3)
+    swamp(story, "f0", waited_s=0)
+    assert not any(one.degraded for one in story.load(["f0"], [SPARE], 5, 12))
+    assert story.status("bob").ready
+
+
+def test_phones_that_are_turned_away_wait_and_found_no_line_of_their_own():
+    story = town(fog=1, phones=2, relay=False)
+    swamp(story, "f0")
+    for n in range(20):
+        story.phone(f"q{n}", seeds=["f0", "p0"])
+    story.run(30)
+    assert {story.status(name).role for name in named(story, "q")} == {"leaf"}
+    swamp(story, "f0", waited_s=0)
+    story.run_until(lambda: all("f0" in story.status(n).neighbours for n in named(story, "q")), 10)
+
+
+def count_sends(monkeypatch):
+    sends, transmit = Counter(), Link._transmit
+
+    def counted(link, number, chunk):
+        sends[link.name] += 1
+        transmit(link, number, chunk)
+
+    monkeypatch.setattr(Link, "_transmit", counted)
+    return sends
+
+
+def test_a_node_does_not_resend_what_may_be_acknowledged_in_its_own_queue(monkeypatch):
+    pair = Pair(links="none")
+    sends = count_sends(monkeypatch)
+    pair.impair("ann", delay_s=0.25)
+    swamp(pair, "ann", waited_s=0.5)
+    pair.stream("ann", [Note(0)])
+    pair.run(2)
+    assert (pair.bob.heard, sends["bob"]) == ([Note(0)], 1)
+
+
+def test_a_peer_that_acknowledges_late_is_probed_once_and_its_death_is_still_seen(monkeypatch):
+    pair = Pair(links="none")
+    pair.impair("bob", delay_s=0.25)
+    pair.use("ann", Link.probe)
+    pair.run(1.5)
+    sends = count_sends(monkeypatch)
+    pair.use("ann", Link.probe)
+    pair.run(1)
+    assert sends["bob"] == 1
+    pair.kill("bob")
+    pair.use("ann", Link.probe)
+    pair.run_until(lambda: "suspected" in pair.ann.events, 6)
