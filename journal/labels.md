@@ -101,7 +101,8 @@ world's 75 s.
 Both sides of a cut can stay sure, if each keeps most of its experts, and the large side always does.
 An offer rises on one side. A second cut then hides the expert and that side's keepers, and the first
 heals. The asker is wary for 10 s, and then trusts keepers that never heard of the offer. A story
-shows this on every seed tried, and is kept as an expected failure. No random schedule has shown it.
+shows this on every seed tried, and is kept as an expected failure. Seed 21288 at four times the size
+shows it too, the only one of 1,600 at that size.
 
 | Rule | Why it is not built |
 | --- | --- |
