@@ -96,19 +96,22 @@ A safe rule needs every returning hub to say whom it has lost in turn, and that 
 nothing. Even that would leave about 30% here: the cuts and the wary 10 s after them fill 30 of the
 world's 75 s.
 
-## A hole that is still open
+## An asker that changes sides
 
 Both sides of a cut can stay sure, if each keeps most of its experts, and the large side always does.
 An offer rises on one side. A second cut then hides the expert and that side's keepers, and the first
-heals. The asker is wary for 10 s, and then trusts keepers that never heard of the offer. A story
-shows this on every seed tried, and is kept as an expected failure. Seed 21288 at four times the size
-shows it too, the only one of 1,600 at that size.
+heals. The asker was wary for 10 s, and then trusted keepers that never heard of the offer. A story
+showed this on 30 of 30 seeds. So did seed 21288 at four times the size, the only one of 1,600.
 
-| Rule | Why it is not built |
+| Rule | Outcome |
 | --- | --- |
-| A keeper is unsure after a reunion while any hub is still lost | One dead box and one paused box would label all their neighbours' zones for two minutes. |
-| An asker stays wary for two minutes after any long cut | Every rider out of a tunnel would get labels for that long. |
-| An asker labels a zone if, around a reunion, it lost all of that zone's keepers on its own side | The most promising. It helps only an asker that was linked to those keepers and has not restarted. |
+| A keeper is unsure after a reunion while any hub is still lost | Rejected by argument: one dead box and one paused box would label all their neighbours' zones for two minutes. |
+| An asker stays wary for two minutes after any long cut | Rejected by argument: every rider out of a tunnel would get labels for that long. |
+| An asker labels the zones of a hub that it heard during another hub's silence, and has lost since | Needless labels in `blackout` rose from 8, 10 and 18% to 23, 33 and 33%, since boxes that restart looked like a healed cut. |
+| The same, unless the silent hub restarted | Chosen. On five seeds they rose from 8.8, 36.5, 8.0, 10.1 and 18.1% to 11.0, 37.2, 10.4, 11.4 and 20.6%. |
+
+The hole stays open for an asker that had no link to a keeper of the zone on its own side, as in a
+large city or on a side with no hub, and for one that has restarted.
 
 ## Spare keepers
 

@@ -37,6 +37,7 @@ PLAIN = {
     "Found": "id keepers wary_ms",
     "Card": "name life address capacity role place span serves retiring",
     "Gone": "name",
+    "Goodbye": "staying",
     "Hello": "capacity address willing network_age_ms card network",
     "Cards": "cards wary_ms",
     "Reopen": "zones",

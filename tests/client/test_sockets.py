@@ -130,18 +130,19 @@ def test_send_errors_are_counted_and_the_next_query_succeeds(run, tmp_path, monk
 
 
 class Spy:
-    """Notes what a driver tells its router."""
+    """Notes what a driver tells its router, and how long it says that the input has waited."""
 
-    def __init__(self):
-        self.calls = []
+    def __init__(self, agenda):
+        self.calls, self.agenda = [], agenda
 
     def __getattr__(self, name):
-        return lambda *arguments: self.calls.append((name, *arguments))
+        return lambda *_: self.calls.append((name, self.agenda.waited_s))
 
 
 async def test_waiting_packets_are_taken_in_bounded_batches_and_their_lag_is_told():
-    sock, spy = open_socket(("127.0.0.1", 0)), Spy()
+    sock = open_socket(("127.0.0.1", 0))
     driver = Driver(sock, Hooks())
+    spy = Spy(driver.agenda)
     driver.attach(spy, driver.agenda, spy.packet)
     time.sleep(0.05)  # the kernel takes a moment to start stamping packets
     with open_socket(("127.0.0.1", 0)) as sender:
@@ -151,18 +152,15 @@ async def test_waiting_packets_are_taken_in_bounded_batches_and_their_lag_is_tol
     time.sleep(0.05)
 
     async def finished():
-        return ("timer",) in spy.calls and sum(c[0] == "packet" for c in spy.calls) > BATCH
+        names = [name for name, _ in spy.calls]
+        return "timer" in names and names.count("packet") > BATCH
 
     await eventually(finished)
     driver.close()
-    first_turn = spy.calls[: BATCH + 4]
-    assert [call[0] for call in first_turn] == [
-        *("cork", "behind"),
-        *["packet"] * BATCH,
-        *("uncork", "behind"),
-    ]
-    assert first_turn[1][1] >= 0.05
-    assert first_turn[-1][1] == 0
+    names, waits_s = zip(*spy.calls[: BATCH + 3], strict=True)
+    assert names == ("cork", *["packet"] * BATCH, "uncork", "cork")
+    assert min(waits_s[1 : BATCH + 1]) >= 0.05
+    assert waits_s[-1] == 0
 
 
 def test_a_flood_of_one_message_writes_a_few_lines_and_then_its_count():

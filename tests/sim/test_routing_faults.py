@@ -304,9 +304,9 @@ def test_a_keeper_back_from_the_small_side_is_not_sure_just_because_everyone_is_
     assert {one.degraded for one in asked if one.node == "ann"} == {True}
 
 
-@pytest.mark.xfail(strict=True, reason="a known limit: see Labels in docs/architecture.md")
-def test_an_asker_that_changes_sides_alone_is_still_owed_a_label_after_10_s():
-    story = town(fog=3, phones=8, relay=False)
+@pytest.mark.parametrize("seed", range(4))
+def test_an_asker_that_changes_sides_labels_the_zones_of_the_keeper_that_it_left_behind(seed):
+    story = town(fog=3, phones=8, seed=seed, relay=False)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     for name in "asker", "learner":
         story.phone(name, relay=False, lease_s=0)
@@ -314,11 +314,14 @@ def test_an_asker_that_changes_sides_alone_is_still_owed_a_label_after_10_s():
     heal = story.partition("f2", "asker", "learner")
     story.publish("learner", {SPARE: 0.9})
     story.run(25)
-    story.partition("f2", "learner")
+    rejoin = story.partition("f2", "learner")
     heal()
-    story.run(15)
-    asked = story.load(["asker"], [SPARE], 20, 2)
+    asked = story.load(["asker"], [SPARE], 2, 115)
     assert {one.degraded for one in asked if one.node == "ann"} == {True}
+    rejoin()
+    story.run(30)
+    asked = story.load(["asker"], [SPARE], 5, 1)
+    assert any(one.node == "learner" and not one.degraded for one in asked)
 
 
 def test_an_expert_back_from_a_pause_that_outlasted_its_links_is_found_within_2_s(plain):

@@ -29,6 +29,7 @@ RISING_FOUND_A_BUG = {
     (398, 4): "offers crawl over a link that loses most packets",
     (2466, 1): "a keeper back from the small side passes on its sureness inside a second cut",
     (3590, 1): "a keeper that wakes trusts its old entry over its fellow's newer one",
+    (21288, 4): "an asker joins sure keepers from another side, and leaves its own behind",
 }
 
 

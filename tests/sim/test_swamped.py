@@ -82,3 +82,14 @@ def test_a_peer_that_acknowledges_late_is_probed_once_and_its_death_is_still_see
     pair.kill("bob")
     pair.use("ann", Link.probe)
     pair.run_until(lambda: "suspected" in pair.ann.events, 6)
+
+
+def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for():
+    story = town(fog=1, phones=3, relay=False, lease_s=0)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    bob = story.phone("bob", {SPARE: 0.9}, relay=False)
+    story.settle()
+    swamp(story, "f0")
+    story.network.call(bob, lambda peer: peer.overlay.part(peer.overlay.hubs["f0"]))
+    asked = story.load(["f0"], [SPARE], 10, 3)
+    assert {one.degraded for one in asked if one.node == "ann"} == {True}

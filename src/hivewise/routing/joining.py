@@ -150,7 +150,7 @@ class Joining:
         if self._stranded_at is None:
             self._stranded_at = now
             overlay.probe_all(overlay.neighbours.values())
-        pause_s = 0.5 if now - self._stranded_at < 120 else 20.0
+        pause_s = 0.5 if now - self._stranded_at < 120 or overlay.born_at is None else 20.0
         overlay.dial_hubs([card for card, _, _ in reversed(overlay.heard.values())][:8])
         overlay.retry_lost()
         for address in overlay.seeds:

@@ -71,6 +71,9 @@ class Keeper:
             return "catching_up"
         return None if confidence else "unknown"
 
+    def left_behind(self, zone: int) -> bool:
+        return self._overlay.reunions.left_behind(zone, self._overlay.suspects.values())
+
     def keep(self, span: Span, serves: Span) -> None:
         self.served = frozenset(self._city.zones_between(*serves))
         if span == self._span:
@@ -95,7 +98,8 @@ class Keeper:
     def parted(self, neighbour: Neighbour, cleanly: bool) -> None:
         if not cleanly and self.zones and neighbour.name in self.near.held:
             self._vanished[neighbour.name] = self._agenda.now
-        self.near.part(neighbour.name, cleanly)
+        # One that only ends the link may not know yet that this node keeps its zones.
+        self.near.part(neighbour.name, neighbour.left or (cleanly and not self.zones))
         self._asked.pop(neighbour.name, None)
         self.watched.pop(neighbour.name, None)
 

@@ -184,7 +184,8 @@ class Release(Message, tag=11):
 
 
 class Goodbye(Message, tag=12):
-    pass
+    staying: bool = False
+    """Only the link ends. The sender is still in the network, and its offers stand."""
 
 
 class Offers(Message, tag=13):

@@ -39,6 +39,7 @@ class Neighbour(Link):
         "card",
         "fault",
         "greeted",
+        "left",
         "load",
         "offered",
         "owned",
@@ -55,7 +56,7 @@ class Neighbour(Link):
         self.salt = crc32(self.name.encode())
         self.owned = session.dialled
         """Whether it falls to this end to decide when the link is no longer needed."""
-        self.greeted = self.willing = self.released = False
+        self.greeted = self.willing = self.released = self.left = False
         self.capacity = self.load = 0
         self.address: Address | None = None
         self.card: Card | None = None

@@ -163,7 +163,7 @@ class Overlay:
                 neighbour.send(Release())
 
     def part(self, neighbour: Neighbour) -> None:
-        neighbour.send(Goodbye())
+        neighbour.send(Goodbye(staying=not self.leaving))
         self._close(neighbour)
 
     def announce(self) -> None:
@@ -257,7 +257,8 @@ class Overlay:
             self.part(neighbour)  # a hub needs a phone only for as long as the phone needs it
         self._events.wake()
 
-    def on_goodbye(self, neighbour: Neighbour, _: Goodbye) -> None:
+    def on_goodbye(self, neighbour: Neighbour, goodbye: Goodbye) -> None:
+        neighbour.left = not goodbye.staying
         self._close(neighbour)
 
     # The endpoint's owner

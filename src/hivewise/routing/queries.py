@@ -429,6 +429,8 @@ class Queries:
             )  # fmt: skip
             self._reply(origin, reply)
         else:
+            if reason is None and self._keeper.left_behind(search.zone):
+                reason = "catching_up"
             origin(Outcome(path, answer, reason, search.age_ms, nearby, search.steps))
 
     def _inherit(self, follower: Search, leader: Search) -> None:

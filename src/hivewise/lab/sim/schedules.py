@@ -8,7 +8,6 @@ import csv
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from math import isclose
 from pathlib import Path
 from random import Random
 from typing import Final
@@ -224,12 +223,13 @@ class Schedule:
         It knows nobody else, so it must not say that it is ready.
         """
         wipes = (fault for fault in self.faults if fault.kind == "wipe" and name in fault.names)
-        if not any(isclose(wipe.end_s, from_s, abs_tol=1e-3) for wipe in wipes):
+        wiped_s = max((wipe.end_s for wipe in wipes if wipe.end_s < from_s + 1e-3), default=None)
+        if wiped_s is None:
             return False
         seeds = [device.name for device in self.devices if device.dialable][:SEEDS]
         for seed in (seed for seed in seeds if seed != name):
             cuts = [(f.at_s, f.end_s) for f in self.faults if f.separates(name, seed)]
-            reached_s = from_s
+            reached_s = wiped_s
             for cut_s, healed_s in [*cuts, (to_s, to_s)]:
                 if min(cut_s, to_s) - reached_s > READY_WITHIN_S:
                     return False
