@@ -19,7 +19,7 @@ from random import Random
 import msgspec
 import uvloop
 
-from bench.audit import faults, letter, load
+from bench.audit import faults, letter, load, upgrade
 from bench.audit.city import Device, hivewise, lab_up, rows
 from bench.audit.judge import judge, late_replies
 from bench.audit.record import Context, Question, Record
@@ -95,7 +95,7 @@ async def under_load(
     zero_s, loop = time.monotonic() + 6, asyncio.get_running_loop()
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         apps = [loop.run_in_executor(pool, load.play, *share, zero_s) for share in shares]
-        parts = faults.cast(fog, experts, random)
+        parts = (upgrade if options.upgrade_from else faults).cast(fog, experts, random)
         await attempt(record, *(tell(*part, random.choice(popular)) for part in parts))
         played = await asyncio.gather(*apps)
     record.worst_lag_s = max(lag_s for _, lag_s in played)
@@ -126,7 +126,7 @@ async def audit(world: Path, run: Path, options: argparse.Namespace) -> Record:
     record = Record(read_questions(world, Random(options.seed)))
     asked = Counter(question.context for question in record.questions)
     stored, contexts = read_history(world, asked)
-    with lab_up(world, run) as nodes:
+    with lab_up(world, run, options.upgrade_from) as nodes:
         devices = [Device(n, record, stored[n["device"]], contexts[n["device"]]) for n in nodes]
         try:
             say("asking each device what it offers")
@@ -154,7 +154,12 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=70)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keep", type=Path, help="a new folder for the world, run and record")
+    parser.add_argument(
+        "--upgrade-from", type=Path, help="an older release's src folder: upgrade instead of faults"
+    )
     options = parser.parse_args()
+    if options.upgrade_from and not (options.upgrade_from / "hivewise").is_dir():
+        parser.error(f"{options.upgrade_from} holds no hivewise package")
     if options.devices < 30 or options.seconds < CALM_S + TAIL_S + 10 or options.rate < 1:
         parser.error("the faults need at least 30 devices, 50 seconds and 1 question a second")
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -168,7 +173,9 @@ def main() -> None:
         record = uvloop.run(audit(folder / "world", folder / "run", options))
         if options.keep:
             (folder / "record.msgpack").write_bytes(msgspec.msgpack.encode(record))
+    crossings = upgrade.crossings(record) if options.upgrade_from else {}
     verdicts, measures = judge(record)
+    measures |= crossings
     print(verdicts)
     print(*(f"{name:30}{round(value, 4):,}" for name, value in measures.items()), sep="\n")
     for late in late_replies(verdicts)[:LATE_SHOWN]:

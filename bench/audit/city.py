@@ -44,9 +44,11 @@ def waited_s(pid: int) -> float:
 
 
 @contextmanager
-def lab_up(world: Path, run: Path) -> Iterator[list[dict[str, str]]]:
+def lab_up(world: Path, run: Path, source: Path | None) -> Iterator[list[dict[str, str]]]:
+    """With a `source`, the city starts on that code. A restarted node always runs this code."""
     command = [*HIVEWISE, "lab", "up", world, "--out", run]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as lab:
+    env = os.environ | {"PYTHONPATH": str(source.resolve())} if source else None
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=env) as lab:
         try:
             if not any(line.startswith("ready") for line in lab.stdout):
                 raise SystemExit("lab up ended before it was ready")

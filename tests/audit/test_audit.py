@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from bench.audit.judge import Late, judge, late_replies
 from bench.audit.record import Context, Question, Record, Spell, Survey
 from bench.audit.score import score
+from bench.audit.upgrade import crossings
 from hivewise import Reply
 
 ROAD = Context(8812, 8, "rain")
@@ -106,6 +107,26 @@ def test_a_version_that_returns_with_other_figures_is_found():
     record = city(routed())
     record.surveys["expert"].append(Survey(60, 61, {ROAD: offer("expert", 0.7)}))
     assert broken(record) == ["versions: one names one model"]
+
+
+def test_an_upgrade_needs_vouched_answers_each_way_between_the_releases():
+    def upgraded(*questions):
+        record = city(routed())
+        record.spells["expert"] = [Spell(-inf, 9.5), Spell(9.6)]
+        record.questions += questions
+        return crossings(record), broken(record)
+
+    def asked_of_the_novice(**changes):
+        reply = routed("novice", 0.4, path=["expert", "novice"], **changes)
+        return Question(30, "expert", ROAD, hop_limit=1, replies=[(30.1, reply)])
+
+    one_way = (
+        {"old_answers_new": 0, "new_answers_old": 11},
+        ["upgrade: old and new nodes answer each other"],
+    )
+    assert upgraded() == one_way
+    assert upgraded(asked_of_the_novice(degraded=True, reason="catching_up")) == one_way
+    assert upgraded(asked_of_the_novice()) == ({"old_answers_new": 1, "new_answers_old": 11}, [])
 
 
 def test_the_naive_scorer_finds_faults_in_run_files(tmp_path):
