@@ -56,6 +56,7 @@ def test_a_runner_up_that_becomes_the_best_tells_every_keeper():
         story.phone(f"p{n}", {EIGHT: 0.6}, relay=False)
     story.settle()
     wanted = keepers(story, 7)
+    assert len(wanted) >= 3
     next_door = next(n for n in range(256) if len(keepers(story, n) & wanted) == 1)
     story.phone("learner", {EIGHT: 0.3, story.context(next_door): 0.5}, relay=False)
     story.run(40)

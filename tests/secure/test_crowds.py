@@ -18,6 +18,14 @@ def test_a_node_that_is_behind_spends_one_small_packet_on_a_caller(network, phon
     assert (fog.wire.held, fog.wire.counters["turned_away"]) == ((0, 0), 1)
 
 
+def test_a_lost_busy_costs_one_resend(network, phone, fog):
+    network.agenda.waited_s = 0.2
+    network.delays = lambda _: [] if len(network.sent) == 2 else [ONE_WAY_S]
+    phone.wire.dial(fog.address)
+    network.run(DIAL_TIMEOUT_S / 6)
+    assert phone.failed == [fog.address] and fog.wire.counters["turned_away"] == 2
+
+
 def test_waits_grow_while_it_stays_behind_and_start_small_again(network, fog):
     calls, waits = fog.wire.calls, []
     network.agenda.waited_s = 0.2

@@ -64,6 +64,8 @@ def test_a_late_start_is_excused_only_for_a_wiped_device_and_only_until_it_can_r
     assert schedule.strands("wiped", 2, 14.9)
     assert not schedule.strands("wiped", 2, 15.1)
     assert not schedule.strands("crashed", 2, 14.9)
+    assert schedule.strands("wiped", 6, 14.9), "it restarted, and has yet to join"
+    assert not schedule.strands("wiped", 6, 14.9, ready_s=2.3)
 
 
 def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):

@@ -93,3 +93,32 @@ def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for():
     story.network.call(bob, lambda peer: peer.overlay.part(peer.overlay.hubs["f0"]))
     asked = story.load(["f0"], [SPARE], 10, 3)
     assert {one.degraded for one in asked if one.node == "ann"} == {True}
+
+
+def test_a_new_keeper_does_not_become_sure_from_one_that_keeps_an_expert_out():
+    story = town(fog=1, phones=3, relay=False, lease_s=0)
+    story.phone("ann", {SPARE: 0.5}, relay=False)
+    story.settle()
+    swamp(story, "f0")
+    story.phone("bob", {SPARE: 0.9}, relay=False, seeds=["f0"])
+    story.run(12)
+    story.partition("bob")
+    swamp(story, "f0", waited_s=0)
+    story.fog("f1", seeds=["f0"], lease_s=0)
+    story.run(0.5)
+    swamp(story, "f0")
+    story.phone("cat", relay=False, seeds=["f0"])
+    asked = story.load(["f1"], [SPARE], 5, 20)
+    assert {one.degraded for one in asked if one.node == "ann"} == {True}
+
+
+def test_a_long_wait_in_the_queue_does_not_put_off_a_resend_once_it_is_over():
+    pair = Pair(links="none")
+    heal = pair.partition("bob")
+    swamp(pair, "ann", waited_s=60)
+    pair.stream("ann", [Note(0)])
+    pair.run(0.2)
+    heal()
+    swamp(pair, "ann", waited_s=0)
+    pair.run(1)
+    assert pair.bob.heard == [Note(0)]

@@ -15,10 +15,11 @@ from hivewise.links.wire import DIAL_TIMEOUT_S, Address
 
 BEHIND_S: Final = 0.15
 LONGEST_WAIT_S: Final = 8
-_SLACK_S: Final = 2.0
-"""A caller whose wait is over needs this long to notice, and to get through a handshake."""
-_BRIEF_S: Final = 5.0
-"""Half of the 10 s that an offer has to reach its keepers."""
+_USUALLY_IN_S: Final = 2.0
+_SURELY_BACK_S: Final = DIAL_TIMEOUT_S + 1
+"""After its wait, a caller needs a tick and a handshake to get in, or else to knock again."""
+_BRIEF_S: Final = 6.0
+"""Well within the 10 s that an offer has to reach its keepers."""
 DIALS_KEPT_S: Final = 30.0
 """Longer than any pause between dials."""
 
@@ -42,7 +43,7 @@ class Calls:
         if now > self._all_back_at:
             self._swamped_at = now
         wait_s = min(1 + int(now - self._swamped_at), LONGEST_WAIT_S)
-        self._all_back_at = now + wait_s + _SLACK_S
+        self._all_back_at = now + wait_s + _SURELY_BACK_S
         return wait_s
 
     @property
@@ -80,7 +81,7 @@ class Calls:
     @property
     def held_back(self) -> bool:
         """Whether a missing link may be for want of a turn, and not of a peer."""
-        return self.left_to_wait_s > -_SLACK_S
+        return self.left_to_wait_s > -_USUALLY_IN_S
 
     def forget_stale(self) -> None:
         old = self._agenda.now - DIALS_KEPT_S

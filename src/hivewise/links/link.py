@@ -7,6 +7,7 @@ A payload is one of
     ACK   2, number, stamp, next      that chunk arrived, as did all before `next`
 """
 
+from collections.abc import Iterator
 from math import inf
 from struct import Struct
 from typing import TYPE_CHECKING, Any, Final
@@ -94,7 +95,7 @@ class Link:
     @property
     def delivered(self) -> bool:
         """The same but for probes, of which a large network always has some on their way."""
-        return not self._backlog and not any(chunk for _, chunk in (self._flight or {}).values())
+        return not self._backlog and not any(self._chunks())
 
     def cast(self, message: msgspec.Struct) -> bytes:
         """Send once. Returns the encoded message, for `recast`."""
@@ -192,6 +193,9 @@ class Link:
         self._backlog = self._flight = self._early = self._inbox = self._timer = None
         self.session.close()
 
+    def _chunks(self) -> Iterator[bytes]:
+        return (chunk for _, chunk in (self._flight or {}).values())
+
     def _enqueue(self, body: bytes) -> None:
         if not self.open:
             return
@@ -216,9 +220,11 @@ class Link:
             self._backlog = None
 
     def _launch(self, chunk: bytes) -> None:
+        overtakes_probe = bool(chunk) and self.swamped and not any(self._chunks())
         self._transmit(self._numbered, chunk)
         self._numbered += 1
-        if self._timer is None:
+        if self._timer is None or overtakes_probe:
+            cancel(self._timer)
             self._tries = 1
             self._arm()
 
@@ -232,7 +238,8 @@ class Link:
     def _resend(self) -> None:
         agenda = self._endpoint.agenda
         if (unread_s := self._unread_s()) > 0:
-            self._timer = agenda.at(agenda.now + max(unread_s, self.resend_s), self._resend)
+            wait_s = min(max(unread_s, self.resend_s), _SLOW_RESEND_S)  # it may catch up sooner
+            self._timer = agenda.at(agenda.now + wait_s, self._resend)
             return
         silent_s = agenda.now - self.heard_at
         if self._tries >= SUSPECT_TRIES and silent_s > SUSPECT_TRIES * self.resend_s:

@@ -123,7 +123,7 @@ class Expert:
                     self.keepers.add(hub.name)
                     if zone not in hub.offered:
                         due.setdefault(hub, []).append(zone)
-            if state.found and now >= state.find_at and self._waits_for_any(heard[zone]):
+            if keepers and now >= state.find_at and self._waits_for_any(heard[zone]):
                 state.find_at = now + _FIND_AGAIN_S  # it knows whom to dial
             if joined and now >= state.find_at and finds < _FINDS_A_TICK:
                 finds += 1

@@ -8,6 +8,7 @@ import csv
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from math import inf
 from pathlib import Path
 from random import Random
 from typing import Final
@@ -210,21 +211,23 @@ class Schedule:
         return wrong
 
     def _late_without_excuse(self, run: Run) -> Finding:
-        late = (
-            describe_start(run, start)
-            for start in late_starts(run)
-            if not self.strands(run.names[start.device], start.from_s, min(start.to_s, run.end_s))
-        )
-        return listed(list(late))
+        late = []
+        for start in late_starts(run):
+            earlier = (s for s in run.timeline.starts if s.device == start.device and s.ready)
+            ready_s = max((s.to_s for s in earlier if s.to_s <= start.from_s), default=-inf)
+            to_s = min(start.to_s, run.end_s)
+            if not self.strands(run.names[start.device], start.from_s, to_s, ready_s):
+                late.append(describe_start(run, start))
+        return listed(late)
 
-    def strands(self, name: str, from_s: float, to_s: float) -> bool:
+    def strands(self, name: str, from_s: float, to_s: float, ready_s: float = -inf) -> bool:
         """Whether a device was wiped, and then had no seed in reach for long enough to join.
 
-        It knows nobody else, so it must not say that it is ready.
+        It knows nobody else, so it must not say that it is ready. `ready_s` is when it last did.
         """
         wipes = (fault for fault in self.faults if fault.kind == "wipe" and name in fault.names)
         wiped_s = max((wipe.end_s for wipe in wipes if wipe.end_s < from_s + 1e-3), default=None)
-        if wiped_s is None:
+        if wiped_s is None or ready_s > wiped_s:
             return False
         seeds = [device.name for device in self.devices if device.dialable][:SEEDS]
         for seed in (seed for seed in seeds if seed != name):
