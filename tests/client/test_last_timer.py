@@ -75,6 +75,16 @@ def test_one_clients_stall_warns_the_others_for_a_while(machine):
     assert warned_s < 0.3 < later_s
 
 
+def test_a_node_that_waits_for_the_processor_warns_its_client_of_a_stall_to_come(machine):
+    machine.stall_s = lambda now: 0.06 if now > 0.36 else 0
+
+    async def app(one, _):
+        asyncio.get_running_loop().call_later(0.1, endings.of_this_loop().beware, 0.1, 0.05)
+        return await took_s(one)
+
+    assert machine.run(app) == pytest.approx(0.325, abs=0.002)
+
+
 def test_blocking_between_questions_costs_no_time(machine):
     async def app(one, other):
         one.submit(1, "08:10", "rain", lambda _: None)

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from hivewise.links.link import Link
 from tests.links.pair import Note, Pair
 from tests.sim.town import SPARE, named, town
@@ -95,13 +97,14 @@ def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for():
     assert {one.degraded for one in asked if one.node == "ann"} == {True}
 
 
-def test_a_new_keeper_does_not_become_sure_from_one_that_keeps_an_expert_out():
+@pytest.mark.parametrize("swamped_s", [2, 12])
+def test_a_new_keeper_does_not_become_sure_from_one_that_keeps_an_expert_out(swamped_s):
     story = town(fog=1, phones=3, relay=False, lease_s=0)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     story.settle()
     swamp(story, "f0")
     story.phone("bob", {SPARE: 0.9}, relay=False, seeds=["f0"])
-    story.run(12)
+    story.run(swamped_s)
     story.partition("bob")
     swamp(story, "f0", waited_s=0)
     story.fog("f1", seeds=["f0"], lease_s=0)

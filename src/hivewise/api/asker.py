@@ -17,7 +17,7 @@ from hivewise.api import endings, stream
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
-from hivewise.api.throttle import SLOW_S, Throttle
+from hivewise.api.throttle import EASE_FROM_S, SLOW_S, Throttle
 from hivewise.model.context import Weather
 
 RETURN_S: Final = 0.008
@@ -220,6 +220,8 @@ class Asker:
                 self._end(item, now)
             else:
                 self._throttle.starved(now, item)
+                if item > EASE_FROM_S:
+                    self._endings.beware(now, item)
         self._endings.catch_up(now)
 
     def _end(self, reply: Reply, now: float) -> None:

@@ -45,6 +45,10 @@ class Endings:
         if ending.ends < self._timer_at:
             self._arm()
 
+    def beware(self, now: float, lag_s: float) -> None:
+        """A node beside this app waits this long for the processor. The app's turn may be next."""
+        self._allow_for(now, (MARGIN_S + lag_s) / WORST_WAITS)
+
     def catch_up(self, now: float) -> None:
         """Timers wait for the end of a loop's round, which is long when many sockets are ready."""
         if now > self._timer_at + _TICK_S:
@@ -64,13 +68,8 @@ class Endings:
         late_s = now - self._timer_at
         # An app that blocks between its questions keeps none of them waiting.
         held_up = (first := self._first()) is not None and first.due < self._timer_at
-        if held_up and self._lateness.saw(late_s) and WORST_WAITS * late_s > MARGIN_S:
-            heap[:] = [
-                e._replace(ends=min(e.ends, self.when(now, e.due, e.deadline_ms, MARGIN_S)))
-                for e in heap
-                if e.query_id in e.pending
-            ]
-            heapify(heap)
+        if held_up:
+            self._allow_for(now, late_s)
         # After a long block, replies may be waiting unread. With time to spare, look once more.
         again = now + MARGIN_S + LONGEST_S if late_s > LONGEST_S else inf
         while (first := self._first()) is not None and first.ends <= now + _TICK_S:
@@ -80,6 +79,15 @@ class Endings:
             else:
                 first.give_up(first.query_id)
         self._arm()
+
+    def _allow_for(self, now: float, late_s: float) -> None:
+        if self._lateness.saw(late_s) and WORST_WAITS * late_s > MARGIN_S:
+            self._heap[:] = [
+                e._replace(ends=min(e.ends, self.when(now, e.due, e.deadline_ms, MARGIN_S)))
+                for e in self._heap
+                if e.query_id in e.pending
+            ]
+            heapify(self._heap)
 
     def _first(self) -> Ending | None:
         heap = self._heap

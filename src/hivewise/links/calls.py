@@ -47,9 +47,14 @@ class Calls:
         return wait_s
 
     @property
+    def awaits_callers(self) -> bool:
+        """Whether some caller that was turned away may not be back yet."""
+        return self._agenda.now < self._all_back_at
+
+    @property
     def keeps_out(self) -> bool:
-        """Whether some caller may have been kept out for long, and not be back yet."""
-        return self._swamped_at + _BRIEF_S < self._agenda.now < self._all_back_at
+        """Whether some caller may by now have been kept out for long."""
+        return self.awaits_callers and self._agenda.now > self._swamped_at + _BRIEF_S
 
     # Making calls
 

@@ -58,11 +58,6 @@ class Keeper:
         self._ask_again_at = -inf
         self._changes_seen = -1
 
-    @property
-    def _unheard(self) -> bool:
-        """Whether experts may be unable to get their offers through just now."""
-        return self._cut_off or self._overlay.calls.keeps_out
-
     def label(self, context: Context, zone: int, confidence: int, why: Reason) -> Reason | None:
         """None vouches for an answer. `why` is the reason if a better offer is in the table."""
         row = self.near.rows.get(context)
@@ -71,7 +66,8 @@ class Keeper:
         doubted = self.near.doubted(context)
         if doubted and not close_enough(confidence, doubted):
             return "expert_lost"
-        if self._unheard or self._agenda.now > self._awake_until or self._unsure_s(zone):
+        unheard = self._cut_off or self._overlay.calls.keeps_out
+        if unheard or self._agenda.now > self._awake_until or self._unsure_s(zone):
             return "catching_up"
         return None if confidence else "unknown"
 
@@ -149,8 +145,9 @@ class Keeper:
 
     def on_catch_up(self, neighbour: Neighbour, request: CatchUp) -> None:
         zones = [zone for zone in request.zones if zone in self.zones]
+        unheard = self._cut_off or self._overlay.calls.awaits_callers
         if request.only_if_sure:
-            zones = [zone for zone in zones if not (self._unheard or self._unsure_s(zone))]
+            zones = [zone for zone in zones if not (unheard or self._unsure_s(zone))]
         if not zones or neighbour.card is None or self._agenda.now > self._awake_until:
             return
         if self._floods(neighbour):
@@ -164,7 +161,7 @@ class Keeper:
             by_zone = self.near.claims(zone_of, zones)
         for zone, claims in by_zone.items():
             rows = [(name, 1000 * s, Confidences.of(held)) for (name, s), held in claims.items()]
-            unsure_s = UNHEARD_S if self._unheard or request.about else self._unsure_s(zone)
+            unsure_s = UNHEARD_S if unheard or request.about else self._unsure_s(zone)
             unsure_ms = self._overlay.reunions.across(neighbour, int(1000 * unsure_s))
             neighbour.send(Handover(zone, unsure_ms, rows))
 
