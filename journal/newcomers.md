@@ -33,9 +33,6 @@ The first version paced a dial by the card that the phone had first heard, howev
 newcomers, some of them dead, a hub served and vouched for 12 s without an expert's newest offer. A
 review found that with a story. A dial now waits at most 5 s.
 
-## What is left
+## What came of it
 
-A city of 1,000 phones with no fog box, started together on 8 cores, never settles: 66 volunteer, and
-224 labels are missing. 0.1.0 collapsed in the same way in one of three runs on a busy 32-core host. The
-likely cause of the labels, not yet traced, is that a network's first keepers are sure from the start,
-whether or not any expert has been able to offer.
+Pacing by the phone was not enough for a city that starts all at once. See [swamped hubs](swamped.md).
