@@ -7,6 +7,7 @@ from collections.abc import Awaitable
 
 import aiohttp
 
+from bench.audit import faults
 from bench.audit.city import OFFERED_WITHIN_S, Device, hivewise
 from bench.audit.record import Context
 from hivewise import Area
@@ -93,6 +94,10 @@ async def withdrawal(device: Device, asker: Device, context: Context, how: str, 
     await asyncio.sleep(WITHDRAWN_WITHIN_S)
     gone = await device.offer(context) is None and not await _told(asker, device, context)
     expect(f"privacy: {how} withdraws a context", gone, device.name)
+    await faults.crash(device, context, down_s=1)
+    await asyncio.sleep(OFFERED_WITHIN_S)
+    gone = await device.offer(context) is None and not await _told(asker, device, context)
+    expect(f"privacy: {how} outlasts a SIGKILL", gone, device.name)
     if how != "erase":
         await _switch(device, how, area, private=False)
         back = await device.offer(context) is not None
