@@ -30,6 +30,8 @@ RISING_FOUND_A_BUG = {
     (2466, 1): "a keeper back from the small side passes on its sureness inside a second cut",
     (3590, 1): "a keeper that wakes trusts its old entry over its fellow's newer one",
     (21288, 4): "an asker joins sure keepers from another side, and leaves its own behind",
+    (53012, 4): "an old link to a wiped phone holds up the dial to it as a keeper",
+    (53044, 4): "a relay sends every search for keepers to one that is cut off",
 }
 
 

@@ -123,6 +123,8 @@ class Expert:
                     self.keepers.add(hub.name)
                     if zone not in hub.offered:
                         due.setdefault(hub, []).append(zone)
+            elif not state.found:  # they may have its first offers, and are being asked for bars
+                self.keepers.update(hub.name for hub in keepers)
             if keepers and now >= state.find_at and self._waits_for_any(heard[zone]):
                 state.find_at = now + _FIND_AGAIN_S  # it knows whom to dial
             if joined and now >= state.find_at and finds < _FINDS_A_TICK:

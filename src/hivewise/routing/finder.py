@@ -16,6 +16,8 @@ from hivewise.routing.recent import Recent
 
 _HOPS: Final = 8
 _MAX_WAITING: Final = 50_000
+_QUIET_S: Final = 1.0
+_ANSWER_S: Final = 0.3
 
 
 class Finder:
@@ -61,5 +63,13 @@ class Finder:
         if hub is not None:
             self.waiting.new[find.id] = done
             hub.cast(Find(find.id, find.zone, find.hops_left - 1, find.contexts))
-            if hub.heard_at < self._overlay.agenda.now - 1.0 and not came:
-                hub.probe()  # so that a dead first hop is noticed, not tried for ever
+            self._watch(hub, relayed=bool(came))
+
+    def _watch(self, hub: Neighbour, relayed: bool) -> None:
+        """A dead hop must be noticed, not tried for ever. A relay first waits for the answer."""
+        agenda = self._overlay.agenda
+        if hub.heard_at < agenda.now - _QUIET_S:
+            if relayed:
+                agenda.at(agenda.now + _ANSWER_S, partial(self._watch, hub, relayed=False))
+            else:
+                hub.probe()

@@ -192,6 +192,8 @@ class Overlay:
                 if linked.card.life == card.life:
                     continue
                 linked.suspect()  # it has restarted, unless this is old news
+            elif leaf := self.neighbours.get(card.name):
+                self.probe_all([leaf])  # a link from before its restart would hold up the dial
             if card.name != self.settings.name:
                 known = self.heard.pop(card.name, None)
                 self.heard[card.name] = card, source.name, self.agenda.now
