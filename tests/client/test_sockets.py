@@ -159,7 +159,8 @@ async def test_waiting_packets_are_taken_in_bounded_batches_and_their_lag_is_tol
     driver.close()
     names, waits_s = zip(*spy.calls[: BATCH + 3], strict=True)
     assert names == ("cork", *["packet"] * BATCH, "uncork", "cork")
-    assert min(waits_s[1 : BATCH + 1]) >= 0.05
+    assert set(waits_s[1:-1]) == {waits_s[1]}
+    assert waits_s[1] >= 0.05
     assert waits_s[-1] == 0
 
 
