@@ -56,3 +56,16 @@ def test_a_phone_keeps_a_spare_link_that_has_just_taken_its_first_offer_in_a_zon
     story.run(2)
     assert keepers
     assert not left
+
+
+def test_an_expert_that_has_had_no_answer_keeps_searching_though_a_keeper_is_linked():
+    story = town(fog=1, phones=0)
+    keeper = story.devices["f0"].router
+    handlers = keeper.overlay.endpoint.handlers
+    handlers[Find] = lambda *_: None
+    story.phone("ann", {SPARE: 0.9}, relay=False)
+    story.run(35)
+    assert keeper.entries() == {}
+    handlers[Find] = keeper.finder.on_find
+    story.run(6)
+    assert keeper.entries() == {SPARE: "ann"}

@@ -200,7 +200,8 @@ class Expert:
         if linked and self._agenda.now < state.bars_until:
             state.find_at, state.tries = self._agenda.now + _RECHECK_S, 0
             return
-        pause_s = min(0.4 * 2 ** min(state.tries, 20), 60.0 if state.keepers else 4.0)
+        known = state.found and state.keepers
+        pause_s = min(0.4 * 2 ** min(state.tries, 20), 60.0 if known else 4.0)
         state.find_at = self._agenda.now + pause_s * (1 + 0.3 * self._random.random())
         state.tries += 1
         asked = list(state.bars if state.found else state.contexts)[:_MAX_BARS_ASKED]
