@@ -33,6 +33,7 @@ RISING_FOUND_A_BUG = {
     (53012, 4): "an old link to a wiped phone holds up the dial to it as a keeper",
     (53044, 4): "a relay sends every search for keepers to one that is cut off",
     (55176, 4): "an expert that has offered nothing slows its search, as a keeper is linked",
+    (60197, 4): "among 40 hubs, phones keep changing their minds about linking to them all",
 }
 
 

@@ -83,6 +83,8 @@ class Joining:
         keepers = [hub for hub in hubs if hub.span != line.NOTHING]
         members = [line.width(hub.serves, self._city) for hub in keepers if hub.role != "helper"]
         few = line.KEEPERS * LINE * len(members) < FEW_HUBS * sum(members)
+        # A few wide hubs can mislead, and the phone would then link and unlink without end.
+        few &= len(members) + sum(hub.role != "helper" for hub in heard) <= FEW_HUBS
         many = line.KEEPERS * LINE * len(members) > MAX_ASKING_LINKS * sum(members)
         if asking and many and len(members) >= _FAIR_SAMPLE:
             self._many_until = self._agenda.now + 300.0  # or two wide home hubs would mislead again
