@@ -5,7 +5,7 @@ Real partitions and power cuts happen outside the lab, and take a machine's apps
 with its nodes. The checker must neither blame the network for that nor excuse too much.
 [The manual](../docs/machines.md) has the hardware and the current figures.
 
-**The same faults, seven times.** Each run had 2.14 to 2.19 million questions and 13 power cuts of a
+**The same faults, eight times.** Each run had 2.14 to 2.23 million questions and 13 power cuts of a
 machine. None lost an acknowledged observation.
 
 | Nodes' commit | Change | Late replies | Missing labels | Good share |
@@ -17,20 +17,21 @@ machine. None lost an acknowledged observation.
 | `ee3803a` | Spare keepers on a short line, a keeper starts over after the small side of a cut, and newcomers are dialled within 5 s. | 0 | 0 | 72.34% |
 | `4de1ef7` | A new keeper waits longer before it is sure, and believes a fellow's newer word. | 0 | 0 | 81.18% |
 | `4de1ef7`, altered | No spare keepers: `with_spare` returns its argument. | 0 | 0 | 87.68% |
+| `becd7e4` | Version 0.3.0, on a fresh seed and much faster machines. | 0 | 0 | 95.85% |
 
-The sixth run is the manual's. The seventh followed it on the same virtual machines, from empty disks.
+The eighth run is the manual's. The seventh followed the sixth on the same virtual machines, from empty disks.
 
-| | Third | Fourth | Fifth | Sixth | Seventh |
-| --- | --- | --- | --- | --- | --- |
-| Good share in the worst 5 s | 38% | 29% | 0% | 4.6% | 0% |
-| Back above 98% after the two heals | 18 and 19 s | 11 and 17 s | 106 and 36 s | 106 and 36 s | 18 and 21 s |
-| Ready in time, of 1,625 restarts | 927 | 1,159 | 603 | 867 | 1,063 |
-| Slowest restart | 11.5 s | 9.5 s | 18.0 s | 15.5 s | 10.0 s |
-| Good answers with a needless label | 18% | 20% | 15% | 17% | 17% |
-| Largest phone | 70 MiB | 41 MiB | 36 MiB | 50 MiB | 20 MiB |
+| | Third | Fourth | Fifth | Sixth | Seventh | Eighth |
+| --- | --- | --- | --- | --- | --- | --- |
+| Good share in the worst 5 s | 38% | 29% | 0% | 4.6% | 0% | 11% |
+| Back above 98% after the two heals | 18 and 19 s | 11 and 17 s | 106 and 36 s | 106 and 36 s | 18 and 21 s | 9 and 12 s |
+| Ready in time, of 1,625 restarts | 927 | 1,159 | 603 | 867 | 1,063 | 1,478 |
+| Slowest restart | 11.5 s | 9.5 s | 18.0 s | 15.5 s | 10.0 s | 8.5 s |
+| Good answers with a needless label | 18% | 20% | 15% | 17% | 17% | 21% |
+| Largest phone | 70 MiB | 41 MiB | 36 MiB | 50 MiB | 20 MiB | 46 MiB |
 
-The worst 5 s of the last three hold the few questions asked as all eight machines restarted. From 80
-to 85 s, under full load, their good shares were 8, 19 and 33%, and the fourth's was 34%.
+The worst 5 s of the last four hold the few questions asked as all eight machines restarted. From 80
+to 85 s, under full load, their good shares were 8, 19, 33 and 57%, and the fourth's was 34%.
 
 The fourth asked 2,185,255 questions, waited at most 395 ms and kept all 673,599 acknowledged
 observations. Of its 172,182 misses, 57% followed the two heals, and half were the client's own `busy`.
@@ -62,6 +63,18 @@ proven. Both runs with spares happen to be the slower ones, there is one run of 
 give hubs more to hold and send. Several alternating runs, or machines whose cores are not shared,
 would settle it.
 
+**The eighth run does not settle it either.** Before the first fault, tunnels, system, apps and lab
+took 0.82 cores a machine and nodes 1.51, far less than in any run above. So its better service may
+owe as much to the machines as to the code. The sixth shows what slow ones do: they were 47 to 74%
+busy with no fault, three fifths of the misses were the client's own `busy`, and each machine that had
+been cut off dropped 33,000 to 89,000 packets at full receive buffers. In the eighth, only the frozen
+machine dropped any. Its scripts were written afresh from the manual, which did not say which machines
+each fault hit or how the live observations were drawn, so those may differ too. The manual now says.
+
+One loss has stayed. The one-way cut had a good share of 87%, against about 85% in the fourth run, with
+no machine over 78% busy. Of its 17,432 misses, 12,347 were refusals for a timeout and 15,707 were
+asked on the two machines that could not be heard. We have not traced why.
+
 **Privacy findings that were the clocks'.** `lab check` reported privacy broken once in the sixth run
 and twice in the seventh. Each time a fog box passed on a confidence just before a phone on another
 machine published that very figure, the context's first. All three fog records came from one machine.
@@ -74,8 +87,9 @@ The separate ping showed its clock to be behind: pings reached it as much as 43 
 | Seventh | `fog-6`, 218.576 s | `phone-327`, 218.578 s | 50 ms |
 
 So each was passed on about 50 ms after it was published. We left the verdicts as they are. The fourth
-and fifth runs' clocks were up to 28 ms apart too, and we had not looked. The lab neither measures the
-difference nor allows for it.
+and fifth runs' clocks were up to 28 ms apart too, and we had not looked. Since `634dd92` the checker
+measures the difference and allows for it. In the eighth run it found 38 ms, where separate probes
+found 36 ms, and no privacy finding.
 
 **The power cuts do test `fsync`.** With SQLite's `synchronous` turned off in a copy of the code, one
 cut of all eight machines lost every one of 55,347 acknowledged observations, and `lab check` said so.
@@ -113,19 +127,23 @@ machines. The simulator charges no processor time, which is the likely differenc
 
 **Losing a machine at peak.** We first played 20,000 questions a second, and then saw that the lost
 machine took an eighth of the askers with it. The second world asks 23,000, so that 20,000 remain.
-These three runs broke no promise and were back above 98% in 3 s. The first has seed 9002. The manual's
-run, on `ee3803a`, shared the fifth fault run's slower machines. We abandoned one attempt at it before
-the fault, unjudged, because our script had given one machine a start time 20 s early.
+These four runs broke no promise and were back above 98% in 3 or 4 s. The first has seed 9002. The last
+shared the fifth fault run's slower machines, and one of its phones became a volunteer with 817 links
+and 39 MiB. We abandoned one attempt at it before the fault, unjudged, because our script had given
+one machine a start time 20 s early. The manual's run shared the eighth's machines.
 
-| Questions a second, before and after | 20,000 and 17,500 | 23,000 and 20,100 | 23,000 and 20,100 |
-| --- | --- | --- | --- |
-| Commit | `6f78d77` | `6f78d77` | `7c1a6f6` |
-| Good share | 99.85% | 99.53% | 99.51% |
-| In the worst 5 s | 97.5% | 96.7% | 96.4% |
-| With contexts weighted equally | 99.82% | 99.27% | 99.23% |
-| Wait, p50 and p99 | 56 and 207 ms | 57 and 221 ms | 56 and 219 ms |
-| p99 in the 10 s after the loss | 352 ms | 368 ms | 355 ms |
-| Mean processor use of the busiest machine | 63% | 75% | 59% |
+| Questions a second, before and after | 20,000 and 17,500 | 23,000 and 20,100 | 23,000 and 20,100 | 23,000 and 20,100 |
+| --- | --- | --- | --- | --- |
+| Commit | `6f78d77` | `6f78d77` | `7c1a6f6` | `ee3803a` |
+| Good share | 99.85% | 99.53% | 99.51% | 99.31% |
+| In the worst 5 s | 97.5% | 96.7% | 96.4% | 92.9% |
+| With contexts weighted equally | 99.82% | 99.27% | 99.23% | 99.07% |
+| Wait, p50 and p99 | 56 and 207 ms | 57 and 221 ms | 56 and 219 ms | 63 and 241 ms |
+| p99 in the 10 s after the loss | 352 ms | 368 ms | 355 ms | 368 ms |
+| Mean processor use of the busiest machine | 63% | 75% | 59% | 72% |
+
+**Memory under churn.** On `6f78d77` the median phone went from 17.2 to 19.1 MiB in 30 minutes, and on
+`becd7e4` from 14.1 to 16.0. The start is 3 MiB lower, and the growth is the same.
 
 **Wrong guesses.** We sized the machines for questions: six cores each were about 60% busy at 20,000
 a second. Half that rate with 3,000 synced writes a second filled them during restarts and heals. We
