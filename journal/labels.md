@@ -67,6 +67,29 @@ Other ways to close the first hole, rejected by argument:
 | A keeper that has lost a hub is wary of all new links | Among 4,000 boxes, nearly every keeper has lost one lately. |
 | A node that hears of a reunion becomes wary as a whole, and says so | Relayed `Find`s would carry one paused box's return across the city. |
 
+## Offers that came too late
+
+A keeper may vouch only because every reachable expert's offer arrives within 10 s. Sweeps at four times
+the size found three ways in which one did not, none of which needs overlapping cuts.
+
+| Seed | Hole | Fix |
+| --- | --- | --- |
+| 53012 | A phone was wiped and volunteered. An expert still held a link to its former self, as a leaf, and so did not dial it until an idle probe failed, 15 s later. | News that a linked leaf is a hub earns it a probe. |
+| 53044 | An expert released its link to a keeper in the tick in which it asked that keeper for bars. Each later search went through a relay to a hub that was cut off, and only a search's origin probed its hop. | The link is kept until the answer. A relay probes a hub that has not answered in 0.3 s. |
+| 55176 | Seven searches in a row were lost. With a keeper linked, the pause had grown to 30 s, though nothing had been offered to it. | The pause stays near 4 s until the first answer. |
+
+Probing at once, as the origin does, was rejected by argument: searches are most of a large city's
+upkeep, and nearly all are answered.
+
+| Commit | Schedules with `--rising --scale 4` | Missed a label |
+| --- | ---: | ---: |
+| `becd7e4` | 400 | 2 |
+| With the first two fixes | 2,000 | 1 |
+| With all three | 1,800 | 0 |
+
+One of those 1,800 never settled. Among 40 hubs, three phones judged from a few wide spans that the hubs
+were few, dialled the rest, learnt better, and released them again. They now count the hubs heard of too.
+
 ## Being sure sooner after overlapping cuts
 
 Starting over has a price. In a world of 27 phones with overlapping cuts, every keeper had been on a
