@@ -95,10 +95,14 @@ commits took turns.
 | The EPYC, with 4 to 8 cores taken | The same | 42 | 93.8% | 5 over HTTP, 12 to 221 ms late |
 | A slower one, three runs | 5f2e167 | 42 | 91.8, 84.3, 87.1% | 13, 28, 48 |
 | A slower one, three runs | 7c1a6f6 | 42 | 85.7, 86.5, 87.0% | 32, 20, 21 |
+| The EPYC, with no other large job | becd7e4 | 9521 | 98.8% | 1 over HTTP, 12 ms late, after a wait of about 290 ms for a processor |
+| The same | becd7e4 | 9522 | 99.3% | None |
 
-In the first two, every other check held. Four of the six on the slower machine had one restart that
-was ready only after 5.7 to 5.9 s. One run of 5f2e167 had one answer older than its `age_ms` said. A
-likely cause has since been fixed in the driver, but is not confirmed.
+In the four on the EPYC, every other check held. Four of the six on the slower machine had one restart
+that was ready only after 5.7 to 5.9 s. One run of 5f2e167 had one answer older than its `age_ms` said.
+A likely cause has since been fixed in the driver, but is not confirmed.
+
+At becd7e4 the worst 5 s were 92.0 and 93.8% good, and 8.7 and 8.4% of good answers had a needless label.
 
 The runs at 4de1ef7 had no late reply, but they also had the EPYC to themselves. So they cannot tell
 better code from a quieter machine.
@@ -110,7 +114,14 @@ better code from a quieter machine.
 | `bench.audit.score` on the small `blackout`, seed 11 | 36,000 | 99.0% | No promise broke, and every count equalled the checker's. |
 | The same on the awkward world | 7,500 | 96.8% | The same. |
 | Both, with labels stripped and replies dropped, delayed and looped | 43,500 | | Both scorers found 1,288 missing labels, 197 missing or late replies and 103 loops. |
+| At becd7e4: the small `blackout`, seed 9523 | 36,000 | 99.0% | No promise broke, and the scorers agreed. Needless labels: 12.1%. |
+| At becd7e4: the awkward world, seed 9524 | 7,500 | 97.5% | The same. Needless labels: 58.8%. |
+| At becd7e4: the rolling upgrade, seed 9525 | 30,000 | 99.9% | Every check held. |
 
 The awkward world's needless labels rose with ee3803a, which starts a keeper over when it returns from
 the small side of a cut. Simulated with seeds 1 to 5, its parent gave 24, 21, 24, 24 and 23%, and it
 gave 54, 25, 80, 85 and 46%. Good share moved by at most 0.2 points, and no label was missing.
+
+The routing fixes from becd7e4 to 943f6c5 changed that little. On the awkward world of seed 9554,
+simulated with seeds 1 to 5, needless labels were 39, 73, 33, 70 and 80% before, and 39, 73, 33, 84 and
+80% after. Good share moved by under 0.1 points, and no label was missing.
