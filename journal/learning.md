@@ -15,18 +15,35 @@ device in a thousand is good enough. That search was not built.
 **Feedback stays, though a storm does not need it.** It is the only thing that repairs a wrong far
 table, or moves traffic off a hub that is alive but bad.
 
-**The guess stays for its load balance.** It is two lines, and the good share holds without it.
+**The guess stays for its load balance.** It is two lines, and the good share nearly holds without it.
 
 ## Wrong guesses
 
 - *That taking out the guess would test learning.* With 20 hubs it tests nothing, since every phone
   links to every keeper. Even with three links a phone and 500 hubs, cards alone find the way. Only
   tables that were set wrong on purpose, among hubs with few links, gave feedback real work.
-- *That feedback always helps.* With 200 hubs and wrong tables it gave 99.93%, against 99.98%
-  without. Both seeds agree, and the cause was not found.
+- *That feedback always helps.* With 200 hubs and wrong tables it gave 99.93% on `05f7b57`, against
+  99.98% without. Both seeds agreed, and the cause was not found. On `943f6c5` it does help there:
+  99.7% against 99.1%.
 - *That one busy asker stands for a city.* The test with one phone at 20 questions a second routes
   around a bad hub at once. A thousand phones at 5 a second each do not, as each pays for its own
   lesson.
+
+## Routing has come to lean on the guess
+
+On `rush-hour` with healthy hubs, every variant with the guess still has a good share above 99.99%.
+Those without it lost ground between `05f7b57` and `943f6c5`. The old seeds show that too, so it comes
+from the code. We have not found which change did it. Nearly all misses with wrong tables are
+queries that reach the hop limit.
+
+| No guess, 300 hubs, few links | `05f7b57`, seeds 8101 and 8102 | `943f6c5`, the same seeds | `943f6c5`, 9571 and 9572 |
+| --- | ---: | ---: | ---: |
+| Blank tables, no feedback | 99.8% | 98.2% | 98.3% |
+| Wrong tables | 94.1% | 89.4% | 91.5% |
+| Wrong tables, no feedback | 85.1% | 67.6% | 73.1% |
+
+`sick-hubs` without feedback is lower in the manual than it was, 73% against 80%, but that is mostly the
+seeds: the old ones give 78% in the 14th bad second.
 
 ## How long blame should last
 

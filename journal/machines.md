@@ -5,7 +5,7 @@ Real partitions and power cuts happen outside the lab, and take a machine's apps
 with its nodes. The checker must neither blame the network for that nor excuse too much.
 [The manual](../docs/machines.md) has the hardware and the current figures.
 
-**The same faults, eight times.** Each run had 2.14 to 2.23 million questions and 13 power cuts of a
+**The same faults, nine times.** Each run had 2.14 to 2.23 million questions and 13 power cuts of a
 machine. None lost an acknowledged observation.
 
 | Nodes' commit | Change | Late replies | Missing labels | Good share |
@@ -18,20 +18,21 @@ machine. None lost an acknowledged observation.
 | `4de1ef7` | A new keeper waits longer before it is sure, and believes a fellow's newer word. | 0 | 0 | 81.18% |
 | `4de1ef7`, altered | No spare keepers: `with_spare` returns its argument. | 0 | 0 | 87.68% |
 | `becd7e4` | Version 0.3.0, on a fresh seed and much faster machines. | 0 | 0 | 95.85% |
+| `943f6c5` | Small fixes to how offers and hubs are found, on another fresh seed. | 0 | 0 | 96.01% |
 
-The eighth run is the manual's. The seventh followed the sixth on the same virtual machines, from empty disks.
+The ninth run is the manual's. The seventh followed the sixth on the same virtual machines, from empty disks.
 
-| | Third | Fourth | Fifth | Sixth | Seventh | Eighth |
-| --- | --- | --- | --- | --- | --- | --- |
-| Good share in the worst 5 s | 38% | 29% | 0% | 4.6% | 0% | 11% |
-| Back above 98% after the two heals | 18 and 19 s | 11 and 17 s | 106 and 36 s | 106 and 36 s | 18 and 21 s | 9 and 12 s |
-| Ready in time, of 1,625 restarts | 927 | 1,159 | 603 | 867 | 1,063 | 1,478 |
-| Slowest restart | 11.5 s | 9.5 s | 18.0 s | 15.5 s | 10.0 s | 8.5 s |
-| Good answers with a needless label | 18% | 20% | 15% | 17% | 17% | 21% |
-| Largest phone | 70 MiB | 41 MiB | 36 MiB | 50 MiB | 20 MiB | 46 MiB |
+| | Third | Fourth | Fifth | Sixth | Seventh | Eighth | Ninth |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Good share in the worst 5 s | 38% | 29% | 0% | 4.6% | 0% | 11% | 62% |
+| Back above 98% after the two heals | 18 and 19 s | 11 and 17 s | 106 and 36 s | 106 and 36 s | 18 and 21 s | 9 and 12 s | 8 and 12 s |
+| Ready in time, of 1,625 restarts | 927 | 1,159 | 603 | 867 | 1,063 | 1,478 | 1,606 |
+| Slowest restart | 11.5 s | 9.5 s | 18.0 s | 15.5 s | 10.0 s | 8.5 s | 5.7 s |
+| Good answers with a needless label | 18% | 20% | 15% | 17% | 17% | 21% | 21% |
+| Largest phone | 70 MiB | 41 MiB | 36 MiB | 50 MiB | 20 MiB | 46 MiB | 45 MiB |
 
-The worst 5 s of the last four hold the few questions asked as all eight machines restarted. From 80
-to 85 s, under full load, their good shares were 8, 19, 33 and 57%, and the fourth's was 34%.
+The worst 5 s of the last five hold the few questions asked as all eight machines restarted. From 80
+to 85 s, under full load, their good shares were 8, 19, 33, 57 and 63%, and the fourth's was 34%.
 
 The fourth asked 2,185,255 questions, waited at most 395 ms and kept all 673,599 acknowledged
 observations. Of its 172,182 misses, 57% followed the two heals, and half were the client's own `busy`.
@@ -70,10 +71,31 @@ busy with no fault, three fifths of the misses were the client's own `busy`, and
 been cut off dropped 33,000 to 89,000 packets at full receive buffers. In the eighth, only the frozen
 machine dropped any. Its scripts were written afresh from the manual, which did not say which machines
 each fault hit or how the live observations were drawn, so those may differ too. The manual now says.
+The ninth used the same scripts, on machines as fast: 0.80 cores and 1.51.
 
-One loss has stayed. The one-way cut had a good share of 87%, against about 85% in the fourth run, with
-no machine over 78% busy. Of its 17,432 misses, 12,347 were refusals for a timeout and 15,707 were
-asked on the two machines that could not be heard. We have not traced why.
+**Heard, so taken for alive.** The one-way cut had a good share of about 85% in the fourth run, 87% in
+the eighth and 86% in the ninth, with processors to spare. In the ninth, 18,020 of its 18,663 misses
+were asked on the two machines that could not be heard. More than half of their questions timed out in
+each of the first 11 s, and almost none from the 13th on. In the two-way cut they had nearly ended after 2 s.
+
+`Link.receive` takes any packet as a sign of life and clears the suspicion. The far side hears nothing,
+so it keeps resending and probing, and each packet makes its hub look well to those who cannot reach
+it. A question goes to one hub only, and waits out its deadline there. That ends when the far side gives
+the link up, `DEAD_S` after suspecting it. A `Story` of 20 fog boxes and 180 phones, a quarter of them
+cut off, does the same and follows that constant. Two seeds:
+
+| Cut | `DEAD_S` | Seconds in which most questions on the small side time out |
+| --- | --- | --- |
+| Two-way | 8 s, as shipped | 2 and 2 |
+| One-way | 4 s | 6 and 7 |
+| One-way | 8 s, as shipped | 10 and 11 |
+| One-way | 16 s | 18 and 19 |
+
+Others could have answered. Each of the 14,367 timeouts that counted as a miss there had an expert on
+its own side, and five in six never reached a second node. Once the links had gone, the two machines
+missed about 300 questions a second, against 1,500 before. The likely cure is to let only an
+acknowledgement or a reply clear a suspicion. We have not tried it, and it might slow the return of a
+lossy link.
 
 **Privacy findings that were the clocks'.** `lab check` reported privacy broken once in the sixth run
 and twice in the seventh. Each time a fog box passed on a confidence just before a phone on another
@@ -127,23 +149,25 @@ machines. The simulator charges no processor time, which is the likely differenc
 
 **Losing a machine at peak.** We first played 20,000 questions a second, and then saw that the lost
 machine took an eighth of the askers with it. The second world asks 23,000, so that 20,000 remain.
-These four runs broke no promise and were back above 98% in 3 or 4 s. The first has seed 9002. The last
-shared the fifth fault run's slower machines, and one of its phones became a volunteer with 817 links
-and 39 MiB. We abandoned one attempt at it before the fault, unjudged, because our script had given
-one machine a start time 20 s early. The manual's run shared the eighth's machines.
+These five runs broke no promise. The first four were back above 98% in 3 or 4 s, and the fifth in 1 s.
+The first has seed 9002 and the fifth 9512. The fourth shared the fifth fault run's slower machines,
+and one of its phones became a volunteer with 817 links and 39 MiB. We abandoned one attempt at it
+before the fault, unjudged, because our script had given one machine a start time 20 s early. The fifth
+shared the eighth fault run's machines, and the manual's run the ninth's.
 
-| Questions a second, before and after | 20,000 and 17,500 | 23,000 and 20,100 | 23,000 and 20,100 | 23,000 and 20,100 |
-| --- | --- | --- | --- | --- |
-| Commit | `6f78d77` | `6f78d77` | `7c1a6f6` | `ee3803a` |
-| Good share | 99.85% | 99.53% | 99.51% | 99.31% |
-| In the worst 5 s | 97.5% | 96.7% | 96.4% | 92.9% |
-| With contexts weighted equally | 99.82% | 99.27% | 99.23% | 99.07% |
-| Wait, p50 and p99 | 56 and 207 ms | 57 and 221 ms | 56 and 219 ms | 63 and 241 ms |
-| p99 in the 10 s after the loss | 352 ms | 368 ms | 355 ms | 368 ms |
-| Mean processor use of the busiest machine | 63% | 75% | 59% | 72% |
+| Questions a second, before and after | 20,000 and 17,500 | 23,000 and 20,100 | 23,000 and 20,100 | 23,000 and 20,100 | 23,000 and 20,100 |
+| --- | --- | --- | --- | --- | --- |
+| Commit | `6f78d77` | `6f78d77` | `7c1a6f6` | `ee3803a` | `becd7e4` |
+| Good share | 99.85% | 99.53% | 99.51% | 99.31% | 99.53% |
+| In the worst 5 s | 97.5% | 96.7% | 96.4% | 92.9% | 98.2% |
+| With contexts weighted equally | 99.82% | 99.27% | 99.23% | 99.07% | 99.17% |
+| Wait, p50 and p99 | 56 and 207 ms | 57 and 221 ms | 56 and 219 ms | 63 and 241 ms | 55 and 209 ms |
+| p99 in the 10 s after the loss | 352 ms | 368 ms | 355 ms | 368 ms | 317 ms |
+| Mean processor use of the busiest machine | 63% | 75% | 59% | 72% | 58% |
 
 **Memory under churn.** On `6f78d77` the median phone went from 17.2 to 19.1 MiB in 30 minutes, and on
-`becd7e4` from 14.1 to 16.0. The start is 3 MiB lower, and the growth is the same.
+`becd7e4` from 14.1 to 16.0, with 23 misses and no promise broken. `943f6c5`, on another seed, went from
+14.1 to 15.8. The start is 3 MiB lower, and the growth is much the same.
 
 **Wrong guesses.** We sized the machines for questions: six cores each were about 60% busy at 20,000
 a second. Half that rate with 3,000 synced writes a second filled them during restarts and heals. We
