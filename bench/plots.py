@@ -13,6 +13,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter, StrMethodFormatter
 
+from bench.compare import PEAK
 from bench.rivals.results import BANDS, HOLDS, PROBE_EVERY_S, RESULTS, Result, read_results
 
 COLOURS: Final = {"hivewise": "#0072b2", "textbook": "#d55e00", "kademlia": "#009e73"}
@@ -35,7 +36,7 @@ def _finish(axes: Axes, title: str, x: str, y: str) -> None:
 
 
 def _runs(results: Iterable[Result], scenario: str) -> list[Result]:
-    return [result for result in results if result.scenario == scenario and result.shares]
+    return [r for r in results if r.scenario == scenario and r.rate == PEAK and r.shares]
 
 
 def good_share_by_rate(figure: Figure, results: list[Result]) -> None:
@@ -56,8 +57,8 @@ def good_share_over_time(figure: Figure, results: list[Result]) -> None:
     figure.set_size_inches(10, 6.5)
     for axes, scenario in zip(figure.subplots(2, 2).flat, SCENARIOS, strict=True):
         for run in _runs(results, scenario):
-            times_s = [(step + 0.5) * run.step_s for step in range(len(run.shares))]
-            axes.plot(times_s, run.shares, **_style(run.design))
+            times_s = [at_s + run.step_s / 2 for at_s in range(0, run.seconds, run.step_s)]
+            axes.plot(times_s, run.shares[: len(times_s)], **_style(run.design))
         axes.yaxis.set_major_formatter(PercentFormatter(1000))
         axes.set_ylim(0, 1020)
         _finish(axes, f"{scenario}, 20,000 q/s", "seconds", "good share")

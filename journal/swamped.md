@@ -33,6 +33,30 @@ Once the city formed, the questions brought a second collapse. A weak hub recrui
 of the phones dialled it, every hub fell behind, and the bursts that followed looked like demand for
 another. Steady service needs 4.5 cores; one helper costs about 10 core-seconds.
 
+## Against 0.2.0
+
+Three runs of each, in turn, on a 32-core machine whose speed varied. Figures are good shares, in the
+order run. The first three rows are of `becd7e4`, and the rest of `943f6c5`.
+
+| Case and seed | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| `no-fog` on 8 cores, 9532 | 7.6, 0.2, 2.7%, with 4,940, 14 and 441 labels missing | 97.1, 87.7, 99.4%, with none missing |
+| `weak-hubs`, 9533 | 31, 27, 28%, with 80 to 170 late replies | 43, 47, 65%, with none late |
+| `blackout`, 9531 | 91.3, 92.6, 92.7%; 142 late in the last | 94.2, 93.9, 88.5%; 2 late in the last, on a very busy host |
+| `rush-20k`, 9602 | 99.49, 99.57, 99.54% | 99.57, 99.57, 99.56% |
+| `rush-40k`, 9602 | 98.0, 98.0, 96.6% | 95.8, 97.5, 97.3% |
+| `overload`, 9603: good answers a second in the surge | 1,538, 1,252, 1,533 | 1,193, 1,420, 1,297 |
+| The same on 7 cores | 5,096, 5,971, 6,502 | 5,617, 5,464, 5,324 |
+| One hub's rate | under 7,500, then 7,500 and 10,000 | 7,500, 12,500, 7,500 |
+| A million rows imported | 35, 27, 30 s | 30, 25, 32 s |
+
+The medians at 40,000 and in the surges are a little lower, though inside the old ranges. Giving up
+sooner, so as never to be late, may cost that much.
+
+The machine matters more than the version. On a faster one, 0.2.0 had 89.7% in `weak-hubs` and 99.2%
+once its volunteers had settled, 2,626 good answers a second in the surge, and a p50 without leases of
+1.16 times the floor. There 0.1.0 relayed 17,500 queries a second and imported a million rows in 20 s.
+
 ## Why the answerer names the wait
 
 A caller cannot tell a swamped peer from a partition, and must keep calling across a partition. The
