@@ -37,8 +37,8 @@ def plans(seed: int) -> dict[str, Plan]:
         return Plan(case, 1, 2)
 
     dense = Case("hivewise", "dense", 4000, 80, None, 2000, 600, seed, 0.0, 0)
-    # A tenth of Marrowford. Joining takes longer than a bar lasts, so renewals are under way.
-    largest = Case("hivewise", "rush-hour", 200_400, 400, 5000, 2000, 60, seed, 0.0, 0)
+    # A fifth of Marrowford. Joining takes longer than a bar lasts, so renewals are under way.
+    largest = Case("hivewise", "rush-hour", 400_800, 800, 10_000, 4000, 60, seed, 0.0, 0)
     return {
         "storm-100k": Plan(city("storm", 100_000), 32, 44),
         "stable-100k": Plan(city("rush-hour", 100_000), 20, 32),
@@ -55,7 +55,7 @@ def plans(seed: int) -> dict[str, Plan]:
         "slow-tenth-250": slow(0.1, 250),
         "slow-tenth-500": slow(0.1, 500),
         "slow-half-500": slow(0.5, 500),
-        "largest": Plan(largest, 28, 44),
+        "largest": Plan(largest, 28, 80),
     }
 
 
