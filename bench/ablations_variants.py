@@ -6,15 +6,19 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 from dataclasses import dataclass
 from typing import Final
 
+from hivewise.routing import next_hop as ways
+from hivewise.routing import ring as line
+from hivewise.routing.hub import relay as serving
+from hivewise.routing.hub.home import advice
+from hivewise.routing.hub.keeper import consulting
+from hivewise.routing.hub.keeper.leases import Leases
+from hivewise.routing.hub.membership import volunteers
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Query
-from hivewise.routing.overlay import advice, home, line, volunteers
-from hivewise.routing.overlay.links import Links
+from hivewise.routing.neighbours import Links
 from hivewise.routing.peer import Peer
-from hivewise.routing.queries import consulting, serving
-from hivewise.routing.queries.asking import Asking, Question
-from hivewise.routing.queries.leases import Leases
-from hivewise.routing.tables import ways
+from hivewise.routing.phone import home
+from hivewise.routing.phone.asking import Asking, Question
 
 Patch = tuple[object, str, object]
 

@@ -30,18 +30,18 @@ import uvloop
 from hivewise import Client
 from hivewise.files.maps import COLUMNS, read_map
 from hivewise.links.agenda import Agenda
-from hivewise.links.authority import Authority
-from hivewise.links.certs import Credentials
 from hivewise.links.secure import SecureWire
 from hivewise.model.aliases import alias
 from hivewise.model.context import context_of
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Snapshot
 from hivewise.node.config import Config, split_address, write_config
-from hivewise.node.datagrams import open_socket
-from hivewise.node.driver import Driver
 from hivewise.node.hooks import Hooks
-from hivewise.node.reactor import clock
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.driver import Driver
+from hivewise.node.runtime.reactor import clock
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import Credentials
 from hivewise.routing.interface import Host, Settings
 from hivewise.routing.peer import Peer
 

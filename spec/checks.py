@@ -28,7 +28,7 @@ SIZES: dict[type, list[Size | None]] = {
 """The quick one comes first. None keeps the shipped periods."""
 
 CLAUSES: dict[str, tuple[type, Without]] = {
-    # Text of labels.py and timing.py
+    # Text of labels.py and params.py
     "within 10%": (Keepers, Without(">= 9 * best", ">= 8 * best")),
     "of what is remembered": (Keepers, Without("not near(confidence, remembered)", "False")),
     "the keeper is sure": (Keepers, Without("if not sure:", "if False:")),

@@ -1,4 +1,4 @@
-"""Loads the shipped labels.py and timing.py, with shorter periods or with one clause taken out."""
+"""Loads the shipped labels.py and params.py, with shorter periods or with one clause taken out."""
 
 import re
 from collections.abc import Mapping
@@ -7,8 +7,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 _ROUTING = Path(__file__).parents[1] / "src" / "hivewise" / "routing"
-TIMING = (_ROUTING / "timing.py").read_text(encoding="utf-8")
-LABELS = (_ROUTING / "tables" / "labels.py").read_text(encoding="utf-8")
+TIMING = (_ROUTING / "params.py").read_text(encoding="utf-8")
+LABELS = (_ROUTING / "labels.py").read_text(encoding="utf-8")
 
 # The promise's own figures. They are not read from the code, which is held to them.
 GRACE_S = 10
@@ -36,7 +36,7 @@ class Rule(SimpleNamespace):
 
 def load(window_s: int, periods: Mapping[str, float], without: Without) -> Rule:
     """Periods that the source derives from others are derived from the new ones."""
-    labels = _once(r"^from hivewise\.routing\.timing import (\([^)]*\)|.*)$", "", LABELS)
+    labels = _once(r"^from hivewise\.routing\.params import (\([^)]*\)|.*)$", "", LABELS)
     source = TIMING + labels
     if without.text:
         source = _once(re.escape(without.text), without.instead, source)

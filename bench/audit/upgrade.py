@@ -28,7 +28,7 @@ LABELLED_S = 330
 """The changelog promises labels for about five minutes."""
 BACKEND = """
 from pathlib import Path
-from hivewise.links.authority import Authority, make_request, new_key
+from hivewise.pki.authority import Authority, make_request, new_key
 authority = Authority(Path("ca"))
 assert authority.enrol(make_request(new_key(), "new"), name="d-81f3")
 assert authority.certificate and authority.revocations()

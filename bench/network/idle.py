@@ -13,8 +13,8 @@ from statistics import mean, quantiles
 
 from hivewise.lab.sim.medium import Station
 from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.peer import Peer
-from hivewise.routing.tables.offers import EXPERTS
 
 HEADER_BYTES = 20 + 8
 BURST_S = 2.0

@@ -17,9 +17,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from hivewise.links.authority import Authority
-from hivewise.links.certs import Credentials, Identity
 from hivewise.links.tls import Tls, make_context
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import Credentials, Identity
 
 ROUNDS = 3000
 CURVE, ECDSA = ec.SECP256R1(), ec.ECDSA(hashes.SHA256())

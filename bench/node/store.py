@@ -20,9 +20,9 @@ from tempfile import TemporaryDirectory
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
-from hivewise.node import trip_table
-from hivewise.node.database import Database
-from hivewise.node.store import Store
+from hivewise.node.store import trip_table
+from hivewise.node.store.database import Database
+from hivewise.node.store.store import Store
 
 TODAY = date(2027, 1, 4)
 BATCH = 5000

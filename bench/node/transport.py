@@ -12,10 +12,10 @@ from pathlib import Path
 
 from hivewise.lab.citylinks import delay_s
 from hivewise.links.agenda import Agenda
-from hivewise.links.authority import Authority, make_request, new_key
-from hivewise.links.certs import Credentials
-from hivewise.links.revocations import KnownRevocations
 from hivewise.links.secure import SecureWire
+from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.pki.certs import Credentials
+from hivewise.pki.revocations import KnownRevocations
 
 FOG = ("127.0.0.1", 1)
 PAYLOAD = bytes(80)

@@ -14,7 +14,7 @@ from hivewise.lab.cluster.replay import replay
 from hivewise.lab.cluster.samples import read_samples
 from hivewise.lab.sim.waits import OUTCOMES, pace_of
 from hivewise.links.wire import Address
-from hivewise.node.driver import Driver
+from hivewise.node.runtime.driver import Driver
 from hivewise.routing.interface import Router
 
 _EVERY_S: Final = 5.0

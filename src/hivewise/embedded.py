@@ -6,7 +6,7 @@ from pathlib import Path
 
 from hivewise.client import Client
 from hivewise.node.config import load_config
-from hivewise.node.runtime import serve
+from hivewise.node.runtime.assembly import serve
 
 
 @asynccontextmanager

@@ -1,6 +1,6 @@
 """A bug to plant in real node processes, which import it by name."""
 
-from hivewise.node.store import Receipt, Store
+from hivewise.node.store.store import Receipt, Store
 from hivewise.routing.peer import Peer
 
 

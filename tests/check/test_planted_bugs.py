@@ -16,13 +16,13 @@ from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
 from hivewise.model import publishing
 from hivewise.model.aliases import alias
+from hivewise.routing import neighbour
+from hivewise.routing.answering import Answering
+from hivewise.routing.hub.keeper import consulting
+from hivewise.routing.hub.keeper.consulting import Consulting
+from hivewise.routing.hub.relay import Serving
 from hivewise.routing.messages import Message
-from hivewise.routing.overlay import neighbour
 from hivewise.routing.peer import Peer
-from hivewise.routing.queries import consulting
-from hivewise.routing.queries.answering import Answering
-from hivewise.routing.queries.consulting import Consulting
-from hivewise.routing.queries.serving import Serving
 from tests.check.bugs import peer_that_saves_lazily
 from tests.check.runs import faults
 

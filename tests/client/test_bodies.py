@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from hivewise import BadRequest, Observation
 from hivewise.api.encoding import encode
-from hivewise.node import bodies
+from hivewise.node.http import bodies
 from tests.client.town import http, trips
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5}

@@ -11,11 +11,11 @@ from hivewise import BadRequest
 from hivewise.api import stream
 from hivewise.api.replies import Reply
 from hivewise.model.context import describe_slot, split
-from hivewise.node import desk, loop
 from hivewise.node.config import Config, load_config
-from hivewise.node.datagrams import open_socket
-from hivewise.node.driver import Driver
 from hivewise.node.hooks import Hooks
+from hivewise.node.runtime import desk, loop
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.driver import Driver
 from tests.client.town import Town, answered, eventually, trips
 
 GOOD = stream.Ask(1, 1, 8, "rain", None, 5.0, 8, False, None)

@@ -17,10 +17,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from prometheus_client.parser import text_string_to_metric_families
 
 from hivewise import BadRequest, Client, NotAllowed, Unavailable
-from hivewise.node import connections
 from hivewise.node.config import PublicApi
-from hivewise.node.database import StoreUnwritable
 from hivewise.node.folder import Folder
+from hivewise.node.http import connections
+from hivewise.node.store.database import StoreUnwritable
 from tests.client.town import ASK, answered, eventually, http, trips
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5, "id": "a"}

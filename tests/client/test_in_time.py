@@ -11,10 +11,10 @@ import pytest
 from hivewise.api import lag
 from hivewise.api.lag import HALF_LIFE_S, LONGEST_S, Lag
 from hivewise.api.questions import Question
-from hivewise.node.datagrams import open_socket
-from hivewise.node.driver import Driver
 from hivewise.node.hooks import Hooks
-from hivewise.node.reactor import clock
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.driver import Driver
+from hivewise.node.runtime.reactor import clock
 from tests.client.town import ASK, eventually
 
 STALL_S = 0.15
@@ -123,7 +123,7 @@ async def test_with_no_time_left_a_node_still_gives_its_own_answer(box):
 
 async def test_a_packet_read_after_a_turn_was_held_up_is_handled_at_the_true_time(monkeypatch):
     sock, seen, held_s = open_socket(("127.0.0.1", 0)), [], [0.0]
-    monkeypatch.setattr("hivewise.node.driver.clock", lambda: 100 + held_s[0])
+    monkeypatch.setattr("hivewise.node.runtime.driver.clock", lambda: 100 + held_s[0])
     driver = Driver(sock, Hooks())
 
     def take(*_):
@@ -151,7 +151,7 @@ async def test_an_http_caller_gets_its_reply_though_the_router_forgets_the_quest
 
 async def test_timers_that_fell_due_while_the_device_slept_fire_in_its_next_turn(monkeypatch):
     slept_s, fired = [0], asyncio.Event()
-    monkeypatch.setattr("hivewise.node.driver.clock", lambda: clock() + slept_s[0])
+    monkeypatch.setattr("hivewise.node.runtime.driver.clock", lambda: clock() + slept_s[0])
     driver = Driver(open_socket(("127.0.0.1", 0)), Hooks())
     with driver:
         driver.agenda.at(driver.agenda.now + 1000, lambda: None)

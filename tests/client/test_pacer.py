@@ -7,11 +7,11 @@ import time
 
 import pytest
 
-from hivewise.node import loop, pacer, reactor
-from hivewise.node.datagrams import open_socket
-from hivewise.node.driver import BATCH, Driver
 from hivewise.node.hooks import Hooks
-from hivewise.node.pacer import BUSY_NAP_S, LONGEST_BUSY_NAP_S, LONGEST_NAP_S, Pacer
+from hivewise.node.runtime import loop, pacer, reactor
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.driver import BATCH, Driver
+from hivewise.node.runtime.pacer import BUSY_NAP_S, LONGEST_BUSY_NAP_S, LONGEST_NAP_S, Pacer
 from tests.client.town import eventually
 
 

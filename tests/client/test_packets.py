@@ -14,8 +14,8 @@ import pytest
 
 from hivewise import _build
 from hivewise.links.cipher import PortableCipher, make_cipher
-from hivewise.node import datagrams
-from hivewise.node.datagrams import Datagrams, arrival_of, open_socket
+from hivewise.node.runtime import datagrams
+from hivewise.node.runtime.datagrams import Datagrams, arrival_of, open_socket
 
 
 def receive(sock, batches, count):

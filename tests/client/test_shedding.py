@@ -46,7 +46,7 @@ def test_a_node_that_stays_starved_is_sent_a_trickle():
 
 async def test_slow_replies_from_a_node_that_is_not_starved_hold_nothing_back(box, monkeypatch):
     node, client = box
-    monkeypatch.setattr("hivewise.node.driver.Driver.unwilled_s", lambda *_: 0.0)
+    monkeypatch.setattr("hivewise.node.runtime.driver.Driver.unwilled_s", lambda *_: 0.0)
     node.device.driver.lag.saw(0, 0)
 
     def time_out(_router, _id, _context, _left_s, _hop_limit, done, _explain):

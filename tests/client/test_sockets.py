@@ -9,13 +9,14 @@ import time
 import pytest
 import uvloop
 
-from hivewise.node import loop, runtime
 from hivewise.node.config import ConfigError, load_config
-from hivewise.node.datagrams import open_socket
-from hivewise.node.driver import BATCH, Driver
 from hivewise.node.hooks import Hooks
-from hivewise.node.logs import BURST, PERIOD_S, Bounded
-from hivewise.node.reactor import clock
+from hivewise.node.runtime import assembly as runtime
+from hivewise.node.runtime import loop
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.driver import BATCH, Driver
+from hivewise.node.runtime.logs import BURST, PERIOD_S, Bounded
+from hivewise.node.runtime.reactor import clock
 from tests.client.town import Town, answered, eventually, http, trips
 
 MINIMAL = 'map = "m.csv"\ntime_zone = "UTC"\nseeds = []\ncredentials = "c"\ndata = "d"\n'

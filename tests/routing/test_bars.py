@@ -3,8 +3,8 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.tables.offers import EXPERTS
-from hivewise.routing.timing import GRACE_S, REFRESH_S, REST_S
+from hivewise.routing.hub.keeper.offers import EXPERTS
+from hivewise.routing.params import GRACE_S, REFRESH_S, REST_S
 from tests.sim.town import agent_of, any_seed, keepers, town, vouched_for
 
 ROAD, OWN = Story.context(7), Story.context(200)

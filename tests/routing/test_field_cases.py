@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.relay import Serving
+from hivewise.routing.params import BAR_MEMORY_S, GRACE_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.queries.asking import Question
-from hivewise.routing.queries.serving import Serving
-from hivewise.routing.timing import BAR_MEMORY_S, GRACE_S
+from hivewise.routing.phone.asking import Question
 from tests.sim.town import agent_of, any_seed, named, road, shares, town, vouched_for
 
 ROAD = Story.context(7)

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from hivewise.links.agenda import Agenda
-from hivewise.routing.queries.load import MAX_WAIT_S, Load
+from hivewise.routing.pressure import MAX_WAIT_S, Load
 
 
 def admitted(load, agenda, times):

@@ -3,8 +3,8 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.messages import Summary
-from hivewise.routing.tables.offers import EXPERTS
 from tests.sim.town import any_seed, named, tell, town
 
 ROAD = Story.context(7)

@@ -4,12 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.routing.hub.keeper.offers import EXPERTS
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.labels import UNAIDED_S
 from hivewise.routing.messages import CatchUp, Deliver, Handover, Query, Report, Routed, pack
-from hivewise.routing.overlay.directory import Directory
+from hivewise.routing.params import OFFER_MEMORY_S, TRUST_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.tables.labels import UNAIDED_S
-from hivewise.routing.tables.offers import EXPERTS
-from hivewise.routing.timing import OFFER_MEMORY_S, TRUST_S
 from tests.sim.town import (
     agent_of,
     any_seed,

@@ -7,10 +7,10 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.routing import messages as m
-from hivewise.routing.overlay.line import ENOUGH_HUBS
+from hivewise.routing.labels import UNAIDED_S
+from hivewise.routing.params import KEEP_ALIVE_S, TRUST_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.tables.labels import UNAIDED_S
-from hivewise.routing.timing import KEEP_ALIVE_S, TRUST_S
+from hivewise.routing.ring import ENOUGH_HUBS
 from tests.sim.town import (
     SPARE,
     any_seed,

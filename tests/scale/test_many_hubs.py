@@ -7,8 +7,8 @@ from math import inf
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.overlay import line
-from hivewise.routing.overlay.advice import HOMES
+from hivewise.routing import ring as line
+from hivewise.routing.hub.home.advice import HOMES
 from hivewise.routing.peer import Peer
 from tests.sim.town import keepers, named, vouched_for
 

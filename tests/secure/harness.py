@@ -4,12 +4,12 @@ import time
 from math import inf
 
 from hivewise.links.agenda import Agenda
-from hivewise.links.authority import make_request, new_key
-from hivewise.links.certs import Credentials
 from hivewise.links.handshake import MAGIC
-from hivewise.links.revocations import KnownRevocations
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
+from hivewise.pki.authority import make_request, new_key
+from hivewise.pki.certs import Credentials
+from hivewise.pki.revocations import KnownRevocations
 
 ONE_WAY_S = 0.03
 

@@ -12,10 +12,10 @@ from cryptography.hazmat.primitives.asymmetric import ed25519
 from typer.testing import CliRunner
 
 from hivewise.cli.ca import app
-from hivewise.links.authority import Authority, make_request, new_key
-from hivewise.links.certs import DAY_S, CertificateError, Credentials, Fault, read_identities
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import zone_at
+from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.pki.certs import DAY_S, CertificateError, Credentials, Fault, read_identities
 from tests.secure.harness import Device
 
 

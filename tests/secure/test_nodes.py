@@ -9,12 +9,12 @@ from dataclasses import replace
 import pytest
 
 from hivewise.api.errors import BadRequest
-from hivewise.links.authority import Authority
-from hivewise.links.certs import DAY_S, Credentials
-from hivewise.node import kept
 from hivewise.node.config import ConfigError, load_config, split_address
 from hivewise.node.hooks import Hooks
-from hivewise.node.runtime import serve
+from hivewise.node.runtime import kept
+from hivewise.node.runtime.assembly import serve
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import DAY_S, Credentials
 from hivewise.routing.interface import Observer
 from hivewise.routing.peer import Peer
 from tests.client.conftest import town  # noqa: F401
@@ -37,7 +37,7 @@ async def host_of_a_run(config):
 
 @pytest.fixture(autouse=True)
 def quick_goodbyes(monkeypatch):
-    monkeypatch.setattr("hivewise.node.peering.GOODBYE_S", 0.02)
+    monkeypatch.setattr("hivewise.node.runtime.peering.GOODBYE_S", 0.02)
 
 
 async def test_a_fog_box_without_the_role_is_told_how_to_get_it(town):
@@ -195,7 +195,7 @@ async def test_a_node_starts_while_its_resolver_hangs_and_uses_a_late_reply(town
         return [(socket.AF_INET, socket.SOCK_DGRAM, 0, "", ("127.0.0.1", port))]
 
     monkeypatch.setattr(asyncio.BaseEventLoop, "getaddrinfo", getaddrinfo)
-    monkeypatch.setattr("hivewise.node.addresses.PATIENCE_S", 0.01)
+    monkeypatch.setattr("hivewise.node.runtime.addresses.PATIENCE_S", 0.01)
     _, phone = await town.start("phone", seeds=(box.peer.replace("127.0.0.1", "seed.test"),))
     await phone.observe(trips(1))
     assert (await answered(phone, 1)).outcome == "answer"

@@ -4,11 +4,11 @@ import random
 
 import pytest
 
-from hivewise.links.certs import DAY_S, load_revocations
 from hivewise.links.handshake import Kind
 from hivewise.links.secure import REVIEW_S
 from hivewise.links.tickets import LIFETIME_S, Tickets
 from hivewise.links.wire import DIAL_TIMEOUT_S
+from hivewise.pki.certs import DAY_S, load_revocations
 from tests.secure.harness import ONE_WAY_S, Device, is_kind
 
 RESUMED = [Kind.RESUME, Kind.RESUMED]

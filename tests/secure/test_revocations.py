@@ -7,10 +7,10 @@ import time
 import pytest
 from cryptography import x509
 
-from hivewise.links.authority import LIST_ENTRIES, Authority
-from hivewise.links.certs import DAY_S, CertificateError, RevocationList, load_revocations
-from hivewise.links.revocations import KnownRevocations
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD
+from hivewise.pki.authority import LIST_ENTRIES, Authority
+from hivewise.pki.certs import DAY_S, CertificateError, RevocationList, load_revocations
+from hivewise.pki.revocations import KnownRevocations
 from tests.secure.harness import Device
 
 

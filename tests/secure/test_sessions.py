@@ -7,11 +7,11 @@ import pytest
 from OpenSSL import SSL
 
 from hivewise.links.answering import BURST, MAX_UNPROVEN
-from hivewise.links.certs import DAY_S
 from hivewise.links.handshake import Kind
 from hivewise.links.secure import MAX_PACKETS, REKEY_PACKETS, REVIEW_S
 from hivewise.links.session import WINDOW
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, MAX_PAYLOAD
+from hivewise.pki.certs import DAY_S
 from tests.secure.harness import ONE_WAY_S, Device, is_kind
 
 ELSEWHERE = ("127.0.0.9", 9)

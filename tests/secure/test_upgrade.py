@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from hivewise.links.authority import Authority
-from hivewise.links.certs import Credentials
 from hivewise.links.wire import DIAL_TIMEOUT_S
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import Credentials
 
 
 @pytest.fixture

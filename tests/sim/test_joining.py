@@ -6,7 +6,7 @@ import pytest
 
 from hivewise.lab.sim.medium import NAT_EXPIRY_S
 from hivewise.lab.sim.story import Story
-from hivewise.routing.overlay import mesh
+from hivewise.routing.hub.membership import mesh
 from hivewise.routing.peer import Peer
 from tests.sim.town import SPARE, any_seed, named, road, survey, town
 

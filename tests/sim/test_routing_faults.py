@@ -7,12 +7,12 @@ from itertools import count
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.links.certs import MAX_NAME_BYTES
+from hivewise.pki.certs import MAX_NAME_BYTES
+from hivewise.routing.hub.home.advice import HOMES
 from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.messages import Ask, Query, Reply, Told
-from hivewise.routing.overlay.advice import HOMES
+from hivewise.routing.params import ACTIVE_S, TRUST_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.timing import ACTIVE_S, TRUST_S
 from tests.sim.town import (
     SPARE,
     agent_of,

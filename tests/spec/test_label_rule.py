@@ -4,7 +4,7 @@ import ast
 
 import pytest
 
-from hivewise.routing import timing
+from hivewise.routing import params as timing
 from spec.checks import CLAUSES, SIZES, check, check_without
 from spec.shipped import GRACE_S, LABELS, WINDOW_S
 

@@ -3,7 +3,7 @@ from datetime import date
 import pytest
 
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.node.store import Store
+from hivewise.node.store.store import Store
 
 
 @pytest.fixture

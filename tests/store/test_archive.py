@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from hivewise.api.device import Switches
-from hivewise.node import archive as module
-from hivewise.node.archive import Archive
+from hivewise.node.store import archive as module
+from hivewise.node.store.archive import Archive
 from tests.store.trips import shown, trip
 
 

@@ -15,9 +15,9 @@ from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
-from hivewise.node import cell_log, stored_model, trip_table
-from hivewise.node.database import FILE_NAME, stored_ids
-from hivewise.node.store import (
+from hivewise.node.store import cell_log, stored_model, trip_table
+from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.store import (
     Receipt,
     StoreDamaged,
     StoreError,

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hivewise.model import publishing
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.node.store import Store
+from hivewise.node.store.store import Store
 from tests.store.trips import TODAY, erase, trip
 
 SEGMENTS = range(300)

@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from hivewise.model.calendar import Calendar
-from hivewise.node.freshness import Freshness
+from hivewise.node.store.freshness import Freshness
 from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, shown, trip
 
 ENDED = MORNING.replace(tzinfo=UTC).timestamp() + 65

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from hivewise.api.device import Switches
 from hivewise.model.areas import Area
-from hivewise.node import database
-from hivewise.node.database import FILE_NAME
-from hivewise.node.store import Receipt, Store, StoreDamaged, StoreUnwritable
+from hivewise.node.store import database
+from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.store import Receipt, Store, StoreDamaged, StoreUnwritable
 from tests.store.trips import (
     ROAD,
     TODAY,

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from hivewise.api.device import Erased, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
-from hivewise.node.database import FILE_NAME
-from hivewise.node.store import StoreUnwritable
+from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.store import StoreUnwritable
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,

@@ -29,7 +29,7 @@ from hivewise.lab.citylinks import LOST, delay_s
 from hivewise.lab.cluster.ports import LOOPBACK, reserve_ports
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
-from hivewise.node import loop
+from hivewise.node.runtime import loop
 from hivewise.routing.interface import Kind, RouterFactory
 
 TICK_S: Final = 0.004

@@ -11,7 +11,7 @@ import nats
 from nats.aio.msg import Msg
 
 from hivewise.links.wire import Address
-from hivewise.node import reactor
+from hivewise.node.runtime import reactor
 
 Receive: TypeAlias = Callable[[str, str, bytes], None]
 """Takes a subject, the subject to reply on, and a body. With no body, it is the server's notice

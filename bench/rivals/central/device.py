@@ -11,7 +11,7 @@ from bench.rivals.offers import in_messages, own_confidences
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.model.context import Context, context_of, split
-from hivewise.node import reactor
+from hivewise.node.runtime import reactor
 from hivewise.routing.interface import Answer, Host, Outcome, Status
 
 

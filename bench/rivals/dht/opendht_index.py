@@ -28,7 +28,7 @@ from bench.rivals.dht.index import HOLDERS, Holders, Send
 from bench.rivals.offers import Confidences, OfferTable
 from hivewise.links.wire import Address
 from hivewise.model.context import Context
-from hivewise.node import reactor
+from hivewise.node.runtime import reactor
 
 FIRST_HOST: Final = IPv4Address("127.77.0.0")
 PUTS_IN_FLIGHT: Final = 16

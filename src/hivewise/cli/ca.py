@@ -14,8 +14,10 @@ from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.local import find_config
 from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
-from hivewise.links import authority as ca
-from hivewise.links.certs import (
+from hivewise.model.aliases import ALIAS_MARK, alias
+from hivewise.node.config import load_config
+from hivewise.pki import authority as ca
+from hivewise.pki.certs import (
     AUTHORITY_FILE,
     KEY_FILE,
     REVOKED_FILE,
@@ -25,10 +27,8 @@ from hivewise.links.certs import (
     date_text,
     read_identities,
 )
-from hivewise.links.disk import make_folder, write_new
-from hivewise.links.wire import Role
-from hivewise.model.aliases import ALIAS_MARK, alias
-from hivewise.node.config import load_config
+from hivewise.pki.disk import make_folder, write_new
+from hivewise.pki.roles import Role
 
 REQUEST_FILE: Final = "device.csr"
 _MAX_GUESSES: Final = 50_000_000

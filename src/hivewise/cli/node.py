@@ -6,10 +6,10 @@ from pathlib import Path
 from hivewise.api.errors import HivewiseError
 from hivewise.cli.local import announce
 from hivewise.files.table import FileError
-from hivewise.links.certs import CertificateError
 from hivewise.node.config import load_config
-from hivewise.node.database import StoreError
-from hivewise.node.runtime import run
+from hivewise.node.runtime.assembly import run
+from hivewise.node.store.database import StoreError
+from hivewise.pki.certs import CertificateError
 
 
 def run_node(path: str | Path) -> None:

@@ -23,12 +23,12 @@ from hivewise.files.numbers import integer
 from hivewise.files.table import FileError
 from hivewise.lab.blocks import ARROW, Block
 from hivewise.lab.columns import CHUNK_ROWS, Column, Table, choice, read_columns
-from hivewise.links.certs import MAX_NAME_BYTES
-from hivewise.links.wire import Role
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import DAYS, WEATHERS, Days, context_of, slot_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation, Sample
+from hivewise.pki.certs import MAX_NAME_BYTES
+from hivewise.pki.roles import Role
 from hivewise.routing.interface import DEFAULT_CAPACITY, Kind
 
 Action: TypeAlias = Literal[

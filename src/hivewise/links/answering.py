@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from math import inf
 from typing import Final
 
-from hivewise.links.certs import Fault
 from hivewise.links.handshake import (
     BEHIND_S,
     COOKIE_BYTES,
@@ -26,6 +25,7 @@ from hivewise.links.handshake import (
 from hivewise.links.session import SecureSession
 from hivewise.links.tls import HandshakeError, Tls
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address
+from hivewise.pki.certs import Fault
 
 MAX_UNPROVEN: Final = 32
 """The most unfinished handshakes with no cookie, which bounds the cost of forged addresses."""

@@ -24,12 +24,12 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hivewise.links.agenda import Agenda
-from hivewise.links.certs import Fault, Identity
-from hivewise.links.revocations import KnownRevocations
 from hivewise.links.session import SecureSession, Send
 from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls
 from hivewise.links.wire import Address
+from hivewise.pki.certs import Fault, Identity
+from hivewise.pki.revocations import KnownRevocations
 
 MAGIC: Final = b"HW"
 VERSION: Final = 2

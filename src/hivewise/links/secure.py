@@ -9,7 +9,6 @@ from OpenSSL import SSL
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.answering import Answerer
-from hivewise.links.certs import DAY_S, CertificateError, Credentials, Fault, Identity
 from hivewise.links.clones import Clones
 from hivewise.links.dialling import Dial
 from hivewise.links.events import Events
@@ -25,11 +24,12 @@ from hivewise.links.handshake import (
     packet,
     version_of,
 )
-from hivewise.links.revocations import KnownRevocations
 from hivewise.links.session import Intake, SecureSession, Send
 from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls, make_context
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address, Listener
+from hivewise.pki.certs import DAY_S, CertificateError, Credentials, Fault, Identity
+from hivewise.pki.revocations import KnownRevocations
 
 REVIEW_S: Final = 60.0
 """How often sessions are checked for expired certificates and keys that are due to change."""

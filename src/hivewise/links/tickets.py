@@ -13,8 +13,9 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from hivewise.links.certs import DAY_S, Identity
-from hivewise.links.wire import Address, Role
+from hivewise.links.wire import Address
+from hivewise.pki.certs import DAY_S, Identity
+from hivewise.pki.roles import Role
 
 LIFETIME_S: Final = 7 * DAY_S
 """From the full handshake. Longer saves handshakes, and exposes more traffic to a stolen disk."""

@@ -5,8 +5,8 @@ from typing import Final, NamedTuple, Self
 from cryptography.hazmat.primitives.asymmetric import ec
 from OpenSSL import SSL, crypto
 
-from hivewise.links.certs import Credentials, Identity
 from hivewise.links.wire import MAX_PACKET
+from hivewise.pki.certs import Credentials, Identity
 
 _LABEL: Final = b"EXPORTER-hivewise-link"
 _NO_CHECK_TIME: Final = 0x200000

@@ -4,15 +4,12 @@
 """
 
 from collections.abc import Callable
-from typing import Final, Literal, Protocol, TypeAlias
+from typing import Final, Protocol, TypeAlias
+
+from hivewise.pki.roles import Role
 
 Address: TypeAlias = tuple[str, int]
 """A numeric IP address and a port."""
-
-Role: TypeAlias = Literal["phone", "relay", "fog"]
-"""What a certificate allows. A relay is a phone that may serve as a hub."""
-ROLES: Final[tuple[Role, ...]] = ("phone", "relay", "fog")
-"""Each allows all that those before it do."""
 
 MAX_PACKET: Final = 1200
 MAX_PAYLOAD: Final = 1160

@@ -20,20 +20,20 @@ from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
-from hivewise.links.certs import CertificateError, Credentials, date_text
 from hivewise.model.aliases import alias
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, describe_slot, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
-from hivewise.node.archive import Archive
 from hivewise.node.config import Config, join_address, path_text
-from hivewise.node.desk import Desk
-from hivewise.node.driver import Driver
 from hivewise.node.hooks import Hooks
-from hivewise.node.peering import Peering
-from hivewise.node.store import Receipt
+from hivewise.node.runtime.desk import Desk
+from hivewise.node.runtime.driver import Driver
+from hivewise.node.runtime.peering import Peering
+from hivewise.node.store.archive import Archive
+from hivewise.node.store.store import Receipt
+from hivewise.pki.certs import CertificateError, Credentials, date_text
 from hivewise.routing import interface as routing
 
 UPKEEP_S: Final = 60.0

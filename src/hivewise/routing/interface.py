@@ -13,6 +13,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate, Published
+from hivewise.pki.hublist import KnownList
 
 Kind: TypeAlias = Literal["phone", "fog"]
 DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 5000}
@@ -110,6 +111,9 @@ class Host:
     observer: Observer | None = None
     remember: Callable[[bytes], None] = lambda memory: None
     """Puts `memory` on the disk within a second or two, or else removes the older copy."""
+    hubs: KnownList = field(default_factory=KnownList)
+    memory_age_s: float = 0.0
+    """How long ago `memory` was saved, by the wall clock."""
 
 
 @dataclass(slots=True)

@@ -13,15 +13,15 @@ from msgspec import MsgspecError, msgpack
 from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
-from hivewise.routing.hub import Hub
+from hivewise.routing.answering import Answering
+from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import Host, Outcome, Status
-from hivewise.routing.overlay.homes import Homes
-from hivewise.routing.overlay.line import ENOUGH_HUBS
-from hivewise.routing.overlay.links import Links
-from hivewise.routing.overlay.neighbour import Neighbour
-from hivewise.routing.queries.answering import Answering
-from hivewise.routing.queries.asking import Asking
-from hivewise.routing.tables.summary import OwnSummary
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.phone.asking import Asking
+from hivewise.routing.phone.homes import Homes
+from hivewise.routing.ring import ENOUGH_HUBS
+from hivewise.routing.summary import OwnSummary
 
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""

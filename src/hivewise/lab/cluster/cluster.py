@@ -23,8 +23,8 @@ from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
 from hivewise.lab.records import NodeRow, RunInfo, RunLog, record_alias_key
 from hivewise.lab.world import BLOCKS, CUTS, Action, World, read_world
-from hivewise.links.authority import Authority
-from hivewise.node.database import stored_ids
+from hivewise.node.store.database import stored_ids
+from hivewise.pki.authority import Authority
 
 HUBS_FIRST_S: Final = 3.0
 """The longest that phones are kept waiting for the hubs to be ready."""

@@ -23,9 +23,10 @@ from hivewise.model.calendar import USUAL
 from hivewise.model.context import Context
 from hivewise.model.estimate import Published
 from hivewise.model.observation import Observation
-from hivewise.node import openapi, runtime
 from hivewise.node.config import load_config
 from hivewise.node.hooks import Arrive, Carry, Hooks
+from hivewise.node.http import openapi
+from hivewise.node.runtime import assembly as runtime
 from hivewise.routing.interface import Router, RouterFactory
 
 SNAPSHOT: Final = signal.SIGUSR1

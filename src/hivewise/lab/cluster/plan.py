@@ -12,8 +12,8 @@ import msgspec
 from hivewise.lab.citylinks import Links
 from hivewise.lab.cluster.options import ClusterError
 from hivewise.lab.world import read_world
-from hivewise.links.authority import Authority
 from hivewise.links.wire import Address
+from hivewise.pki.authority import Authority
 
 FIRST_PORT: Final = 20_000
 

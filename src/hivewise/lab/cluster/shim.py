@@ -17,7 +17,7 @@ from hivewise.lab.citylinks import LOST, Links
 from hivewise.lab.cluster.board import Board
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
-from hivewise.node import reactor
+from hivewise.node.runtime import reactor
 from hivewise.routing.interface import Kind
 
 NAT_EXPIRY_S: Final = 30.0

@@ -17,14 +17,14 @@ from hivewise.lab.cluster.ports import LOOPBACK
 from hivewise.lab.cluster.processes import Forker, processors
 from hivewise.lab.cluster.shim import Station
 from hivewise.lab.world import Device, Observations, World
-from hivewise.links.authority import Authority
-from hivewise.links.certs import CERTIFICATE_FILE, read_identities
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.config import Config, join_address, write_config
 from hivewise.node.folder import Folder
-from hivewise.node.store import Store, StoreError
+from hivewise.node.store.store import Store, StoreError
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
 from hivewise.routing.interface import Kind
 
 SEEDS: Final = 4

@@ -22,14 +22,14 @@ from hivewise.lab.packed.switch import Station, Switch, address_of, clock
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.world import BLOCKS, CUTS, Action, Device, Ints
 from hivewise.links.agenda import Agenda, Timer, cancel
-from hivewise.links.authority import Authority
-from hivewise.links.certs import Credentials, Identity
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
 from hivewise.model.publishing import Model
-from hivewise.node.peering import ANSWERING, GOODBYE_S
+from hivewise.node.runtime.peering import ANSWERING, GOODBYE_S
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import Credentials, Identity
 from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
 
 SEEDS: Final = 4

@@ -12,8 +12,8 @@ from hivewise.lab.cluster.options import ClusterError, Options
 from hivewise.lab.cluster.plan import digest, resolve_hosts
 from hivewise.lab.packed.parts import BLOCK, Part, read_recipe
 from hivewise.lab.world import Ints
-from hivewise.links.authority import Authority
 from hivewise.links.wire import Address
+from hivewise.pki.authority import Authority
 
 PLAN_FILE: Final = "packed.json"
 

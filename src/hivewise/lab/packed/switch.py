@@ -21,7 +21,7 @@ from hivewise.lab.cluster.shim import NAT_EXPIRY_S
 from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
-from hivewise.node.datagrams import Datagrams, arrival_of, open_socket
+from hivewise.node.runtime.datagrams import Datagrams, arrival_of, open_socket
 from hivewise.routing.interface import Kind, Router
 
 clock: Final = time.monotonic

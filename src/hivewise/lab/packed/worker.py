@@ -37,7 +37,7 @@ from hivewise.lab.packed.plan import Plan
 from hivewise.lab.packed.switch import Switch, clock
 from hivewise.lab.records import ReplyLog
 from hivewise.routing.interface import RouterFactory
-from hivewise.routing.overlay.line import ENOUGH_HUBS
+from hivewise.routing.ring import ENOUGH_HUBS
 
 _STEP_S: Final = 0.01
 _LOOKS_A_STEP: Final = 6

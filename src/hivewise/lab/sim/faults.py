@@ -14,7 +14,7 @@ from hivewise.lab.blocks import ARROW
 from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.world import Action, Device, Event
-from hivewise.routing.timing import KEEP_ALIVE_S, TRUST_S
+from hivewise.routing.params import KEEP_ALIVE_S, TRUST_S
 
 WEIGHTS: Final = {
     "crash": 5,

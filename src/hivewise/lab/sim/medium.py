@@ -14,7 +14,8 @@ from typing import Any, Final, TypeAlias
 
 from hivewise.lab.citylinks import FOG_S, LOST, Links, delay_s
 from hivewise.lab.sim.waits import Waits
-from hivewise.links.wire import Address, Role
+from hivewise.links.wire import Address
+from hivewise.pki.roles import Role
 from hivewise.routing.interface import Kind
 
 PORT: Final = 7400

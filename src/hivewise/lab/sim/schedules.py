@@ -20,8 +20,8 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.routing.interface import RouterFactory
+from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.timing import TRUST_S
 
 RECOVERED_SHARE: Final = 0.97
 """The least good share in the last half of `CALM_S`. Refusals count against it."""

@@ -7,7 +7,7 @@ A simulated node acts at once, and what it sends is held back instead. The table
 from collections.abc import Callable
 from typing import Final
 
-from hivewise.node.pacer import BUSY_FROM
+from hivewise.node.runtime.pacer import BUSY_FROM
 
 OUTCOMES: Final = 20
 ACTIVE_FROM: Final = 20

@@ -1,0 +1,173 @@
+"""The calls under /v1/, in the one table from which both the server and its OpenAPI are made."""
+
+from collections.abc import AsyncIterator, Awaitable, Callable
+from datetime import tzinfo
+from typing import Annotated, Any, Final, NamedTuple, TypeAlias
+
+import msgspec
+
+from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Switches
+from hivewise.api.encoding import check_not_rounded
+from hivewise.api.errors import BadRequest, Conflict
+from hivewise.api.questions import Question, Route
+from hivewise.api.replies import Reply, Trip
+from hivewise.files.numbers import MAX_EXACT
+from hivewise.files.observations import not_on_map, parse_observation
+from hivewise.model.areas import Area
+from hivewise.model.citymap import CityMap
+from hivewise.model.observation import Observation
+from hivewise.model.plausibility import check_possible
+from hivewise.node.device import Device
+from hivewise.node.http import bodies
+
+MAX_OBSERVATIONS: Final = 100_000
+MAX_AREAS: Final = 100
+
+Body: TypeAlias = AsyncIterator[bytes]
+"""For a call that reads its body as it comes."""
+
+
+class _Tidy(Observation, frozen=True, forbid_unknown_fields=True):
+    """One that is sent just as it is stored, as an import's are, is read several times faster."""
+
+    def __post_init__(self) -> None:
+        Observation.__post_init__(self)
+        if self.id is not None and self.id != self.id.strip():
+            raise ValueError("the id has spaces round it")
+
+
+_DECODE_TIDY: Final = msgspec.json.Decoder(list[_Tidy]).decode
+
+
+class Call(NamedTuple):
+    method: str
+    path: str
+    handle: Callable[..., Awaitable[object]]
+    """Takes the device, the argument and, if public, its arrival. Its docstring is the summary."""
+    takes: Any
+    """The query's type for a GET, and otherwise the body's."""
+    returns: Any
+    public: bool = False
+    """Whether the ask-only token allows it, and so another machine may make it."""
+    documented_as: Any = None
+    max_body_bytes: int = 64 << 10
+
+
+async def ask(device: Device, question: Question, arrived: float) -> Reply:
+    """Ask about one segment. A refusal is a reply too, with status 200."""
+    return await device.desk.answer(question, arrived)
+
+
+async def trip(device: Device, route: Route, arrived: float) -> Trip:
+    """Ask about a whole route, within one deadline."""
+    return await device.desk.trip(route, arrived)
+
+
+async def observe(device: Device, body: Body) -> Stored:
+    """Store observations: all of them, durably, or none."""
+    city = device.city
+    try:
+        observations, unknown = await _read_observations(body, city, device.zone)
+    except ValueError as error:
+        kind = type(error) if isinstance(error, BadRequest) else BadRequest
+        raise kind(f"{error}; nothing was stored") from None
+    receipt = await device.observe(observations)
+    if receipt.conflict is not None:
+        cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
+        raise Conflict(cause, receipt.conflicts)
+    return Stored(receipt.stored, receipt.duplicates, unknown)
+
+
+async def _read_observations(
+    body: Body, city: CityMap, zone: tzinfo
+) -> tuple[list[Observation], list[int]]:
+    """Also returns their segments that are not on the map."""
+    observations: list[Observation] = []
+    unknown, sent_as_numbers = set(), set()
+    async for items in bodies.objects(body, _DECODE_TIDY):
+        if len(observations) + len(items) > MAX_OBSERVATIONS:
+            raise ValueError(f"send at most {MAX_OBSERVATIONS:,} observations in one call")
+        for item in items:
+            try:
+                o = item if type(item) is _Tidy else parse_observation(item, zone)
+                if (road := city.segments.get(o.segment)) is None:
+                    unknown.add(o.segment)
+                else:
+                    check_possible(road, o.seconds)
+            except ValueError as error:
+                raise ValueError(f"observation {len(observations)}: {error}") from None
+            observations.append(o)
+            if abs(o.segment) > MAX_EXACT and (o is item or o.segment in item.values()):
+                sent_as_numbers.add(o.segment)
+    check_not_rounded(list(sent_as_numbers), city)
+    # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
+    if unknown and all(o.segment in unknown for o in observations):
+        raise ValueError(f"observation 0: {not_on_map(observations[0].segment, city)}")
+    return observations, sorted(unknown)
+
+
+async def init(device: Device, _: None) -> Status:
+    """Tell a hub that its network is new. Only once, and never in a network that has run."""
+    device.init()
+    return device.status()
+
+
+async def status(device: Device, _: None) -> Status:
+    """The node's name, readiness, model and neighbours."""
+    return device.status()
+
+
+async def shared(device: Device, _: None) -> msgspec.Raw:
+    """Every context that this device offers to others."""
+    return await device.shared_json()
+
+
+async def private_areas(device: Device, _: None) -> list[Area]:
+    """The areas about which nothing is published."""
+    return list(device.private_areas)
+
+
+async def set_private_areas(device: Device, areas: list[Area]) -> list[Area]:
+    """Replace the private areas, and withdraw what was published inside them."""
+    await device.set_private_areas(areas)
+    return areas
+
+
+async def erase(device: Device, erasure: Erasure) -> Erased:
+    """Erase observations from the disk, and withdraw their contexts from the network."""
+    return await device.erase_trips(erasure)
+
+
+async def control(device: Device, changes: Switches) -> Controls:
+    """Change whether the device shares, relays or is suspended."""
+    return await device.control(changes)
+
+
+async def reload(device: Device, _: None) -> Status:
+    """Read the map, the certificates and the revocation list again."""
+    await device.reload()
+    return device.status()
+
+
+_Areas = Annotated[list[Area], msgspec.Meta(max_length=MAX_AREAS)]
+CALLS: Final = (
+    Call("GET", "/v1/ask", ask, Question, Reply, public=True),
+    Call("POST", "/v1/trip", trip, Route, Trip, public=True),
+    Call(
+        "POST",
+        "/v1/observations",
+        observe,
+        Body,
+        Stored,
+        documented_as=list[Observation],
+        max_body_bytes=32 << 20,
+    ),
+    Call("GET", "/v1/status", status, None, Status),
+    Call("GET", "/v1/shared", shared, None, list[Shared]),
+    Call("GET", "/v1/private-areas", private_areas, None, list[Area]),
+    Call("PUT", "/v1/private-areas", set_private_areas, _Areas, list[Area]),
+    Call("POST", "/v1/erase", erase, Erasure, Erased, max_body_bytes=1 << 20),
+    Call("PATCH", "/v1/controls", control, Switches, Controls),
+    Call("POST", "/v1/reload", reload, None, Status),
+    Call("POST", "/v1/init", init, None, Status),
+)

@@ -1,0 +1,107 @@
+"""Prometheus metrics. They are gathered when scraped, so a query pays only for plain counters."""
+
+import re
+from collections.abc import Iterator
+from itertools import accumulate
+from typing import Final
+
+from prometheus_client import generate_latest
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    InfoMetricFamily,
+    Metric,
+)
+from prometheus_client.registry import Collector, CollectorRegistry
+
+from hivewise.node.device import Device
+from hivewise.node.runtime.desk import WAIT_BUCKETS_S, Desk
+
+_QUALITIES: Final = ("vouched", "degraded", "unknown", "failed")
+
+
+class _Metrics(Collector):
+    def __init__(self, device: Device) -> None:
+        self._device = device
+
+    def collect(self) -> Iterator[Metric]:
+        device = self._device
+        status = device.status()
+        counters, gauges = dict(status.counters), dict(status.gauges)
+        yield from _replies(device.desk)
+        yield _judged({quality: counters.pop(f"judged_{quality}", 0) for quality in _QUALITIES})
+        yield InfoMetricFamily(
+            "hivewise_map",
+            "This node's map. Equal maps have equal digests.",
+            {"digest": device.city.digest, "segments": str(len(device.city.segments))},
+        )
+        for name, meaning, value in (
+            ("ready", "1 once joined, with this device's offers delivered.", status.ready),
+            ("neighbours", "Linked peers.", len(status.neighbours)),
+            ("other_maps", "Neighbours whose map differs.", gauges.pop("other_maps", 0)),
+            ("lag_seconds", "Input's wait for the processor.", device.driver.agenda.lag_s),
+            ("observations", "Observations on the disk.", status.observations),
+            ("contexts", "Contexts that this device publishes.", status.contexts),
+            (
+                "certificate_expiry_timestamp_seconds",
+                "When this device's certificate, or its authority's, lapses.",
+                device.peering.credentials.expires_at,
+            ),
+        ):
+            yield GaugeMetricFamily(f"hivewise_{name}", meaning, value)
+        for name, value in gauges.items():
+            yield GaugeMetricFamily(
+                f"hivewise_routing_{re.sub(r'[^a-z0-9]', '_', name)}", f"Routing's {name}.", value
+            )
+        yield _events("hivewise_events", "What routing and the socket count.", counters)
+        if device.peering.wire is not None:
+            yield _events(
+                "hivewise_wire_events", "Handshakes and bad packets.", device.peering.wire.counters
+            )
+
+
+def _replies(desk: Desk) -> Iterator[Metric]:
+    replies = CounterMetricFamily(
+        "hivewise_replies",
+        "Replies to this node's own apps: vouched for, degraded or refused.",
+        labels=["quality", "reason"],
+    )
+    # Shares can be computed from the start only if each quality has a series from the start.
+    counts = {(True, None): 0, (True, "expert_lost"): 0, (False, "unknown"): 0, **desk.replies}
+    for (answered, reason), count in counts.items():
+        quality = "refused" if not answered else "degraded" if reason else "vouched"
+        replies.add_metric([quality, reason or ""], count)
+    yield replies
+    bounds = [*map(str, WAIT_BUCKETS_S), "+Inf"]
+    yield HistogramMetricFamily(
+        "hivewise_wait_seconds",
+        "From an app's question to its reply.",
+        list(zip(bounds, accumulate(desk.waits), strict=True)),
+        desk.waited_s,
+    )
+
+
+def _judged(counts: dict[str, int]) -> Metric:
+    judged = CounterMetricFamily(
+        "hivewise_judged",
+        "Questions that this hub ended as their keeper or last relay: answered and vouched for,"
+        " answered but degraded, known to nobody, or failed.",
+        labels=["quality"],
+    )
+    for quality, count in counts.items():
+        judged.add_metric([quality], count)
+    return judged
+
+
+def _events(name: str, meaning: str, counts: dict[str, int]) -> Metric:
+    family = CounterMetricFamily(name, meaning, labels=["event"])
+    for event, count in counts.items():
+        family.add_metric([event], count)
+    return family
+
+
+def render(device: Device) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Metrics(device))
+    return generate_latest(registry)

@@ -1,0 +1,292 @@
+"""The HTTP API: who may call, how a request is decoded, and what each error becomes."""
+
+import asyncio
+import codecs
+import hmac
+import logging
+import ssl
+import time
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, contextmanager, nullcontext, suppress
+from functools import partial
+from typing import Annotated, Any, Final
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from hivewise.api import stream
+from hivewise.api.encoding import FOLDER_HEADER, Failure, check_not_rounded, encode
+from hivewise.api.errors import BadRequest, Conflict, NotAllowed, TooLarge, Unavailable
+from hivewise.api.questions import segment_id
+from hivewise.files.numbers import integer
+from hivewise.files.observations import parse_weather
+from hivewise.model.citymap import CityMap
+from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
+from hivewise.node.device import Device
+from hivewise.node.folder import Folder
+from hivewise.node.http import bodies, metrics, openapi
+from hivewise.node.http.calls import CALLS, Body, Call
+from hivewise.node.http.connections import Connection, Listener
+from hivewise.node.http.deadline import arrival
+from hivewise.node.runtime.desk import AskStream
+from hivewise.node.store.database import StoreError, StoreUnwritable
+from hivewise.pki.certs import CertificateError
+
+MAX_UPLOADS: Final = 4
+"""Long bodies that are read and held at once. Others wait their turn, unread."""
+_WRITE_BYTES: Final = 256 << 10
+
+_log = logging.getLogger(__name__)
+
+
+class _WithSegments(msgspec.Struct):
+    segments: Annotated[list[int | float | str], msgspec.Meta(max_length=100_000)] | None = None
+
+
+class _BadToken(NotAllowed):
+    pass
+
+
+_STATUSES: Final[dict[type[Exception], int]] = {
+    Conflict: 409,
+    TooLarge: 413,
+    BadRequest: 400,
+    CertificateError: 400,
+    ConfigError: 400,
+    _BadToken: 401,
+    NotAllowed: 403,
+    Unavailable: 503,
+    StoreUnwritable: 507,
+    StoreError: 500,
+}
+
+
+class Server:
+    """One listener. Without the owner's token it is public, and serves questions alone."""
+
+    def __init__(self, device: Device, ask_token: str, token: str | None = None) -> None:
+        self._device = device
+        self._ask_token = ask_token
+        self._token = token
+        self._streams: set[AskStream] = set()
+        self._uploads = asyncio.Semaphore(MAX_UPLOADS)
+        self._folder = Folder(device.config.data).identity()
+        self._listener: Listener | None = None
+
+    async def listen(
+        self, bind: str, closing: AsyncExitStack, tls: ssl.SSLContext | None = None
+    ) -> str:
+        """Returns its URL."""
+        app = web.Application(middlewares=[_errors_as_json])
+        for call in CALLS:
+            app.router.add_route(call.method, call.path, self._handler(call))
+        app.router.add_get(stream.PATH, self._stream)
+        app.router.add_get("/healthz", self._health)
+        app.router.add_get("/readyz", self._readiness)
+        app.router.add_get("/metrics", self._metrics)
+        app.router.add_get("/openapi.json", self._openapi)
+        app.on_shutdown.append(self._close_streams)
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
+        await runner.setup()
+        closing.push_async_callback(runner.cleanup)
+        assert runner.server is not None
+        listener = Listener(split_address(bind), runner.server, tls)
+        closing.callback(listener.close)
+        self._listener = listener
+        return f"{'https' if tls else 'http'}://{join_address(*listener.socket.getsockname()[:2])}"
+
+    def reload_certificate(self, public: PublicApi) -> None:
+        """Into a new context, since loading a bad pair into the one in use would break it."""
+        assert self._listener is not None
+        try:
+            self._listener.tls = tls_context(public)
+        except ConfigError as error:
+            raise ConfigError(f"{error}; the listener keeps its old certificate") from None
+
+    @contextmanager
+    def _admitted(self, request: web.Request, *, public: bool) -> Iterator[Connection]:
+        self._check_token(request, public=public)
+        if request.headers.get(FOLDER_HEADER, self._folder) != self._folder:
+            raise Unavailable(
+                f"the node at {request.host} runs from another data folder, of which this config's"
+                " may be a copy; this config's node is not running"
+            )
+        connection = request.transport and request.transport.get_protocol()
+        if not isinstance(connection, Connection):
+            raise Unavailable("the caller has gone")
+        connection.begin_call()
+        try:
+            yield connection
+        finally:
+            connection.end_call()
+
+    def _check_token(self, request: web.Request, *, public: bool) -> None:
+        # A proxy on this machine would make any caller look local.
+        proxied = "Forwarded" in request.headers or "X-Forwarded-For" in request.headers
+        if not public and (self._token is None or proxied):
+            raise NotAllowed("this call is refused from any other machine")
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        matches = partial(hmac.compare_digest, token.strip())
+        if scheme.lower() == "bearer" and token.isascii():
+            if self._token is not None and matches(self._token):
+                return
+            if matches(self._ask_token):
+                if public:
+                    return
+                raise NotAllowed("the ask-only token allows only questions")
+        raise _BadToken(
+            "send 'Authorization: Bearer TOKEN', with a token from the node's data folder"
+        )
+
+    def _handler(self, call: Call) -> Handler:
+        async def handle(request: web.Request) -> web.StreamResponse:
+            device = self._device
+            with self._admitted(request, public=call.public):
+                when = [arrival(request.transport)] if call.public else []
+                async with self._uploads if _is_upload(call, request) else nullcontext():
+                    argument = await _argument(call, request, device.city)
+                    result = await call.handle(device, argument, *when)
+            if isinstance(result, msgspec.Raw):
+                return await _send_in_pieces(request, memoryview(result))
+            return _json(result)
+
+        return handle
+
+    async def _stream(self, request: web.Request) -> web.StreamResponse:
+        with self._admitted(request, public=True) as connection:
+            await self._serve_stream(request, connection)
+        return web.Response()
+
+    async def _serve_stream(self, request: web.Request, connection: Connection) -> None:
+        transport = request.transport
+        if transport is None or request.headers.get("Upgrade") != stream.UPGRADE:
+            raise BadRequest(f"this node's stream needs 'Upgrade: {stream.UPGRADE}'")
+        asks = AskStream(self._device.desk)
+        transport.set_protocol(asks)
+        asks.connection_made(transport)
+        transport.write(
+            f"HTTP/1.1 101 Switching Protocols\r\n"
+            f"Connection: Upgrade\r\nUpgrade: {stream.UPGRADE}\r\n"
+            f"{stream.CLOCK_HEADER}: {time.monotonic()}\r\n\r\n".encode()
+        )
+        self._streams.add(asks)
+        try:
+            await asks.closed.wait()
+        finally:
+            self._streams.discard(asks)
+            connection.connection_lost(None)  # the transport now reports only to `asks`
+
+    async def _close_streams(self, _: web.Application) -> None:
+        for asks in self._streams:
+            asks.transport.close()
+
+    async def _health(self, _: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def _readiness(self, _: web.Request) -> web.Response:
+        ready = self._device.status().ready
+        return (
+            web.Response(text="ready\n") if ready else web.Response(text="not ready\n", status=503)
+        )
+
+    async def _metrics(self, request: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        with self._admitted(request, public=True) if self._token is None else nullcontext():
+            return web.Response(body=metrics.render(self._device), headers=headers)
+
+    async def _openapi(self, _: web.Request) -> web.Response:
+        return web.Response(body=openapi.document(), content_type="application/json")
+
+
+def tls_context(public: PublicApi) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(public.certificate, public.key, password="")
+    except OSError as error:
+        raise ConfigError(
+            f"public_api: cannot use {public.certificate} with {public.key}: {error}"
+        ) from None
+    return context
+
+
+def _is_upload(call: Call, request: web.Request) -> bool:
+    if call.public or not request.body_exists:
+        return False
+    size = None if "Content-Encoding" in request.headers else request.content_length
+    return size is None or size > bodies.PIECE_BYTES
+
+
+async def _argument(call: Call, request: web.Request, city: CityMap) -> object:
+    if call.takes is None:
+        return None
+    if call.takes is Body:
+        return bodies.pieces(request, call.max_body_bytes)
+    try:
+        if call.method == "GET":
+            return _from_query(request, call.takes)
+        body = b"".join([piece async for piece in bodies.pieces(request, call.max_body_bytes)])
+        body = body.removeprefix(codecs.BOM_UTF8)
+        if "segments" in getattr(call.takes, "__struct_fields__", ()):
+            body = _with_numbered_segments(body, city)
+        return msgspec.json.decode(body, type=call.takes)
+    except BadRequest:
+        raise
+    except (ValueError, RecursionError) as error:
+        raise BadRequest(str(error)) from None
+
+
+def _from_query(request: web.Request, kind: Any) -> object:
+    query: dict[str, Any] = dict(request.query)
+    if len(query) < len(request.query):
+        raise ValueError("a parameter is given twice")
+    for name, parse in (("weather", parse_weather), ("segment", _segment)):
+        if name in query:
+            query[name] = parse(query[name])
+    return msgspec.convert(query, kind, strict=False)
+
+
+def _segment(sent: float | str) -> int:
+    return segment_id(integer(sent, "segment") if isinstance(sent, str) else sent)
+
+
+def _with_numbered_segments(body: bytes, city: CityMap) -> bytes:
+    """An id may come as a string, which is the only exact form that JavaScript has."""
+    if (sent := msgspec.json.decode(body, type=_WithSegments).segments) is None:
+        return body
+    fields: dict[str, Any] = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    check_not_rounded([value for value in sent if type(value) is int], city)
+    return msgspec.json.encode(fields | {"segments": list(map(_segment, sent))})
+
+
+async def _send_in_pieces(request: web.Request, body: memoryview) -> web.StreamResponse:
+    response = web.StreamResponse()
+    response.content_type, response.content_length = "application/json", len(body)
+    with suppress(ConnectionError):
+        await response.prepare(request)
+        for start in range(0, len(body), _WRITE_BYTES):
+            await response.write(body[start : start + _WRITE_BYTES])
+            await asyncio.sleep(0)
+    return response
+
+
+@web.middleware
+async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except web.HTTPClientError as error:
+        return _json(Failure(error.text or error.reason), error.status)
+    except tuple(_STATUSES) as error:
+        status = next(_STATUSES[kind] for kind in type(error).__mro__ if kind in _STATUSES)
+        if status >= 500:
+            _log.warning("%s %s: %s", request.method, request.path, error)
+        conflicts = error.positions if isinstance(error, Conflict) else []
+        response = _json(Failure(str(error), conflicts), status)
+        if status == 401:
+            response.headers["WWW-Authenticate"] = "Bearer"
+        return response
+
+
+def _json(value: object, status: int = 200) -> web.Response:
+    body = encode(value) + b"\n"
+    return web.Response(body=body, status=status, content_type="application/json")

@@ -1,0 +1,1 @@
+"""The event loop, the sockets, and a node's start and end."""

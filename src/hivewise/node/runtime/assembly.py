@@ -1,0 +1,121 @@
+"""Puts a node together, and takes it apart again."""
+
+import asyncio
+import gc
+import logging
+import signal
+import sys
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
+from functools import partial
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from hivewise import _build
+from hivewise.files.maps import read_map
+from hivewise.node.config import Config, ConfigError, join_address, split_address
+from hivewise.node.device import Device
+from hivewise.node.folder import Folder, replace
+from hivewise.node.hooks import Hooks
+from hivewise.node.http.connections import prepare_for_many_connections
+from hivewise.node.http.server import Server, tls_context
+from hivewise.node.runtime.datagrams import open_socket
+from hivewise.node.runtime.logs import log_to_stderr
+from hivewise.node.runtime.loop import run as run_loop
+from hivewise.node.store.archive import Archive
+from hivewise.pki.certs import Credentials
+from hivewise.routing.interface import RouterFactory
+from hivewise.routing.peer import Peer
+
+_log = logging.getLogger(__name__)
+
+
+class Node(NamedTuple):
+    device: Device
+    peer: str
+    """The address that the UDP socket is bound to."""
+    api: str
+    token: str
+    public_api: str | None
+
+
+@asynccontextmanager
+async def serve(
+    config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None
+) -> AsyncIterator[Node]:
+    """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
+    folder, hooks = Folder(config.data), hooks or Hooks()
+    async with AsyncExitStack() as closing:
+        city = read_map(config.map, config.map_decimal)
+        credentials = Credentials.load(config.credentials)
+        with _setting("data", config.data):
+            closing.enter_context(folder.lock())
+            token, ask_token = folder.token(), folder.token("ask-token")
+        archive = await Archive.load(config, city, hooks)
+        closing.push_async_callback(archive.close)
+        with _setting("bind", config.bind):
+            sock = open_socket(split_address(config.bind), config.advertised() is not None)
+        device = Device(config, city, credentials, archive, sock, router or Peer, hooks)
+        closing.callback(device.driver.close)
+        listeners = await closing.enter_async_context(AsyncExitStack())
+        closing.push_async_callback(device.stop)  # first, so that pending questions get replies
+        await device.start()
+
+        public_api = None
+        if (public := config.public_api) is not None:
+            server, tls = Server(device, ask_token), tls_context(public)
+            with _setting("public_api.bind", public.bind):
+                public_api = await server.listen(public.bind, listeners, tls)
+            device.peering.on_reload = partial(server.reload_certificate, public)
+        api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
+        peer = join_address(*sock.getsockname()[:2])
+        build = "compiled" if _build.compiled else "not compiled"
+        _log.info("%s is up: peers on %s, API on %s (%s)", credentials.name, peer, api, build)
+        yield Node(device, peer, api, token, public_api)
+
+
+async def _listen_locally(
+    server: Server, config: Config, folder: Folder, closing: AsyncExitStack
+) -> str:
+    """Where any port will do, the last one is tried first, so that clients outlast a restart."""
+    host, port = split_address(config.api)
+    url = None
+    if not port:
+        with suppress(OSError, ValueError):
+            last_port = urlsplit(folder.api_url.read_text()).port or 0
+            url = await server.listen(join_address(host, last_port), closing)
+    with _setting("api", config.api):
+        url = url or await server.listen(config.api, closing)
+    with _setting("data", config.data):
+        replace(folder.api_url, f"{url}\n")
+    return url
+
+
+def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None) -> None:
+    """Takes over the process until SIGTERM or SIGINT. SIGHUP reloads map and credentials."""
+
+    async def main() -> None:
+        loop, stop = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_signal_handler(signal.SIGTERM, stop.set)
+        loop.add_signal_handler(signal.SIGINT, stop.set)
+        loop.add_signal_handler(signal.SIGHUP, lambda: None)  # too early to matter, but not fatal
+        async with serve(config, router=router, hooks=hooks) as node:
+            loop.add_signal_handler(signal.SIGHUP, node.device.try_reload)
+            await stop.wait()
+            _log.info("saying goodbye")
+
+    log_to_stderr()
+    prepare_for_many_connections()
+    # After each system call the loop waits this long for the store's thread to yield.
+    sys.setswitchinterval(0.0005)
+    # Queries make many short-lived objects, and a full collection stalls a hub.
+    gc.set_threshold(10_000, 10, 20)
+    run_loop(main())
+
+
+@contextmanager
+def _setting(name: str, value: object) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ConfigError(f"{name}: cannot use {value}: {error.strerror or error}") from None

@@ -1,0 +1,166 @@
+"""A UDP socket, read and written in batches."""
+
+import errno
+import socket
+import struct
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, Final, TypeAlias
+
+from hivewise._build import native
+from hivewise.links.session import AnyAddress
+from hivewise.links.wire import Address
+from hivewise.node.runtime.syscalls import handle_of
+
+Incoming: TypeAlias = tuple[Any, ...]
+"""The data, its sender, its arrival on the wall clock, and the local address called or None."""
+Outgoing: TypeAlias = tuple[Any, ...]
+"""The data, its receiver, and the local address to send from or None."""
+
+RECEIVE_BUFFER_BYTES: Final = 4 << 20
+REMEMBERED_CALLERS: Final = 1 << 16
+_LEAST_BUFFER_BYTES: Final = 1 << 17
+_TIMEVAL: Final = struct.Struct("ll" if sys.platform != "darwin" else "li")
+_IN_PKTINFO_BYTES: Final = 12
+_DATAGRAM_BYTES: Final = 1280  # more than any valid packet, so one that is cut short is refused
+
+
+def _option_numbers() -> tuple[int, int]:
+    """SO_TIMESTAMP and IP_PKTINFO, which the socket module lacks."""
+    return (29, 8) if sys.platform in ("linux", "android") else (0x400, 26)
+
+
+def open_socket(address: Address, called: bool = True) -> socket.socket:
+    """Only the bind must succeed: the node works without any of the options.
+
+    A node that is `called` replies to each peer from the address that it called, or a NAT would
+    drop the reply. One that only dials lets the system choose, and so follows a change of network.
+    """
+    six = ":" in address[0]
+    sock = socket.socket(socket.AF_INET6 if six else socket.AF_INET, socket.SOCK_DGRAM)
+    timestamp, pktinfo = _option_numbers()
+    try:
+        sock.setblocking(False)
+        size = RECEIVE_BUFFER_BYTES
+        while size > _LEAST_BUFFER_BYTES and not _set(sock, socket.SO_RCVBUF, size):
+            size //= 2
+        _set(sock, timestamp, 1)
+        sock.bind(address)
+        if called and sock.getsockname()[0] == "0.0.0.0":
+            _set(sock, pktinfo, 1, socket.IPPROTO_IP)
+        elif called and sock.getsockname()[0] == "::":
+            _set(sock, socket.IPV6_RECVPKTINFO, 1, socket.IPPROTO_IPV6)
+    except OSError:
+        sock.close()
+        raise
+    return sock
+
+
+def _set(sock: socket.socket, option: int, value: int, level: int = socket.SOL_SOCKET) -> bool:
+    with suppress(OSError):
+        sock.setsockopt(level, option, value)
+        return True
+    return False
+
+
+def portable_receive(sock: socket.socket, limit: int) -> list[Incoming]:
+    """What is waiting. An error is raised only if it comes first."""
+    datagrams: list[Incoming] = []
+    try:
+        while len(datagrams) < limit:
+            data, notes, _, address = sock.recvmsg(_DATAGRAM_BYTES, 128)
+            arrived, called = 0.0, None
+            for level, _, note in notes:
+                if level == socket.SOL_SOCKET:
+                    seconds, microseconds = _TIMEVAL.unpack_from(note)
+                    arrived = seconds + microseconds / 1e6
+                else:
+                    called = note
+            datagrams.append((data, address[:2], arrived, called))
+    except OSError as error:
+        if error.errno != errno.EAGAIN and not datagrams:
+            raise
+    return datagrams
+
+
+def portable_send(sock: socket.socket, datagrams: list[Outgoing]) -> int:
+    """Returns how many failed. No route, no buffer or a bad address is just a lost packet."""
+    failed = 0
+    for data, address, source in datagrams:
+        try:
+            if source is None:
+                sock.sendto(data, address)
+            elif len(source) == _IN_PKTINFO_BYTES:
+                sock.sendmsg(
+                    [data], [(socket.IPPROTO_IP, _option_numbers()[1], source)], 0, address
+                )
+            else:
+                sock.sendmsg(
+                    [data], [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, source)], 0, address
+                )
+        except (OSError, OverflowError, ValueError, TypeError):
+            failed += 1
+    return failed
+
+
+_receive: Final[Callable[[Any, int], list[Incoming]]] = (
+    portable_receive if native is None else native.receive
+)
+_send: Final[Callable[[Any, list[Outgoing]], int]] = (
+    portable_send if native is None else native.send
+)
+
+
+class Datagrams:
+    def __init__(self, sock: socket.socket, counters: Counter[str]) -> None:
+        self._handle = handle_of(sock)
+        self._counters = counters
+        self._outbox: list[Outgoing] = []
+        self._open = True
+        # Two generations bound the table. Each packet from a peer puts it in the newer one.
+        self._sources: dict[AnyAddress, bytes] | None = None
+        self._older_sources: dict[AnyAddress, bytes] = {}
+
+    def receive(self, limit: int) -> list[Incoming]:
+        try:
+            datagrams = _receive(self._handle, limit) if self._open else []
+        except OSError:
+            self._counters["receive_errors"] += 1
+            return []
+        for datagram in datagrams:
+            if datagram[3] is not None:
+                self._note_source(datagram[1], datagram[3])
+        return datagrams
+
+    def queue(self, data: bytes, address: AnyAddress) -> None:
+        source = None
+        if self._sources is not None:
+            source = self._sources.get(address) or self._older_sources.get(address)
+        self._outbox.append((data, address, source))
+
+    def flush(self) -> None:
+        if self._outbox:
+            failed = _send(self._handle, self._outbox) if self._open else 0
+            self._outbox.clear()
+            if failed:
+                self._counters["send_errors"] += failed
+
+    def close(self) -> None:
+        """The descriptor may soon be another file's."""
+        self._open = False
+
+    def _note_source(self, peer: AnyAddress, called: bytes) -> None:
+        if self._sources is None or len(self._sources) >= REMEMBERED_CALLERS:
+            self._older_sources, self._sources = self._sources or {}, {}
+        # The interface's index is cleared, since a reply may rightly leave by another.
+        four = len(called) == _IN_PKTINFO_BYTES
+        self._sources[peer] = b"\0\0\0\0" + called[4:] if four else called[:16] + b"\0\0\0\0"
+
+
+def arrival_of(datagram: Incoming) -> float:
+    """Now, if the system did not stamp it."""
+    arrived: float = datagram[2]
+    return arrived or time.time()

@@ -1,0 +1,378 @@
+"""Where the app's questions enter the network, whether they came by HTTP or on a stream."""
+
+import asyncio
+import datetime as dt
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from math import isfinite
+from random import Random
+from types import GenericAlias
+from typing import Any, Final
+from zoneinfo import ZoneInfo
+
+import msgspec
+
+from hivewise.api import stream
+from hivewise.api.errors import BadRequest
+from hivewise.api.frames import Frames
+from hivewise.api.outcomes import reply_to
+from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, time_of_day
+from hivewise.api.replies import Reply, Trip
+from hivewise.api.throttle import STARVED_S, TOLERATED_S
+from hivewise.api.trips import ask_trip
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
+from hivewise.node.config import Config
+from hivewise.node.http.deadline import Deadline, question_margin_s
+from hivewise.node.runtime import syscalls
+from hivewise.node.runtime.driver import Driver, Output
+from hivewise.routing.interface import (
+    MAX_DEADLINE_S,
+    MAX_HOP_LIMIT,
+    Observer,
+    Outcome,
+    Reason,
+    Router,
+)
+
+WAIT_BUCKETS_S: Final = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0]
+MAX_PENDING: Final = 20_000
+_NO_TIME_S: Final = 0.0005
+_ID_BITS: Final = 53  # what JavaScript keeps exact
+
+_SLOTS: Final = {
+    days: {w: bytes([slot_of(days, hour, w) for hour in range(24)]) for w in WEATHERS}
+    for days in DAYS
+}
+_ASK: Final[Any] = GenericAlias(tuple, tuple(f.type for f in msgspec.structs.fields(stream.Ask)))
+"""The same bytes as a tuple, which compiled code reads without looking up names."""
+_DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (_ASK,)))
+_wall_clock: Final = time.time
+_monotonic: Final = time.monotonic
+
+
+class _Asked:
+    """The router calls it with the outcome."""
+
+    def __init__(
+        self, desk: "Desk", query_id: int, began: float, done: Callable[[Reply], None]
+    ) -> None:
+        self.began = began
+        self._desk = desk
+        self._query_id = query_id
+        self._done: Callable[[Reply], None] | None = done
+
+    def __call__(self, outcome: Outcome) -> None:
+        done, self._done = self._done, None
+        if done is not None:
+            reply = reply_to(self._query_id, outcome)
+            self._desk.ended(self._query_id, self.began, outcome)
+            done(reply)
+
+
+class Desk:
+    def __init__(
+        self,
+        name: str,
+        city: CityMap,
+        config: Config,
+        driver: Driver,
+        observer: Observer | None,
+    ) -> None:
+        self._city = city
+        self._on_map = city.zone_of
+        self.driver = driver
+        self.router: Router | None = None
+        """None while the node is not in the network, or is leaving it."""
+        self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
+        self.waited_s = 0.0
+        self._name = name
+        self._config = config
+        self._calendar = config.calendar
+        self._observer = observer
+        self._random = Random()
+        self._pending: dict[int, _Asked] = {}
+        self._vouched = 0
+        self._others: Counter[tuple[bool, Reason | None]] = Counter()
+        self._minute = -1
+        self._todays_slots = _SLOTS[DAYS[0]]
+
+    @property
+    def city(self) -> CityMap:
+        return self._city
+
+    @city.setter
+    def city(self, city: CityMap) -> None:
+        self._city, self._on_map = city, city.zone_of
+
+    @property
+    def today(self) -> dt.date:
+        return self._config.city_today()
+
+    @property
+    def replies(self) -> Counter[tuple[bool, Reason | None]]:
+        """By whether there was an answer, and by reason."""
+        vouched: Counter[tuple[bool, Reason | None]] = Counter({(True, None): self._vouched})
+        return vouched + self._others
+
+    def _off_map(self, segment: int) -> BadRequest:
+        known = len(self.city.segments)
+        return BadRequest(f"segment {segment} is not among the {known:,} on this node's map")
+
+    def context(self, segment: int, hour: int, weather: Weather, date: dt.date | None) -> Context:
+        if segment not in self._on_map:
+            raise self._off_map(segment)
+        if date is not None:
+            return segment << 8 | _SLOTS[self._calendar.days_of(date)][weather][hour]
+        minute = int(_wall_clock()) // 60  # of the wall clock, which sleep and steps move too
+        if minute != self._minute:
+            self._minute, self._todays_slots = minute, _SLOTS[self._calendar.days_of(self.today)]
+        return segment << 8 | self._todays_slots[weather][hour]
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        left_s: float,
+        hop_limit: int,
+        explain: bool,
+        done: Callable[[Reply], None],
+        waited_s: float = 0.0,
+    ) -> None:
+        """Inside a turn. `waited_s` of the time left went by before this node saw the question."""
+        router = self.router
+        asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
+        refusal: Reason
+        if router is None:
+            refusal = "unavailable"
+        elif left_s <= 0:
+            refusal = "timeout"
+        elif waited_s > left_s / 2 or (len(self._pending) >= MAX_PENDING and not self._make_room()):
+            # It would probably run out of time on the way, after taking the processor from others.
+            refusal = "busy"
+        else:
+            self._pending[query_id] = asked
+            try:
+                router.ask(query_id, context, left_s - waited_s, hop_limit, asked, explain)
+            except Exception as error:
+                self.driver.fault(error)
+                asked(Outcome([self._name], reason="unavailable"))
+            return
+        if self._observer is not None:
+            self._observer.visited(query_id, None)
+        asked(Outcome([self._name], reason=refusal))
+
+    def _make_room(self) -> bool:
+        """Ends the oldest question if a fault has made the router forget it."""
+        oldest = next(iter(self._pending.values()))
+        forgotten = self.driver.agenda.now - oldest.began > 2 * MAX_DEADLINE_S
+        if forgotten:
+            oldest(Outcome([self._name], reason="timeout"))
+        return forgotten
+
+    def is_pending(self, query_id: int) -> bool:
+        return query_id in self._pending
+
+    def ended(self, query_id: int, began: float, outcome: Outcome) -> None:
+        self._pending.pop(query_id, None)
+        if outcome.reason is None:
+            self._vouched += 1
+        else:
+            self._others[outcome.answer is not None, outcome.reason] += 1
+        wait_s, bucket = self.driver.agenda.now - began, 0
+        while bucket < len(WAIT_BUCKETS_S) and wait_s > WAIT_BUCKETS_S[bucket]:
+            bucket += 1
+        self.waits[bucket] += 1
+        self.waited_s += wait_s
+
+    async def answer(self, question: Question, arrived: float) -> Reply:
+        """`arrived` is a reading of `time.monotonic()`, from which the deadline counts."""
+        check_question(question.weather, question.deadline_ms, question.hop_limit)
+        hour = time_of_day(question.time).hour
+        context = self.context(question.segment, hour, question.weather, question.date)
+        margin_s = question_margin_s(question.deadline_ms)
+        deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
+        replies = await self._ask_all([context], deadline, question.hop_limit, question.explain)
+        return replies[context]
+
+    async def _ask_all(
+        self, contexts: Sequence[Context], deadline: Deadline, hop_limit: int, explain: bool = False
+    ) -> dict[Context, Reply]:
+        """In one turn, so that queries bound for one neighbour share packets."""
+        done = asyncio.Event()
+        ids = {context: self._random.getrandbits(_ID_BITS) for context in contexts}
+        replies: dict[Context, Reply] = {}
+
+        def collect(context: Context, reply: Reply) -> None:
+            replies[context] = reply
+            if len(replies) == len(ids):
+                done.set()
+
+        # With no time left, a lease or this device's own model is as quick as a refusal.
+        left_s = max(deadline.left_s(), _NO_TIME_S)
+        with self.driver:
+            for context, query_id in ids.items():
+                segment = split(context)[0]
+                if segment in self._on_map:
+                    end = partial(collect, context)
+                    self.ask(query_id, context, left_s, hop_limit, explain, end)
+                else:
+                    collect(context, _invalid(query_id, self._off_map(segment)))
+        if len(replies) < len(ids):
+            with deadline.watched(left_s, done.set):
+                await done.wait()
+        return {
+            context: replies.get(context) or Reply(query_id, "refusal", [self._name], "busy")
+            for context, query_id in ids.items()
+        }
+
+    async def trip(self, route: Route, arrived: float) -> Trip:
+        check_question(route.weather, route.deadline_ms, route.hop_limit)
+        if not 1 <= len(route.segments) <= MAX_LEGS:
+            raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
+        segments = self._segments(route.segments)
+        departs = dt.datetime.combine(route.date or self.today, time_of_day(route.time))
+        deadline = Deadline(self.driver, arrived, route.deadline_ms)
+        ask_all = partial(self._ask_all, deadline=deadline, hop_limit=route.hop_limit)
+        zone = ZoneInfo(self._config.time_zone)
+        try:
+            trip = await ask_trip(segments, departs, route.weather, ask_all, self._calendar, zone)
+        except OverflowError:
+            raise BadRequest("the trip must lie within the years 1 to 9999") from None
+        off_map = [number for number in route.segments if number not in self.city.segments]
+        return msgspec.structs.replace(trip, off_map=off_map)
+
+    def _segments(self, numbers: list[int]) -> list[Segment]:
+        """A road that is newer than this node's map stands in as the route's median one."""
+        on_map = self.city.segments
+        known = sorted((on_map[n] for n in numbers if n in on_map), key=lambda s: s.free_flow_s)
+        if 2 * len(known) <= len(numbers):
+            raise self._off_map(next(n for n in numbers if n not in on_map))
+        median = known[len(known) // 2]
+        return [on_map.get(n) or msgspec.structs.replace(median, segment=n) for n in numbers]
+
+
+def _invalid(query_id: int, error: Exception) -> Reply:
+    return Reply(query_id, "refusal", [], "invalid", detail=str(error))
+
+
+class _Replies(Output):
+    def __init__(self, frames: Frames, driver: Driver) -> None:
+        self.waited_s = 0.0
+        """By this client's own stamps. Nobody else is affected by them, since they may be false."""
+        self._frames = frames
+        self._driver = driver
+        self._unsent: list[object] = []
+        self._due = False
+
+    def __call__(self, reply: Reply) -> None:
+        self._unsent.append(reply)
+        self.flush_soon()
+
+    def flush_soon(self) -> None:
+        if not self._due:
+            self._due = True
+            self._driver.after_turn.append(self)
+
+    def flush(self) -> None:
+        items, self._unsent, self._due = self._unsent, [], False
+        wait_s, self.waited_s = self.waited_s or self._driver.lag.latest_s, 0.0
+        if wait_s > STARVED_S:
+            items.insert(0, wait_s)
+        self._frames.send(items)
+
+
+class AskStream(Frames):
+    """The node's end of one client's stream."""
+
+    def __init__(self, desk: Desk) -> None:
+        super().__init__(_DECODER.decode)
+        self.closed = asyncio.Event()
+        self._desk = desk
+        self._replies = _Replies(self, desk.driver)
+        self._descriptor = -1
+        """The socket, while it is used directly. Anything unusual is left to the transport."""
+        self._queued = True
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        plain = transport.get_extra_info("sslcontext") is None
+        if self._desk.driver.reactor.direct and plain and not transport.is_closing():
+            self.transport.pause_reading()
+            self._descriptor = transport.get_extra_info("socket").fileno()
+            self._desk.driver.reactor.watch(self._descriptor, self._read)
+
+    def _read(self) -> None:
+        data = syscalls.read(self._descriptor)
+        if data:
+            self.data_received(data)
+        elif data is not None:
+            self._let_go()
+            self.transport.abort()
+
+    def write(self, data: bytes) -> None:
+        if self._descriptor >= 0 and not (self._queued and self.transport.get_write_buffer_size()):
+            written = syscalls.write(self._descriptor, data)
+            self._queued = written < len(data)
+            if not self._queued:
+                return
+            data = data[written:]
+        super().write(data)
+
+    def received(self, items: list[Any]) -> None:
+        driver, now = self._desk.driver, _monotonic()
+        driver.begin()
+        try:
+            for ask in items:
+                self._ask(ask, now, ask is items[0])
+        finally:
+            driver.end()
+
+    def _ask(self, ask: tuple[Any, ...], now: float, first: bool) -> None:
+        query_id: int
+        hour: int
+        hop_limit: int
+        left_s: float
+        query_id, segment, hour, weather, date, left_s, hop_limit, explain, sent = ask
+        desk = self._desk
+        waited_s: float = 0.0 if sent is None else now - float(sent)
+        if first and (unwilled_s := desk.driver.unwilled_s(waited_s)) > TOLERATED_S:
+            self._replies.waited_s = unwilled_s
+            self._replies.flush_soon()  # the client must hear that at once
+        try:
+            if query_id < 0 or query_id >> 63 or desk.is_pending(query_id):
+                raise BadRequest("id must be a fresh random number below 2**63")
+            if not (0 <= hour < 24 and 0 <= hop_limit <= MAX_HOP_LIMIT):
+                raise BadRequest(f"hour must be from 0 to 23, and hop_limit to {MAX_HOP_LIMIT}")
+            if not isfinite(left_s - waited_s):
+                raise BadRequest("left_s and sent must be finite")
+            context = desk.context(segment, hour, weather, date)
+        except ValueError as error:
+            self._replies(_invalid(query_id, error))
+            return
+        left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
+        desk.ask(query_id, context, left_s, hop_limit, explain, self._replies, waited_s)
+
+    def pause_writing(self) -> None:
+        """A client that does not read its replies is not read from either."""
+        if self._descriptor >= 0:
+            self._desk.driver.reactor.unwatch(self._descriptor)
+        else:
+            self.transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        if self._descriptor >= 0:
+            self._desk.driver.reactor.watch(self._descriptor, self._read)
+        else:
+            self.transport.resume_reading()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._let_go()
+        self.closed.set()
+
+    def _let_go(self) -> None:
+        if self._descriptor >= 0:
+            self._desk.driver.reactor.unwatch(self._descriptor)
+            self._descriptor = -1

@@ -1,0 +1,181 @@
+"""Drives a router from a UDP socket and one timer.
+
+Work happens in *turns*. A turn sets the router's clock, feeds it everything that has arrived, lets
+it send what it has to say in shared packets, and then arms the timer for whatever is due next.
+Waking a process costs more than handling a message, so a turn does as much as it can.
+"""
+
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable
+from typing import Final
+
+from hivewise.api.lag import Lag
+from hivewise.links.agenda import Agenda
+from hivewise.links.session import AnyAddress
+from hivewise.node.hooks import Hooks
+from hivewise.node.runtime import reactor
+from hivewise.node.runtime.datagrams import Datagrams, arrival_of
+from hivewise.node.runtime.reactor import TICK_S
+from hivewise.node.runtime.reactor import clock as clock
+from hivewise.routing.interface import Router
+
+BATCH: Final = 128
+"""Packets in one turn. More would keep the timers and the local API waiting."""
+_LATE_S: Final = 0.01
+_wall_clock: Final = time.time
+
+
+class Output:
+    """Gathers what a turn makes, to write it in one go."""
+
+    def flush(self) -> None:
+        raise NotImplementedError
+
+
+class Driver:
+    """`with driver:` is a turn. Every call into the router belongs inside one. Turns may nest."""
+
+    def __init__(self, sock: socket.socket, hooks: Hooks) -> None:
+        self.agenda = Agenda(clock())
+        self.router: Router | None = None
+        self.counters: Counter[str] = Counter(send_errors=0, receive_errors=0, faults=0)
+        self.after_turn: list[Output] = []
+        """Each is flushed once, when the current turn ends."""
+        self.lag = Lag()
+        self.reactor = reactor.of_this_loop()
+        self._socket = sock
+        self._datagrams = Datagrams(sock, self.counters)
+        self._cork: Callable[[], None] | None = None
+        self._uncork: Callable[[], None] | None = None
+        self._to_wire: Callable[[bytes, AnyAddress], None] | None = None
+        self._depth = 0
+        self._began = 0.0
+        self._packets = 0
+        self._backlogged = False
+        self._timed = False
+        """Whether this turn's wait has been measured."""
+        self._alarm = self.reactor.alarm(self._on_timer)
+        self.send: Callable[[bytes, AnyAddress], None]
+        self._arrived: Callable[[bytes, AnyAddress, float], None]
+        self.send, self._arrived = hooks.wrap(self._send, self._receive, self)
+        self.reactor.watch(sock.fileno(), self._read)
+
+    def attach(
+        self, router: Router | None, agenda: Agenda, to_wire: Callable[[bytes, AnyAddress], None]
+    ) -> None:
+        self.router, self.agenda, self._to_wire = router, agenda, to_wire
+        if router is not None:  # bound once, since compiled code would look them up at each turn
+            self._cork, self._uncork = router.cork, router.uncork
+        self._alarm.set(agenda.due(), clock())
+
+    def detach(self) -> None:
+        self.router = None
+        self._to_wire = None
+        self._cork = None
+        self._uncork = None
+        self.agenda = Agenda(clock())
+        self._alarm.set(self.agenda.due(), clock())
+
+    def close(self) -> None:
+        self.detach()
+        self._datagrams.close()
+        self.reactor.forget(self._alarm)
+        self.reactor.unwatch(self._socket.fileno())
+        self._socket.close()
+
+    def __enter__(self) -> None:
+        self.begin()
+
+    def __exit__(self, kind: object, error: object, trace: object) -> None:
+        self.end()
+
+    def begin(self) -> None:
+        self._depth += 1
+        if self._depth == 1:
+            self.agenda.now = self._began = clock()
+            if (cork := self._cork) is not None:
+                cork()
+
+    def end(self) -> None:
+        if self._depth > 1:
+            self._depth -= 1
+            return
+        try:
+            if (uncork := self._uncork) is not None:
+                uncork()
+        except Exception as error:
+            self.fault(error)
+        self._depth = 0
+        self._datagrams.flush()
+        while self.after_turn:
+            try:
+                self.after_turn.pop().flush()
+            except Exception as error:
+                self.fault(error)
+        self._alarm.set(self.agenda.due(), self.agenda.now)
+        self.reactor.pacer.turn_ended(self._began, self._packets, self.lag.mean_s, self._backlogged)
+        self._packets, self._timed, self._backlogged = 0, False, False
+        self.agenda.waited_s = 0.0
+
+    def fault(self, error: Exception) -> None:
+        """A bug that one input met must not cost the others their turn."""
+        self.counters["faults"] += 1
+        reactor.report(error)
+
+    def unwilled_s(self, wait_s: float) -> float:
+        """Of a wait that has just ended, the part that was no nap."""
+        return min(wait_s, self.agenda.now - self.reactor.napped_until)
+
+    def _note_wait(self, wait_s: float) -> None:
+        self.lag.saw(self.agenda.now, self.unwilled_s(wait_s))
+        self.agenda.lag_s = self.lag.mean_s
+
+    def _send(self, data: bytes, address: AnyAddress) -> None:
+        self._datagrams.queue(data, address)
+        if not self._depth:
+            self._datagrams.flush()
+
+    def _receive(self, data: bytes, address: AnyAddress, arrived: float) -> None:
+        to_wire = self._to_wire
+        if to_wire is None:
+            return
+        self.begin()
+        try:
+            if self._timed:
+                self.agenda.now = clock()  # a turn can be held up, and a lease must not outlast it
+            else:  # a turn's first packet is the one that has waited longest
+                self._timed, wait_s = True, _wall_clock() - arrived
+                self._note_wait(wait_s)
+                self.agenda.waited_s = wait_s if wait_s > TICK_S else 0.0
+            to_wire(data, address)
+        except Exception as error:
+            self.fault(error)
+        self.end()
+
+    def _read(self) -> None:
+        self.begin()
+        try:
+            arrived = self._arrived
+            datagrams = self._datagrams.receive(BATCH)
+            self.agenda.now = clock()  # so that no packet is handled at a time before it came
+            self._packets += len(datagrams)
+            self._backlogged = len(datagrams) == BATCH
+            for datagram in datagrams:
+                arrived(datagram[0], datagram[1], arrival_of(datagram))
+        finally:
+            self.end()
+
+    def _on_timer(self, due: float) -> None:
+        self.begin()
+        try:
+            late_s = self.agenda.now - due - TICK_S
+            if late_s > _LATE_S:
+                self._read()  # what a timer waits for may have come while this process did not run
+            if not self._timed:
+                self._note_wait(late_s)
+            self.agenda.run(self.agenda.now)
+        except Exception as error:
+            self.fault(error)  # the timers behind it are still due, and get the next turn
+        self.end()

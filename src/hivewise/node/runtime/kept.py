@@ -1,0 +1,99 @@
+"""What a node keeps about the network between runs, in small files beside its store."""
+
+import asyncio
+import hashlib
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from hivewise.pki.authority import BACKDATE_S
+from hivewise.pki.certs import DAY_S, Credentials
+from hivewise.pki.disk import sync_folder, write_new, write_over
+
+WRITE_EVERY_S: Final = 0.5
+HAS_RUN_FILE: Final = "has-run"
+_DIGEST_BYTES: Final = 8
+
+_log = logging.getLogger(__name__)
+
+
+class KeptFile:
+    """Is written off the event loop. Changes that come close together share one write."""
+
+    def __init__(self, path: Path, *, stale_is_useful: bool = False) -> None:
+        """Unless `stale_is_useful`, a copy that cannot be brought up to date is removed."""
+        self._path = path
+        self._stale_is_useful = stale_is_useful
+        self._checksum: bytes | None = _digest(b"")
+        """Of what is on the disk. None after a write has failed."""
+        self._unsaved: Callable[[], bytes] | None = None
+        self._writer: asyncio.Task[None] | None = None
+        self._written_at = -WRITE_EVERY_S
+
+    def load(self) -> bytes:
+        """A missing or damaged file is an empty one."""
+        with suppress(OSError):
+            data = self._path.read_bytes()
+            checksum, content = data[:_DIGEST_BYTES], data[_DIGEST_BYTES:]
+            if checksum == _digest(content):
+                self._checksum = checksum
+                return content
+        return b""
+
+    def save(self, content: Callable[[], bytes]) -> None:
+        """Returns at once. `content` is called when its turn comes, unless a later one has."""
+        self._unsaved = content
+        if self._writer is None:
+            self._writer = asyncio.create_task(self._write_until_current())
+
+    async def flush(self) -> None:
+        if self._writer is not None:
+            await asyncio.shield(self._writer)
+
+    async def _write_until_current(self) -> None:
+        try:
+            while self._unsaved is not None:
+                await asyncio.sleep(self._written_at + WRITE_EVERY_S - time.monotonic())
+                content, self._unsaved = self._unsaved(), None
+                if (checksum := _digest(content)) != self._checksum:
+                    self._written_at = time.monotonic()
+                    await asyncio.to_thread(self._write, checksum, content)
+        finally:
+            self._writer = None
+
+    def _write(self, checksum: bytes, content: bytes) -> None:
+        try:
+            write_over(self._path, checksum + content, secret=True)
+            self._checksum = checksum
+        except OSError as error:
+            if self._checksum is not None:
+                _log.warning("cannot write %s: %s", self._path, error.strerror)
+            self._checksum = None
+            if not self._stale_is_useful:
+                with suppress(OSError):
+                    self._path.unlink()
+                    sync_folder(self._path.parent)
+
+
+def _digest(content: bytes) -> bytes:
+    return hashlib.sha256(content).digest()[:_DIGEST_BYTES]
+
+
+async def claim_first_run(folder: Path, credentials: Credentials) -> bool:
+    """Whether it is certain that no node has run under this name. True at most once.
+
+    The trace goes in the credentials' folder, since a wiped data folder would lose it.
+    """
+    if not credentials.first_of_name:
+        return False
+    try:
+        await asyncio.to_thread(write_new, folder / HAS_RUN_FILE, b"")
+    except OSError:
+        return False
+    # An older folder may be a copy from before the first run, and an authority that is taking
+    # over from another does not know which names that one enrolled.
+    age_s = time.time() - credentials.identity.valid_from - BACKDATE_S
+    return age_s < DAY_S and len(credentials.authorities) == 1

@@ -1,0 +1,252 @@
+"""A device's part in the network: its credentials, its addresses, and joining and leaving."""
+
+import asyncio
+import logging
+import socket
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from random import Random
+from typing import Final
+
+from hivewise.api.errors import BadRequest
+from hivewise.links.agenda import Agenda
+from hivewise.links.handshake import MAX_ANSWERING
+from hivewise.links.secure import SecureWire
+from hivewise.links.tickets import Tickets
+from hivewise.links.wire import Address
+from hivewise.model.citymap import CityMap
+from hivewise.node.config import Config, ConfigError
+from hivewise.node.hooks import Hooks
+from hivewise.node.runtime.addresses import Names
+from hivewise.node.runtime.desk import Desk
+from hivewise.node.runtime.kept import KeptFile, claim_first_run
+from hivewise.node.runtime.reactor import clock
+from hivewise.node.store.archive import Archive
+from hivewise.pki.certs import CertificateError, Credentials, date_text
+from hivewise.pki.revocations import KnownRevocations
+from hivewise.routing import interface as routing
+
+GOODBYE_S: Final = 0.3
+ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
+"""Incoming handshakes at once. A phone that volunteers meets the same crowd with less memory."""
+_CHECK_PATHS_AFTER_S: Final = 10.0
+_CHECK_PATHS_EVERY_S: Final = 600.0
+_STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
+
+_log = logging.getLogger(__name__)
+
+
+class Peering:
+    def __init__(
+        self,
+        config: Config,
+        city: CityMap,
+        credentials: Credentials,
+        archive: Archive,
+        desk: Desk,
+        sock: socket.socket,
+        make_router: routing.RouterFactory,
+        hooks: Hooks,
+    ) -> None:
+        self.credentials = credentials
+        self.city = city
+        """Read at each `join`."""
+        self.wire: SecureWire | None = None
+        self.on_reload: Callable[[], None] = lambda: None
+        self._config, self._archive = config, archive
+        self._desk, self._driver = desk, desk.driver
+        self._make_router, self._hooks = make_router, hooks
+        self._names = Names(config, sock)
+        self._credentials_stamp = self._stamp_credentials()
+        self._newcomer = False
+        self._check_paths_at = 0.0
+
+        self._memory_file = KeptFile(config.data / "router-memory")
+        self._memory = self._memory_file.load()
+        self._tickets_file = KeptFile(config.data / "tickets")
+        self._tickets = Tickets(credentials.identity, time.time, self._tickets_file.load())
+        self._tickets.on_unsaved = partial(self._tickets_file.save, self._tickets.save)
+        self._lists_file = KeptFile(config.data / "revocations", stale_is_useful=True)
+        self._revocations = KnownRevocations(credentials, time.time, self._lists_file.load())
+        self._revocations.on_unsaved = partial(self._lists_file.save, self._revocations.save)
+
+    async def load(self) -> None:
+        name, role = self.credentials.name, self.credentials.identity.role
+        if self._config.kind == "fog" and role != "fog":
+            raise ConfigError(
+                f'kind: "fog" needs a certificate with the role fog, and that of {name} says '
+                f"{role}; get one with `hivewise ca renew CA {name} device.pem --role fog`"
+            )
+        if self._config.relay and not self.may_relay:
+            _log.warning("running as a plain phone: %s", self._why_not_relay())
+        first_run = await claim_first_run(self._config.credentials, self.credentials)
+        self._newcomer = first_run and not self._memory
+        if self._revocations or len(self.credentials.authorities) > 1:
+            self._revocations.on_unsaved()  # so that a later, shorter file readmits nobody
+
+    @property
+    def address(self) -> Address | None:
+        """Where others can dial this node."""
+        return self._names.own
+
+    @property
+    def admitted(self) -> bool:
+        own = self.credentials
+        return own.fault(own.identity, time.time(), self._revocations) is None
+
+    @property
+    def counters(self) -> dict[str, int]:
+        """Those of the wire's that belong in a status."""
+        counters = {} if self.wire is None else self.wire.counters
+        return {event: counters.get(event, 0) for event in _STATUS_EVENTS}
+
+    def warnings(self) -> list[str]:
+        """What is wrong now, or was in the last few minutes."""
+        found = self._revocations.warnings()
+        if self._config.relay and not self.may_relay:
+            found.append(self._why_not_relay())
+        if self.wire is not None:
+            with self._driver:
+                found += self.wire.events.warnings()
+        return found + self._names.warnings()
+
+    # Roles
+
+    @property
+    def may_relay(self) -> bool:
+        """Whether the authority lets this device be a hub."""
+        return self.credentials.identity.role != "phone"
+
+    def check_may_relay(self) -> None:
+        if not self.may_relay:
+            raise BadRequest(self._why_not_relay())
+
+    def allow_relay(self, allowed: bool) -> None:
+        if self.wire is not None and (router := self._desk.router) is not None:
+            self.wire.answering = self._is_callable(allowed)
+            with self._driver:
+                router.allow_relay(allowed and self.may_relay)
+
+    def _is_callable(self, relay: bool) -> bool:
+        return self.may_relay and (relay or self._config.kind == "fog")
+
+    def _why_not_relay(self) -> str:
+        return (
+            f"the certificate of {self.credentials.name} does not let it relay; "
+            "the operator can allow that with `hivewise ca renew --role relay`"
+        )
+
+    # Credentials
+
+    async def reload_credentials(self) -> None:
+        """If the new files are unusable, it raises and the old ones stay in force."""
+        self._credentials_stamp = self._stamp_credentials()
+        # Checking a city's revocations takes most of a second.
+        credentials = await asyncio.to_thread(Credentials.load, self._config.credentials)
+        old, new = self.credentials.identity, credentials.identity
+        if new.name != old.name:
+            raise CertificateError(f"the new certificate is for {new.name}; restart to use it")
+        if (new.role, new.alias_key) != (old.role, old.alias_key):
+            raise CertificateError("the new certificate has another role or key; restart to use it")
+        self.credentials = credentials
+        if self.wire is None:
+            self._tickets.belong_to(new)
+            self._revocations.reload(credentials)
+        else:
+            with self._driver:
+                self.wire.reload(credentials)
+        self.on_reload()
+        _log.info("reloaded: the certificate lasts until %s", date_text(credentials.expires_at))
+
+    def _stamp_credentials(self) -> set[int]:
+        with suppress(OSError):
+            return {file.stat().st_ctime_ns for file in self._config.credentials.glob("*.pem")}
+        return set()
+
+    # Joining and leaving
+
+    async def join(self, relay: bool) -> None:
+        """Waits only a moment for names: saved peers and this device's own roads need none."""
+        await self._names.look_up()
+        config = self._config
+        settings = routing.Settings(
+            self.credentials.name,
+            config.kind,
+            config.capacity or routing.DEFAULT_CAPACITY[config.kind],
+            self.address,
+            self._names.seeds,
+            relay and self.may_relay,
+            config.lease_ms / 1000,
+            self.credentials.identity.alias_key,
+            newcomer=self._newcomer,
+            founder=not config.seeds,
+        )
+        self._newcomer = False
+        agenda = Agenda(clock())
+        wire = self.wire = SecureWire(
+            self.credentials,
+            agenda,
+            self._driver.send,
+            max_answering=ANSWERING[config.kind],
+            revocations=self._revocations,
+            tickets=self._tickets,
+        )
+        wire.answering = self._is_callable(relay)
+        model, observer = self._archive.model, self._hooks.observer
+        host = routing.Host(
+            settings,
+            self.city,
+            model,
+            agenda,
+            wire,
+            Random(),
+            self._memory,
+            observer,
+            self._remember,
+        )
+        router = self._desk.router = self._make_router(host)
+        self._joined = settings
+        self._check_paths_at = clock() + _CHECK_PATHS_AFTER_S
+        self._driver.attach(router, agenda, wire.receive)
+        self._hooks.started(router)
+
+    async def keep_up(self) -> None:
+        """May leave, in which case the caller joins again."""
+        if self._stamp_credentials() != self._credentials_stamp:
+            try:
+                await self.reload_credentials()
+            except (CertificateError, ConfigError) as error:
+                _log.error("keeping the old credentials: %s", error)
+        if self.wire is None or (router := self._desk.router) is None:
+            self._tickets.prune()
+            return
+        with self._driver:
+            self._remember(router.memory())
+            if clock() > self._check_paths_at and not router.status().ready:
+                self._check_paths_at = clock() + _CHECK_PATHS_EVERY_S
+                self.wire.check_paths()
+        await self._names.look_up()
+        if self.address != self._joined.address:
+            _log.info("the advertised name has a new address; joining again")
+            await self.leave()
+
+    async def leave(self) -> None:
+        router, self._desk.router = self._desk.router, None
+        if router is not None:
+            with self._driver:
+                self._remember(router.memory())
+                router.leave()
+            self._tickets.on_unsaved()
+            await asyncio.sleep(GOODBYE_S)
+            self._driver.detach()
+            self.wire = None
+            self._revocations.on_change = lambda: None
+        self._names.stop()
+        for file in (self._memory_file, self._tickets_file, self._lists_file):
+            await file.flush()
+
+    def _remember(self, memory: bytes) -> None:
+        self._memory = memory
+        self._memory_file.save(lambda: memory)

@@ -1,0 +1,1 @@
+"""A device's trips, model and controls, on disk."""

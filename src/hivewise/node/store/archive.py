@@ -1,0 +1,152 @@
+"""The store as the event loop sees it: every call runs on one worker thread, in order."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import islice
+from typing import Final, Self, TypeAlias, TypeVar
+from zoneinfo import ZoneInfo
+
+from msgspec.structs import replace
+
+from hivewise.api.errors import Unavailable
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context, split
+from hivewise.model.estimate import Estimate
+from hivewise.model.observation import Observation
+from hivewise.model.publishing import Publication
+from hivewise.node.config import Config
+from hivewise.node.hooks import Hooks
+from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.store import Receipt, Store
+
+GROUP: Final = 5000
+"""A commit takes in further batches until it has this many observations."""
+MAX_WAITING: Final = 10_000
+CONTEXTS_A_TURN: Final = 4000
+"""Routing hears of changes to a larger model in parts, and serves questions between them."""
+IMPORT_PUBLISHES_S: Final = 1.0
+"""While further batches wait, routing hears of steps only this often: it is a third of the work."""
+
+Result = TypeVar("Result")
+_ByZone: TypeAlias = dict[int | None, dict[Context, Estimate | None]]
+_Waiting: TypeAlias = tuple[Sequence[Observation], asyncio.Future[Receipt]]
+
+
+class Archive:
+    def __init__(self, worker: ThreadPoolExecutor, store: Store) -> None:
+        self.store = store
+        """Only its properties may be used from the loop."""
+        self.model = store.publish_to(self._queue)
+        self.on_published: Callable[[Publication], None] = lambda _: None
+        self.on_stepped: Callable[[Iterable[Context]], None] = lambda _: None
+        """Hears first, and also of steps that left a context's rounded figures as they were."""
+        self._worker = worker
+        self._arriving: deque[tuple[Publication, _ByZone]] = deque()
+        self._unpublished: _ByZone = {}
+        self._latest: Publication | None = None
+        self._published_at = 0.0
+        self._waiting: deque[_Waiting] = deque()
+        self._committing: asyncio.Task[None] | None = None
+
+    @classmethod
+    async def load(cls, config: Config, city: CityMap, hooks: Hooks) -> Self:
+        zone, freshness = ZoneInfo(config.time_zone), None
+        if hooks.hold_back and config.kind == "phone":
+            freshness = Freshness(zone, config.today, hooks.time_lapse)
+        worker = ThreadPoolExecutor(1, "store")
+        stamp = config.credentials / "controls-stamp"
+        opening = partial(
+            Store, calendar=config.calendar, zone=zone, freshness=freshness, stamp=stamp
+        )
+        try:
+            opened = worker.submit(opening, config.data, city, config.city_today())
+            return cls(worker, await asyncio.wrap_future(opened))
+        except BaseException:
+            worker.shutdown()
+            raise
+
+    async def close(self) -> None:
+        if self._committing is not None:
+            await self._committing
+        await self.call(self.store.close)
+        self._worker.shutdown()
+
+    async def call(self, work: Callable[[], Result]) -> Result:
+        """For work that publishes nothing."""
+        return await asyncio.wrap_future(self._worker.submit(work))
+
+    async def change(self, work: Callable[[], Result]) -> Result:
+        """What it publishes reaches routing in order, even if it fails or the caller has gone."""
+        return await asyncio.shield(self._work_and_publish(work))
+
+    async def _work_and_publish(self, work: Callable[[], Result]) -> Result:
+        try:
+            return await self.call(work)
+        finally:
+            await self._publish()
+
+    def _queue(self, publication: Publication) -> None:
+        """On the worker's thread."""
+        zone_of = self.store.city.zone_of
+        by_zone: _ByZone = {}
+        for context, estimate in publication.estimates.items():
+            by_zone.setdefault(zone_of.get(split(context)[0]), {})[context] = estimate
+        self._arriving.append((replace(publication, estimates={}, cells={}), by_zone))
+
+    async def _publish(self) -> None:
+        """Routing goes over the whole of each zone that changes, so parts are cut by zone."""
+        zones = self._unpublished
+        while self._arriving:
+            self._latest, by_zone = self._arriving.popleft()
+            for zone, changes in by_zone.items():
+                zones[zone] = zones[zone] | changes if zone in zones else changes
+        contexts = len(self.model.estimates) + sum(map(len, zones.values()))
+        size = max(1, len(zones) * CONTEXTS_A_TURN // (contexts or 1))
+        while zones and self._latest:
+            part = {c: e for zone in list(islice(zones, size)) for c, e in zones.pop(zone).items()}
+            changed = {c: e for c, e in part.items() if e != self.model.estimates.get(c)}
+            self.model.apply(publication := replace(self._latest, estimates=changed))
+            self.on_stepped(part)
+            if changed:
+                self.on_published(publication)
+            if zones:
+                await asyncio.sleep(0)
+        self._published_at = time.monotonic()
+
+    async def add(self, observations: Sequence[Observation]) -> Receipt:
+        """Batches that arrive during one commit share the next."""
+        if len(self._waiting) >= MAX_WAITING:
+            raise Unavailable("too many observations are waiting for the disk")
+        receipt: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
+        self._waiting.append((observations, receipt))
+        if self._committing is None:
+            self._committing = asyncio.create_task(self._commit_all())
+        return await asyncio.shield(receipt)
+
+    async def _commit_all(self) -> None:
+        while self._waiting:
+            group, size = [], 0
+            while self._waiting and size < GROUP:
+                group.append(self._waiting.popleft())
+                size += len(group[-1][0])
+            await self._commit(group)
+        self._committing = None
+
+    async def _commit(self, group: list[_Waiting]) -> None:
+        try:
+            try:
+                receipts, _ = await self.call(partial(self.store.add, [some for some, _ in group]))
+            finally:
+                importing = self._waiting and GROUP <= len(self._waiting[0][0]) < 2 * GROUP
+                if not importing or time.monotonic() > self._published_at + IMPORT_PUBLISHES_S:
+                    await self._publish()
+        except Exception as error:
+            for _, future in group:
+                future.set_exception(error)
+        else:
+            for (_, future), receipt in zip(group, receipts, strict=True):
+                future.set_result(receipt)

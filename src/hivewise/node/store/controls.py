@@ -1,0 +1,188 @@
+"""What the rider has asked for, in files of its own: it outlasts a store that is replaced.
+
+There are two copies, padded and overwritten in place, so a change needs no room on the disk and a
+power cut spoils at most one. Where even that fails, an empty file marks that the copies are out of
+date, and the next start shares nothing. Nor does it if a stamp, kept outside the data folder, shows
+that the whole folder has been replaced.
+"""
+
+import os
+import secrets
+from collections.abc import Iterable
+from contextlib import suppress
+from hashlib import blake2b
+from pathlib import Path
+from typing import BinaryIO, Final, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from hivewise.api.device import Erasure
+from hivewise.model.areas import Area
+from hivewise.node.store.database import StoreError, explained, sealed, sync, unsealed
+
+FINGERPRINT_BYTES: Final = 5
+"""Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
+_PADDED_BYTES: Final = 32_768
+_Kept = TypeVar("_Kept")
+
+
+class Wishes(msgspec.Struct, frozen=True):
+    secret: bytes = b""
+    """The key for versions, waits and fingerprints. It also identifies this folder's stores."""
+    serial: int = 0
+    share: bool = True
+    relay: bool | None = None
+    suspended: bool = False
+    areas: tuple[Area, ...] = ()
+    emptied: int = 0
+    """How often everything has been erased."""
+    erased: int = 0
+    """How many fingerprints of erased trips have been kept since then."""
+    pending: tuple[Erasure, ...] = ()
+    """Erasures that the store has yet to carry out."""
+
+
+class _Stamp(msgspec.Struct, frozen=True):
+    folder: bytes
+    serial: int
+    withholds: bool
+
+
+class ControlFiles:
+    def __init__(self, folder: Path, stamp: Path | None) -> None:
+        self._folder, self._stamp = folder, stamp
+        self._copies = folder / "controls.1", folder / "controls.2"
+        self._no_share = folder / "controls.no-share"
+        self._suspended = folder / "controls.suspended"
+        self._fingerprints = folder / "erased"
+        self.wishes = Wishes()
+        """In force, whether or not they are saved."""
+        self.unsaved: StoreError | None = None
+        self.lost = False
+        """Whether sharing is off because the rider's latest wishes are not known."""
+
+    def load(self, in_store: Wishes | None) -> None:
+        """`in_store` is the store's own copy, which is of use if the store came without these."""
+        found = [_read(path, Wishes) for path in self._copies]
+        own = max(filter(None, found), key=lambda wishes: wishes.serial, default=None)
+        wishes = _reconciled(own, in_store)
+        spoilt = own is None and all(map(Path.exists, self._copies))
+        if wishes.share and (spoilt or self._no_share.exists() or self._was_replaced(wishes)):
+            wishes, self.lost = replace(wishes, share=False), True
+        if self._suspended.exists():
+            wishes = replace(wishes, suspended=True)
+        self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
+        if found != [self.wishes] * 2 or self._no_share.exists():
+            self.change(self.wishes)
+
+    def change(self, wishes: Wishes) -> None:
+        """Never raises. `unsaved` tells whether the disk refused."""
+        self.wishes = replace(wishes, serial=self.wishes.serial + 1)
+        self.lost &= not wishes.share
+        try:
+            with explained(self._copies[0]):
+                for path in self._copies:
+                    _write(path, self.wishes, _PADDED_BYTES)
+                self._no_share.unlink(missing_ok=True)
+                self._suspended.unlink(missing_ok=True)
+                sync(self._folder)
+            self.unsaved = None
+            self._keep_stamp()
+        except StoreError as error:
+            self.unsaved = error
+            self._mark(self._no_share, *[self._suspended] * wishes.suspended)
+
+    def retry(self) -> None:
+        if self.unsaved is not None:
+            self.change(self.wishes)
+
+    def store_lost(self) -> None:
+        """A damaged store of format 1 takes the only copy of the controls with it."""
+        if not any(map(Path.exists, self._copies)):
+            self._mark(self._no_share)
+
+    def fingerprint(self, content: bytes) -> bytes:
+        key = self.wishes.secret
+        return blake2b(content, key=key, digest_size=FINGERPRINT_BYTES, person=b"erased").digest()
+
+    def keep_fingerprints(self, first: int, contents: Iterable[bytes]) -> None:
+        with explained(self._fingerprints), _overwrite(self._fingerprints) as file:
+            file.seek(first * FINGERPRINT_BYTES)
+            file.write(b"".join(sorted(map(self.fingerprint, contents))))
+            _flush(file)
+
+    def fingerprints(self, first: int) -> set[bytes]:
+        """Of the trips erased from that one on. Empty if some are missing."""
+        start, end = first * FINGERPRINT_BYTES, self.wishes.erased * FINGERPRINT_BYTES
+        with suppress(OSError):
+            if len(kept := self._fingerprints.read_bytes()) >= end:
+                places = range(start, end, FINGERPRINT_BYTES)
+                return {kept[place : place + FINGERPRINT_BYTES] for place in places}
+        return set()
+
+    def drop_fingerprints(self) -> None:
+        with explained(self._fingerprints):
+            self._fingerprints.unlink(missing_ok=True)
+
+    def _keep_stamp(self) -> None:
+        """A rider who has never withheld or erased anything needs none."""
+        wishes = self.wishes
+        withholds = not wishes.share or bool(wishes.areas)
+        erased = wishes.emptied or wishes.erased or wishes.pending
+        with suppress(OSError):  # its folder may be read-only
+            if self._stamp and (withholds or erased or self._stamp.exists()):
+                _write(self._stamp, _Stamp(_name(wishes), wishes.serial, withholds), 0)
+
+    def _was_replaced(self, wishes: Wishes) -> bool:
+        if self._stamp is None or (stamp := _read(self._stamp, _Stamp)) is None:
+            return False
+        return wishes.serial < stamp.serial if stamp.folder == _name(wishes) else stamp.withholds
+
+    def _mark(self, *marks: Path) -> None:
+        with suppress(OSError):
+            for mark in marks:
+                mark.touch(mode=0o600)
+            sync(self._folder)
+
+
+def _reconciled(own: Wishes | None, in_store: Wishes | None) -> Wishes:
+    if own is None or in_store is None:
+        return own or in_store or Wishes()
+    if own.secret == in_store.secret:
+        return replace(in_store, pending=own.pending) if in_store.serial > own.serial else own
+    # The store is from another folder or an earlier format. Neither is the later, so both hold.
+    return replace(
+        own,
+        share=own.share and in_store.share,
+        relay=own.relay if own.relay is not None else in_store.relay,
+        suspended=own.suspended or in_store.suspended,
+        areas=tuple(dict.fromkeys(own.areas + in_store.areas)),
+    )
+
+
+def _name(wishes: Wishes) -> bytes:
+    return blake2b(wishes.secret, digest_size=8, person=b"folder").digest()
+
+
+def _read(path: Path, kind: type[_Kept]) -> _Kept | None:
+    with suppress(OSError, msgspec.DecodeError):
+        if content := unsealed(path.read_bytes().rstrip(b" ")):
+            return msgspec.json.decode(content, type=kind)
+    return None
+
+
+def _write(path: Path, value: object, least_bytes: int) -> None:
+    with _overwrite(path) as file:
+        size = max(least_bytes, os.fstat(file.fileno()).st_size)
+        file.write(sealed(msgspec.json.encode(value)).ljust(size))
+        _flush(file)
+
+
+def _overwrite(path: Path) -> BinaryIO:
+    return open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b")
+
+
+def _flush(file: BinaryIO) -> None:
+    file.flush()
+    os.fsync(file.fileno())

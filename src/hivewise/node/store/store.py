@@ -1,0 +1,322 @@
+"""A device's observations, model and controls, on disk.
+
+Every call blocks, so the node makes them from one worker thread. The rider's controls fail closed:
+each takes effect at once, whatever the disk says, and `tend` finishes what the disk put off.
+"""
+
+import logging
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from datetime import UTC, date, tzinfo
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from hivewise.api.device import Erased, Erasure, Switches
+from hivewise.model.areas import Area, privacy
+from hivewise.model.calendar import USUAL, Calendar
+from hivewise.model.citymap import CityMap
+from hivewise.model.observation import Observation
+from hivewise.model.publishing import Publication, Snapshot
+from hivewise.model.rounding import REVISION
+from hivewise.node.store import erasing
+from hivewise.node.store.controls import ControlFiles, Wishes
+from hivewise.node.store.database import Database, explained, stored_ids
+from hivewise.node.store.database import StoreDamaged as StoreDamaged
+from hivewise.node.store.database import StoreError as StoreError
+from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
+from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.store_state import State, load_state
+from hivewise.node.store.stored_model import StoredModel
+from hivewise.node.store.trip_table import Receipt as Receipt
+from hivewise.node.store.trip_table import Trip
+
+_MOST_UNPLACED: Final = 100
+
+_log = logging.getLogger(__name__)
+
+
+class Store:
+    """Only one may be open on a folder. Its properties are safe to read from any thread."""
+
+    def __init__(
+        self,
+        folder: Path,
+        city: CityMap,
+        today: date,
+        *,
+        calendar: Calendar = USUAL,
+        zone: tzinfo = UTC,
+        freshness: Freshness | None = None,
+        stamp: Path | None = None,
+    ) -> None:
+        """`today` is the city's date. Without `freshness`, nothing new is held back.
+
+        `stamp` is a file outside the folder, by which a replaced folder is noticed.
+        """
+        self.erased_ids: list[str] | None = None
+        """If it is a list, the id of each erased trip is added to it."""
+        self.delay: StoreError | None = None
+        """Why an erasure has not yet left the disk, if so."""
+        self._idle_areas: list[Area] = []
+        self._zone, self._freshness = zone, freshness
+        self._withheld: set[int] | None = set()
+        """The segments of erasures that are put off. None stands for all."""
+        with explained(folder):
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._database, self._controls = Database(folder), ControlFiles(folder, stamp)
+        try:
+            self._open(city, today, calendar)
+        except BaseException as error:
+            if isinstance(error, StoreDamaged):
+                self._controls.store_lost()
+            self.close()
+            raise
+
+    def _open(self, city: CityMap, today: date, calendar: Calendar) -> None:
+        state = on_disk = load_state(self._database)
+        self._controls.load(state.wishes if state else None)
+        wishes = self.wishes
+        if state is None:
+            state = State(today, wishes, revision=REVISION, calendar=calendar)
+        if on_disk is None or state.wishes.secret not in (b"", wishes.secret):
+            # No erasure that was asked of this folder was about this store.
+            state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
+        elif (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
+            _log.warning("the store is older than the rider's last erasure, which is done again")
+        state = replace(state, wishes=replace(wishes, pending=()))
+        private = privacy(city, wishes.areas, wishes.share)
+        self._stored = StoredModel(self._database, state, city, today, calendar, private)
+        self._stored.adopt(on_disk)
+        self._find_idle_areas()
+        self.tend(today)
+
+    @property
+    def wishes(self) -> Wishes:
+        return self._controls.wishes
+
+    @property
+    def count(self) -> int:
+        """How many observations are stored."""
+        return self._stored.state.count
+
+    @property
+    def held_back(self) -> int:
+        return sum(len(trip.legs) for trip in self._stored.state.held)
+
+    @property
+    def next_release_at(self) -> float:
+        """When `tend` will next have a held trip to publish, as `time.time()` tells it."""
+        return self._stored.next_release_at()
+
+    @property
+    def city(self) -> CityMap:
+        return self._stored.city
+
+    @property
+    def today(self) -> date:
+        return self._stored.model.today
+
+    @property
+    def unsaved(self) -> StoreError | None:
+        """Why the latest controls are in force but not on the disk, if so."""
+        return self._controls.unsaved
+
+    @property
+    def warnings(self) -> list[str]:
+        found = [
+            f"the private area {area} hides no road; remove it, and add it as the map places roads"
+            if area.fits(self._stored.city)
+            else f"nothing is shared, as this map cannot place the private area {area}"
+            for area in self._idle_areas
+        ]
+        if self._controls.lost:
+            found.append(
+                "sharing is off, since the latest controls or erasures were lost;"
+                " make them again, and then turn it on"
+            )
+        if self.delay:
+            found.append(f"erased trips are withheld, but still on the disk: {self.delay}")
+        if self.unsaved:
+            found.append(f"the controls hold, but a restart would stop sharing: {self.unsaved}")
+        return found
+
+    def publish_to(self, reader: Callable[[Publication], None]) -> Snapshot:
+        """A copy of all that is shared. The reader is given each change to it from now on."""
+        self._stored.on_published = reader
+        return self.snapshot()
+
+    def snapshot(self) -> Snapshot:
+        return self._stored.model.snapshot()
+
+    def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
+        """Stores many callers' batches in one commit, and gives each its own receipt."""
+        if self._erasure_waits() or self.unsaved:
+            self.tend(self.today)
+            # An erasure that was carried out later would take these with it.
+            if error := (self.delay if self._erasure_waits() else self.unsaved):
+                raise error.with_traceback(None)
+        return self._stored.add(batches, self._freshness)
+
+    def tend(self, today: date) -> None:
+        """Follows the date, publishes the trips that are due, and retries what the disk refused."""
+        self._controls.retry()
+        self._carry_out_erasures()
+        if today != self.today:
+            self._review(today)
+        with suppress(StoreError):  # a step waits until it can be stored
+            self._stored.relearn_due()
+            self._stored.release()
+        self._stored.save()
+
+    def switch(self, changes: Switches) -> None:
+        before = self.wishes
+        self._wish(
+            replace(
+                before,
+                share=before.share if changes.share is None else changes.share,
+                relay=before.relay if changes.relay is None else changes.relay,
+                suspended=before.suspended if changes.suspended is None else changes.suspended,
+            )
+        )
+        if self.wishes.share != before.share:
+            self._review(self.today)
+        self._stored.save()
+
+    def set_private_areas(self, areas: Sequence[Area]) -> None:
+        """Replaces the list. Raises ValueError for a new area that would hide nothing."""
+        for area in areas:
+            if area not in self.wishes.areas:
+                area.check(self._stored.city)
+        self._wish(replace(self.wishes, areas=tuple(areas)))
+        self._find_idle_areas()
+        self._review(self.today)
+        self._stored.save()
+
+    def set_map(self, city: CityMap) -> None:
+        self._stored.follow(city)
+        self._find_idle_areas()
+        self._review(self.today)
+        self._stored.save()
+
+    def erase(self, erasure: Erasure) -> Erased:
+        """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
+        city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
+        erasing.check(erasure, city, roads, self._zone)
+        before = self.count
+        if erasure.everything:
+            if self.erased_ids is not None:
+                self.erased_ids += stored_ids(self._database.path.parent)
+            self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
+        elif erasure not in wishes.pending:
+            self._wish(replace(wishes, pending=(*wishes.pending, erasure)))
+        self._carry_out_erasures()
+        self._stored.save()
+        count = before - self.count
+        if self._erasure_waits():
+            if self.unsaved:
+                raise StoreUnwritable(
+                    f"{self.unsaved}. The trips are withheld, and will be erased once there is"
+                    " room; if the node restarts before that, erase them again"
+                )
+            count = count if erasure.everything else sum(map(len, self._matching(erasure)))
+        unplaced = roads.off_map(city)[1][:_MOST_UNPLACED] if erasure.area else []
+        return Erased(count, str(self.delay) if self.delay else None, unplaced)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _wish(self, wishes: Wishes) -> None:
+        self._controls.change(wishes)
+        self._stored.state = replace(self._stored.state, wishes=replace(self.wishes, pending=()))
+
+    def _review(self, today: date) -> None:
+        withheld = self._withheld
+        share = self.wishes.share and withheld is not None
+        private = privacy(self._stored.city, self.wishes.areas, share)
+        self._stored.review(today, (lambda s: s in withheld or private(s)) if withheld else private)
+
+    def _find_idle_areas(self) -> None:
+        city = self._stored.city
+        self._idle_areas = [a for a in self.wishes.areas if not (a.fits(city) and a.segments(city))]
+
+    def _erasure_waits(self) -> bool:
+        state, wishes = self._stored.state, self.wishes
+        behind = (state.emptied, state.erased) < (wishes.emptied, wishes.erased)
+        return behind or bool(wishes.pending)
+
+    def _carry_out_erasures(self) -> None:
+        stored = self._stored
+        try:
+            if stored.state.emptied < self.wishes.emptied:
+                self._empty()
+            if stored.state.erased < self.wishes.erased:
+                self._erase_again()
+            while self.wishes.pending:
+                self._delete(self._matching(self.wishes.pending[0]))
+                erased = stored.state.erased
+                self._wish(replace(self.wishes, erased=erased, pending=self.wishes.pending[1:]))
+            if stored.state.scrub_due:
+                self._database.scrub()
+                stored.state = replace(stored.state, scrub_due=False)
+            self.delay = None
+        except StoreError as error:
+            self.delay = error
+        if (withheld := self._doomed()) != self._withheld:
+            self._withheld = withheld
+            self._review(self.today)
+
+    def _doomed(self) -> set[int] | None:
+        """The segments that must be withheld until the erasures that wait are carried out."""
+        state, wishes = self._stored.state, self.wishes
+        if (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
+            return None
+        try:
+            found = (trips for erasure in wishes.pending for trips in self._matching(erasure))
+            return {trip.segment for trips in found for trip in trips}
+        except StoreError:
+            return None
+
+    def _empty(self) -> None:
+        stored, wishes = self._stored, self.wishes
+        stored.forget_all()
+        self._database.destroy()
+        if not wishes.erased:
+            self._controls.drop_fingerprints()
+        stored.state = replace(
+            stored.state, emptied=wishes.emptied, erased=wishes.erased, scrub_due=False
+        )
+
+    def _erase_again(self) -> None:
+        """An old copy of the store has come back, with trips that were erased since."""
+        controls, table = self._controls, self._stored.table
+        erased = controls.fingerprints(self._stored.state.erased)
+        if not erased:
+            self.switch(Switches(share=False))
+            controls.lost = True
+        found = (
+            [trip for trip in trips if controls.fingerprint(trip.content()) in erased]
+            for trips in table.scan()
+        )
+        self._stored.delete(found, lambda _: self.wishes.erased)
+
+    def _delete(self, found: Iterable[list[Trip]]) -> None:
+        erased, ids = self._stored.state.erased, list[str]()
+
+        def record(trips: list[Trip]) -> int:
+            nonlocal erased
+            if trips:
+                self._controls.keep_fingerprints(erased, map(Trip.content, trips))
+                erased += len(trips)
+            if self.erased_ids is not None:
+                ids.extend(trip.id for trip in trips if trip.id)
+            return erased
+
+        self._stored.delete(found, record)
+        if self.erased_ids is not None:
+            self.erased_ids += ids
+
+    def _matching(self, erasure: Erasure) -> Iterator[list[Trip]]:
+        stored = self._stored
+        return erasing.matching(erasure, stored.table, stored.city, stored.roads, self._zone)

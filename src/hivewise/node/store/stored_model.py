@@ -1,0 +1,281 @@
+"""A model that is kept in step with its trips on the disk.
+
+A step is stored before it is published, so that a restart cannot publish a smaller one. A
+withdrawal needs no such care, and takes effect whether or not the disk has room.
+"""
+
+import logging
+import os
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from datetime import date
+from functools import cache
+from math import inf
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from hivewise.model.calendar import Calendar
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context, split
+from hivewise.model.holdback import HoldBack
+from hivewise.model.observation import Observation, Sample
+from hivewise.model.plausibility import possible_s
+from hivewise.model.publishing import Cell, Model, Publication
+from hivewise.model.rounding import REVISION
+from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
+from hivewise.node.store.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.erasing import Roads
+from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.relearning import ahead_of, relearn
+from hivewise.node.store.store_state import State
+from hivewise.node.store.trip_table import Numbered, Receipt, Trip, TripTable, observations
+
+_log = logging.getLogger(__name__)
+
+
+class _Change(NamedTuple):
+    state: State
+    publication: Publication
+    ahead: Mapping[Context, int] = {}
+    """For `relearn_on`, where 0 removes a context."""
+
+
+class StoredModel:
+    def __init__(
+        self,
+        database: Database,
+        state: State,
+        city: CityMap,
+        today: date,
+        calendar: Calendar,
+        private: Callable[[int], bool],
+    ) -> None:
+        self.state, self.city = state, city
+        self.table, self.roads = TripTable(database), Roads(database)
+        self.on_published: Callable[[Publication], None] = lambda _: None
+        self._database, self._secret = database, state.wishes.secret
+        self._saved: State | None = None
+        self._relearn_on: dict[Context, int] = {}
+        self._log_is_behind = False
+        cells = self._load(today, calendar, private)
+        self.model = Model(today, state.version, cells, private, self._secret)
+        if self._map_is_new() and not self._log_is_behind:
+            self.follow(city)
+
+    def _load(
+        self, today: date, calendar: Calendar, private: Callable[[int], bool]
+    ) -> dict[Context, Cell]:
+        state = self.state
+        if (state.revision, state.calendar) == (REVISION, calendar):
+            if (entries := read_log(self._database, state.log, Cell)) is not None:
+                ahead = {entry.context: entry.relearn_on for entry in entries}
+                self._relearn_on = {context: day for context, day in ahead.items() if day}
+                return {entry.context: entry.cell for entry in entries}
+            _log.warning("the stored model is damaged; learning it again from the trips")
+        former = read_log(self._database, state.log, msgspec.Raw) or ()
+        self.state = replace(state, revision=REVISION, calendar=calendar)
+        model = Model(today, private=private)
+        samples = self._samples(self.table.scan(), self._held().keys())
+        self._relearn_on = relearn(model, samples, {e.context: e.waiting for e in former}, {})
+        self._log_is_behind = True
+        return model.cells
+
+    def adopt(self, on_disk: State | None) -> None:
+        """Call it once loaded. Anything that differs from the disk's state takes a new version."""
+        self._saved = on_disk
+        self.state = replace(self.state, today=self.model.today)
+        if self.state != on_disk or self._log_is_behind or self._map_is_new():
+            self.model.version = self._next_version()
+            self.state = replace(self.state, version=self.model.version)
+
+    def add(
+        self, batches: Sequence[Sequence[Observation]], freshness: Freshness | None
+    ) -> tuple[list[Receipt], Publication]:
+        with suppress(StoreUnwritable):  # it needs far more room than the batches do
+            self.table.tidy()
+        held = self._held()
+        with self._database.transaction():
+            receipts, new = self.table.admit(batches)
+            if not new:
+                return receipts, self.model.learn((), self.model.version)
+            self.roads.note((o.segment for _, o in new), self.city)
+            count = self.state.count + len(new)
+            if freshness is not None:
+                new, free = freshness.hold(new, held, self.city, time.time())
+                new += self.table.numbered(free)
+            change = self._write(self._learn(new, replace(self.state, count=count), held))
+        self._apply(change, saved=True)
+        return receipts, change.publication
+
+    def release(self) -> None:
+        """Learns the trips whose hold-back is over."""
+        held = self._held()
+        free = held.release(time.time())
+        if held.trips != self.state.held:
+            with self._database.transaction():
+                change = self._write(self._learn(self.table.numbered(free), self.state, held))
+            self._apply(change, saved=True)
+
+    def next_release_at(self) -> float:
+        return self._held().next_at(time.time())
+
+    def review(self, today: date, private: Callable[[int], bool]) -> None:
+        """For a new day or other private segments. It writes nothing: see `save`."""
+        publication = self.model.review(today, self._next_version(), private=private)
+        self._apply(_Change(replace(self.state, today=today), publication), saved=False)
+
+    def follow(self, city: CityMap) -> None:
+        """Trips on a road that no map had could not be checked against it. Now they are."""
+        self.city = city
+        gained = self.roads.gained(city)
+        if contexts := {context for context in self.model.cells if split(context)[0] in gained}:
+            self._apply(self._relearned(contexts, self.state, {}, set()), saved=False)
+
+    def relearn_due(self) -> None:
+        today = self.model.today.toordinal()
+        if due := {context for context, day in self._relearn_on.items() if day <= today}:
+            self._apply(self._relearned(due, self.state, {}, set()), saved=False)
+
+    def delete(self, found: Iterable[list[Trip]], record: Callable[[list[Trip]], int]) -> int:
+        """In one commit, which also learns their contexts again. Returns how many there were.
+
+        `record` is given the trips before the commit, and last none. It returns `State.erased`.
+        """
+        held, calendar = self._held(), self.state.calendar
+        unlearned, count = held.keys(), 0
+        latest: defaultdict[Context, list[int]] = defaultdict(list)
+        emptied: set[int] = set()
+        with self._database.transaction():
+            for trips in filter(None, found):
+                self.table.delete(trips)
+                record(trips)
+                count += len(trips)
+                emptied.update(trip.segment for trip in trips)
+                held.forget({trip.number for trip in trips})
+                for number, o in observations(trips):
+                    if number not in unlearned:
+                        context = o.context_in(calendar)
+                        latest[context].append(number)
+                        del latest[context][: -self._waiting(context) - 1]
+            state = replace(self.state, erased=record([]), held=held.trips)
+            if count:
+                state = replace(state, count=state.count - count, scrub_due=True)
+            change = self._relearned(latest.keys(), state, latest, emptied)
+            self.roads.drop(emptied)
+            change = self._write(change, anew=count > 0)
+        self._apply(change, saved=True)
+        return count
+
+    def forget_all(self) -> None:
+        """In memory only."""
+        cells = dict.fromkeys(self.model.cells)
+        publication = self.model.review(self.model.today, self._next_version(), replace=cells)
+        state = replace(self.state, count=0, log=LogEnd(), held=())
+        self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
+
+    def save(self) -> None:
+        """Stores whatever has changed only in memory, if the disk lets it."""
+        if self.state != self._saved or self._log_is_behind or self._map_is_new():
+            with suppress(StoreError):
+                with self._database.transaction():
+                    change = self._write(self._learn((), self.state, self._held()))
+                self._apply(change, saved=True)
+
+    def _learn(self, new: Iterable[Numbered], state: State, held: HoldBack) -> _Change:
+        samples = [o.sample(state.calendar) for _, o in new]
+        publication = self.model.learn(samples, self._next_version())
+        # Figures are rounded, so some steps change none. Those keep the version.
+        shown = self.model.estimates
+        if all(estimate == shown.get(c) for c, estimate in publication.estimates.items()):
+            publication = replace(publication, version=self.model.version)
+        ahead = ahead_of(self.model, samples, self._relearn_on)
+        return _Change(replace(state, held=held.trips), publication, ahead)
+
+    def _relearned(
+        self,
+        contexts: Collection[Context],
+        state: State,
+        erased: Mapping[Context, Sequence[int]],
+        emptied: set[int],
+    ) -> _Change:
+        """Takes each segment that still has a trip out of `emptied`."""
+
+        def remaining() -> Iterator[list[Trip]]:
+            for trips in self.table.scan(emptied | {split(context)[0] for context in contexts}):
+                emptied.difference_update(trip.segment for trip in trips)
+                yield trips
+
+        fresh = Model(self.model.today, private=self.model.private)
+        fresh.pool = self.model.pool_without(contexts)
+        samples = self._samples(remaining(), HoldBack(self._secret, state.held).keys())
+        wanted = ((number, sample) for number, sample in samples if sample[0] in contexts)
+        waiting = {context: self._waiting(context) for context in contexts}
+        ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
+        cells = {context: fresh.cells.get(context) for context in contexts}
+        publication = self.model.review(self.model.today, self._next_version(), replace=cells)
+        return _Change(state, publication, ahead)
+
+    def _samples(self, found: Iterable[list[Trip]], held: set[int]) -> Iterator[tuple[int, Sample]]:
+        """Leaves out times that are impossible for their road, which earlier releases stored."""
+        calendar, roads = self.state.calendar, self.city.segments
+        limits = cache(lambda segment: possible_s(roads[segment]) if segment in roads else (0, inf))
+        for trips in found:
+            for number, o in observations(trips):
+                shortest_s, longest_s = limits(o.segment)
+                if number not in held and shortest_s <= o.seconds <= longest_s:
+                    yield number, o.sample(calendar)
+
+    def _write(self, change: _Change, *, anew: bool = False) -> _Change:
+        """Inside a transaction. The log starts `anew` to forget, or once it is mostly stale."""
+        state, publication, ahead = change
+        cells: Cells = publication.cells
+        if self._relearn_on:
+            ahead = {**self._relearn_on, **ahead}
+        log = state.log
+        if anew or self._log_is_behind or log.outgrows(len(self.model.cells)):
+            self._database.delete("cell_log")
+            cells, log = {**self.model.cells, **cells}, LogEnd()
+        log = append_log(self._database, log, entries_of(cells, ahead))
+        if self._map_is_new():
+            self.roads.follow(self.city)
+        state = replace(state, version=publication.version, log=log, map_digest=self.city.digest)
+        state.save(self._database)
+        return change._replace(state=state)
+
+    def _apply(self, change: _Change, *, saved: bool) -> None:
+        state, publication, ahead = change
+        self.model.apply(publication)
+        for context, day in ahead.items():
+            if day:
+                self._relearn_on[context] = day
+            else:
+                self._relearn_on.pop(context, None)
+        self.state = replace(state, version=publication.version)
+        if saved:
+            self._saved, self._log_is_behind = self.state, False
+        elif publication.cells:
+            self._log_is_behind = True
+        if publication.estimates:
+            self.on_published(publication)
+
+    def _held(self) -> HoldBack:
+        return HoldBack(self._secret, self.state.held)
+
+    def _waiting(self, context: Context) -> int:
+        cell = self.model.cells.get(context)
+        return len(cell.waiting) if cell else 0
+
+    def _map_is_new(self) -> bool:
+        return self.state.map_digest != self.city.digest
+
+    def _next_version(self) -> int:
+        """The clock, as a counter would start again on a wiped disk or a restored one.
+
+        While the clock is behind the disk, a random leap keeps two futures of that disk apart.
+        """
+        now_us, last = time.time_ns() // 1000, self.model.version
+        return now_us if last < now_us < 2**52 else last + 1 + int.from_bytes(os.urandom(3))

@@ -1,0 +1,116 @@
+"""The list of hubs: who they are, and the seat of each. The authority numbers and signs it.
+
+Nodes can hold different lists at once: across a cut, or on a phone that has been switched off.
+So a list also tells who was on each earlier one that may still be in use, and the label rule
+counts its quorums on all of them. journal/list.md has the reasons.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Annotated, Final
+
+import msgspec
+from msgspec import Meta
+
+MAX_SEATS: Final = 8192
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    added: int
+    """The number of the first list that had it."""
+    removed: int = 0
+    """The number of the first list that no longer did, or 0 while it is a hub."""
+
+
+class Contents(msgspec.Struct, frozen=True, array_like=True):
+    """What is signed."""
+
+    number: int = 0
+    """The higher wins."""
+    oldest: int = 0
+    """No list that was replaced at or before this number is still in use."""
+    seats: Annotated[tuple[Entry | None, ...], Meta(max_length=MAX_SEATS)] = ()
+
+    def adding(self, names: Iterable[str], number: int) -> "Contents":
+        """Each takes the lowest free seat. A name that is listed already keeps its own."""
+        seats = list(self.seats)
+        listed = {entry.name for entry in seats if entry and not entry.removed}
+        free = [seat for seat, entry in enumerate(seats) if entry is None][::-1]
+        for name in dict.fromkeys(names):
+            if name in listed:
+                continue
+            if free:
+                seats[free.pop()] = Entry(name, number)
+            else:
+                seats.append(Entry(name, number))
+        return Contents(number, self.oldest, tuple(seats))
+
+    def retiring(self, name: str, number: int, switched_off: bool = False) -> "Contents":
+        """A box that may still run, cut off with an old list, must count as missing from those
+        lists. One that the operator knows to be off for good is struck from them too."""
+        seats = list(self.seats)
+        for seat, entry in enumerate(seats):
+            if entry and entry.name == name:
+                removed = entry.removed or number
+                seats[seat] = None if switched_off else Entry(name, entry.added, removed)
+        return Contents(number, self.oldest, tuple(seats))
+
+    def forgetting(self, oldest: int) -> "Contents":
+        """Frees the seats of boxes that were only on lists which nobody uses any more."""
+        seats = [None if entry and 0 < entry.removed <= oldest else entry for entry in self.seats]
+        return Contents(self.number, max(self.oldest, oldest), tuple(seats))
+
+
+class HubList:
+    """A list, ready for look-ups. A set of hubs is an integer, with one bit for each seat."""
+
+    def __init__(self, contents: Contents, signed: bytes = b"") -> None:
+        self.contents, self.number = contents, contents.number
+        self.signed = signed
+        """As it travels between nodes."""
+        entries = [(seat, entry) for seat, entry in enumerate(contents.seats) if entry]
+        self.names = {seat: entry.name for seat, entry in entries if not entry.removed}
+        self.seat_of = {name: seat for seat, name in self.names.items()}
+        flips: dict[int, int] = {contents.oldest: 0}
+        for seat, entry in entries:
+            for number in (entry.added, entry.removed) if entry.removed else (entry.added,):
+                at = max(number, contents.oldest)
+                flips[at] = flips.get(at, 0) ^ 1 << seat
+        members, versions = 0, []
+        for number in sorted(flips):
+            members ^= flips[number]
+            versions.append(members)
+        self.members = members
+        self.in_use = [hubs for hubs in dict.fromkeys(versions) if hubs]
+        """The members of each list that a node may still hold, this one included."""
+
+
+NO_HUBS: Final = HubList(Contents())
+
+
+class KnownList:
+    """The newest list that a node has seen. A phone that is no hub needs none."""
+
+    def __init__(
+        self,
+        current: HubList = NO_HUBS,
+        verify: Callable[[bytes], HubList | None] = lambda signed: None,
+        at_enrolment: int = 0,
+    ) -> None:
+        self.current, self.verify = current, verify
+        self.at_enrolment = at_enrolment
+        """The list's number when this device was enrolled. A hub with a lower one is behind."""
+        self.on_change: Callable[[], None] = lambda: None
+        """For the router."""
+        self.on_unsaved: Callable[[], None] = lambda: None
+        """For whatever keeps it on the disk."""
+
+    def accept(self, signed: bytes) -> bool:
+        """Whether it is authentic and newer. If so, it is now the current one."""
+        found = self.verify(signed)
+        if found is None or found.number <= self.current.number:
+            return False
+        self.current = found
+        self.on_unsaved()
+        self.on_change()
+        return True

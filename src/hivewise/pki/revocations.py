@@ -1,0 +1,170 @@
+"""The revocations that a node knows of, and how two nodes find out what the other lacks.
+
+The authority signs them in small lists. Lists of one authority, one audience and one last date
+make up a *series*, which only ever grows at its end and is forgotten whole after that date. So a
+count and a checksum for each series say what a node has (journal/revocation.md).
+"""
+
+import zlib
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import reduce
+from itertools import islice
+from operator import xor
+from struct import Struct
+from typing import Final
+
+import msgspec
+
+from hivewise.pki.certs import REVOKED_FILE, CertificateError, Credentials, RevocationList
+
+_SERIES: Final = Struct("!III")
+"""In a digest: a series' id, how many serial numbers it has, and their checksum."""
+
+
+class _Series:
+    def __init__(self, first: RevocationList) -> None:
+        self.issuer, self.of_hubs, self.until = first.issuer, first.of_hubs, first.until
+        self.id = zlib.crc32(f"{self.issuer} {self.of_hubs} {self.until}".encode())
+        self.lists: dict[int, bytes] = {}
+        """A signed list that holds each serial number, in the order in which they came."""
+        self.checksum = 0
+
+    def add(self, signed: RevocationList) -> None:
+        self.checksum ^= _checksum(set(signed.serials).difference(self.lists))
+        # This lets go of any shorter list that the new one extends.
+        self.lists.update(dict.fromkeys(signed.serials, signed.der))
+
+    def beyond(self, count: int, checksum: int) -> list[bytes]:
+        """What a peer with this count and checksum lacks. One that has more will tell us first."""
+        if count > len(self.lists):
+            return []
+        newer = list(islice(reversed(self.lists), len(self.lists) - count))
+        same_start = self.checksum ^ _checksum(newer) == checksum
+        serials = reversed(newer) if same_start else self.lists
+        return list(dict.fromkeys(self.lists[serial] for serial in serials))
+
+
+def _checksum(serials: Iterable[int]) -> int:
+    return reduce(xor, serials, 0) & 0xFFFF_FFFF
+
+
+class KnownRevocations:
+    """Implements `wire.Revocations`. `serial in it` says whether a certificate is revoked."""
+
+    def __init__(
+        self, credentials: Credentials, clock: Callable[[], float], saved: bytes = b""
+    ) -> None:
+        self.on_change: Callable[[], None] = lambda: None
+        self.on_revoked: Callable[[frozenset[int]], None] = lambda serials: None
+        """For the wire, which ends the sessions before `on_change` is called."""
+        self.on_unsaved: Callable[[], None] = lambda: None
+        self._clock = clock
+        self._series: dict[tuple[str, bool, float], _Series] = {}
+        self._closing: dict[str, bytes] = {}
+        """For each authority whose whole file this node has seen, the list that ended it."""
+        self._credentials = credentials
+        self._take(credentials.lists)
+        with suppress(msgspec.DecodeError):
+            for item in msgspec.msgpack.decode(saved, type=list[bytes]):
+                if signed := self._verified(item, closing_counts=True):
+                    self._take([signed])
+
+    def __contains__(self, serial: object) -> bool:
+        return any(serial in series.lists for series in self._series.values())
+
+    def __len__(self) -> int:
+        return sum(len(series.lists) for series in self._series.values())
+
+    def has_list_of(self, issuer: str) -> bool:
+        """If not, that authority's devices are refused: any of them may be revoked."""
+        return issuer in self._closing or not self._credentials.lists
+
+    def warnings(self) -> list[str]:
+        """What the operator should know about this node's own credentials."""
+        own = self._credentials.warning(self._clock(), self)
+        return ([own] if own else []) + [
+            f"{REVOKED_FILE} has no list from {issuer}, so its devices are refused; add that list"
+            for issuer in self._credentials.authorities
+            if not self.has_list_of(issuer)
+        ]
+
+    def proof(self, serial: int) -> bytes:
+        """The shortest signed list that revokes this certificate, or nothing."""
+        found = (each.lists[serial] for each in self._series.values() if serial in each.lists)
+        return min(found, key=len, default=b"")
+
+    def digest(self) -> bytes:
+        return b"".join(
+            _SERIES.pack(each.id, len(each.lists), each.checksum) for each in self._series.values()
+        )
+
+    def missing(self, their_digest: bytes, hub: bool) -> list[bytes]:
+        if len(their_digest) % _SERIES.size:
+            return []
+        theirs = {id_: state for id_, *state in _SERIES.iter_unpack(their_digest)}
+        return [
+            item
+            for series in self._series.values()
+            if hub or series.of_hubs
+            for item in series.beyond(*theirs.get(series.id, (0, 0)))
+        ]
+
+    def accept(self, item: bytes) -> bool:
+        signed = self._verified(item, closing_counts=False)
+        if signed is None:
+            return False
+        self._add(signed)
+        self.on_unsaved()
+        self.on_revoked(frozenset(signed.serials))
+        self.on_change()
+        return True
+
+    def reload(self, credentials: Credentials) -> None:
+        """Revocation is for good, so an older file readmits nobody."""
+        self._credentials = credentials
+        self._take(credentials.lists)
+        self.prune()
+        self.on_unsaved()
+
+    def prune(self) -> None:
+        """Forget series whose certificates have all expired, or whose authority is dropped."""
+        now = self._clock()
+        for key, series in list(self._series.items()):
+            if now > series.until or series.issuer not in self._credentials.authorities:
+                del self._series[key]
+                self.on_unsaved()
+
+    def save(self) -> bytes:
+        items = (item for series in self._series.values() for item in series.lists.values())
+        return msgspec.msgpack.encode(list(dict.fromkeys([*items, *self._closing.values()])))
+
+    def _take(self, lists: Iterable[RevocationList]) -> None:
+        for signed in lists:
+            if self._is_news(signed):
+                self._add(signed)
+            if signed.closing:
+                self._closing[signed.issuer] = signed.der
+
+    def _add(self, signed: RevocationList) -> None:
+        if (key := _key(signed)) not in self._series:
+            self._series[key] = _Series(signed)
+        self._series[key].add(signed)
+
+    def _is_news(self, signed: RevocationList) -> bool:
+        series = self._series.get(_key(signed))
+        known = {} if series is None else series.lists
+        return self._clock() <= signed.until and any(each not in known for each in signed.serials)
+
+    def _verified(self, item: bytes, *, closing_counts: bool) -> RevocationList | None:
+        """The signature is checked last, since most lists that arrive are known already."""
+        with suppress(CertificateError):
+            signed = RevocationList.parse(item)
+            if self._is_news(signed) or (closing_counts and signed.closing):
+                signed.verify(self._credentials.authorities)
+                return signed
+        return None
+
+
+def _key(signed: RevocationList) -> tuple[str, bool, float]:
+    return signed.issuer, signed.of_hubs, signed.until

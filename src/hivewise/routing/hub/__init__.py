@@ -1,0 +1,1 @@
+"""A node while it serves others. Start at `role.Hub`."""

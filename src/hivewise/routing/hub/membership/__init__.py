@@ -1,0 +1,1 @@
+"""Who the hubs are, where they are, and which of them this one can reach."""

@@ -1,0 +1,145 @@
+"""The one owner of a node's links: it opens, greets and ends them, and tells the node's role."""
+
+from typing import Final, Protocol
+
+import msgspec
+
+from hivewise.links.endpoint import Endpoint
+from hivewise.links.wire import Address
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Card, Goodbye, Hello, Revoked
+from hivewise.routing.neighbour import Neighbour
+
+_GATHER_S: Final = 0.5
+_REVOCATIONS: Final = 16
+"""In one message, so that a long list does not keep questions waiting."""
+_FOG_RTT_S: Final = 0.01
+_PHONE_RTT_S: Final = 0.045
+"""What each end of a link is taken to add to its round trip, until that has been measured."""
+
+
+class Role(Protocol):
+    """A node is a phone with homes, or a hub."""
+
+    def linked(self, link: Neighbour) -> None: ...
+
+    def greeted(self, link: Neighbour) -> None: ...
+
+    def parted(self, link: Neighbour) -> None: ...
+
+    def doubted(self, link: Neighbour) -> None:
+        """The link has gone silent, or has been heard again."""
+
+    def answered(self, address: Address) -> None: ...
+
+
+class Links:
+    __slots__ = ("_host", "_telling", "all", "card", "endpoint", "role", "willing")
+    role: Role
+
+    def __init__(self, host: Host) -> None:
+        self._host, self._telling = host, False
+        settings = host.settings
+        tap = None if host.observer is None else host.observer.sent
+        self.endpoint = Endpoint(settings.name, host.agenda, host.wire, self, Neighbour, tap)
+        self.endpoint.on_answer = lambda address: self.role.answered(address)
+        self.all = self.endpoint.links
+        self.card: Card | None = None
+        """This node's own, while it is a hub."""
+        self.willing = settings.address is not None and (settings.relay or settings.kind == "fog")
+        host.wire.revocations.on_change = self._spread_revocations
+
+    def dial(self, address: Address, brief: bool = False) -> None:
+        if address != self._host.settings.address:
+            self.endpoint.dial(address, brief)
+
+    def knock(self, address: Address) -> None:
+        """The role is told if anyone answers."""
+        if address != self._host.settings.address:
+            self._host.wire.knock(address)
+
+    def close(self, link: Neighbour) -> None:
+        if link.open:
+            link.send(Goodbye())
+            self.endpoint.close(link)
+            self.role.parted(link)
+
+    def close_all(self) -> None:
+        for link in list(self.all.values()):
+            self.close(link)
+
+    def shut(self) -> None:
+        """For good."""
+        self.close_all()
+        self._host.wire.listener = None
+
+    def broadcast(self, links: list[Neighbour], message: msgspec.Struct) -> None:
+        for link in links:
+            link.send(message)
+
+    def greet_all(self) -> None:
+        self.broadcast(list(self.all.values()), self._hello())
+
+    def _spread_revocations(self) -> None:
+        """Tells those who lack any. They then say what they have, and are sent the rest."""
+
+        def tell() -> None:
+            self._telling = False
+            self.broadcast([link for link in self.all.values() if self._lacks(link)], self._hello())
+
+        if not self._telling:
+            self._telling = True
+            self._host.agenda.at(self._host.agenda.now + _GATHER_S, tell)
+
+    def _lacks(self, link: Neighbour) -> list[bytes]:
+        if link.hello is None:
+            return []
+        return self._host.wire.revocations.missing(link.hello.revocations, link.card is not None)
+
+    def _hello(self) -> Hello:
+        host, settings = self._host, self._host.settings
+        revocations = host.wire.revocations.digest()
+        return Hello(
+            host.city.digest, revocations, settings.capacity, settings.address, self.willing,
+            self.card,
+        )  # fmt: skip
+
+    # What the endpoint reports
+
+    def linked(self, link: Neighbour) -> None:
+        phones = (self._host.settings.kind != "fog") + (link.session.role != "fog")
+        link.rtt_s = link.usual_rtt_s = phones * _PHONE_RTT_S or _FOG_RTT_S
+        link.twice = phones == 2  # a resend there would take a third of the deadline
+        link.send(self._hello())
+        self.role.linked(link)
+
+    def unlinked(self, link: Neighbour) -> None:
+        self.role.parted(link)
+
+    def suspected(self, link: Neighbour) -> None:
+        self.role.doubted(link)
+
+    def recovered(self, link: Neighbour) -> None:
+        self.role.doubted(link)
+
+    # Messages
+
+    def on_hello(self, link: Neighbour, hello: Hello) -> None:
+        role, card = link.session.role, hello.card
+        hello.willing &= role != "phone" and hello.address is not None
+        own = card is not None and card.name == link.name and card.alias_key == link.alias_key
+        news = link.hello is not None and link.hello.revocations != hello.revocations
+        link.hello, link.card = hello, card if own and role != "phone" else None
+        if items := self._lacks(link):
+            for first in range(0, len(items), _REVOCATIONS):
+                link.send(Revoked(items[first : first + _REVOCATIONS]))
+        elif news:
+            link.send(self._hello())  # so that it sends what this node lacks
+        self.role.greeted(link)
+
+    def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
+        self.endpoint.drop(link)
+
+    def on_revoked(self, link: Neighbour, revoked: Revoked) -> None:
+        for item in revoked.items:
+            self._host.wire.revocations.accept(item)

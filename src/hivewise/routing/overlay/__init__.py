@@ -1,1 +1,0 @@
-"""Who is linked to whom: phones to their homes, and hubs to each other. No I/O."""

@@ -1,0 +1,131 @@
+"""A phone's own questions: each goes to one home, and its reply to the app.
+
+Where its homes cannot reach each other, it asks each side in turn and takes the best answer.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+from hivewise.links.agenda import cancel
+from hivewise.model.context import Context
+from hivewise.routing.answering import Answering
+from hivewise.routing.calls import Call, outcome, refusal, thousandths
+from hivewise.routing.interface import Host, Outcome
+from hivewise.routing.messages import Reply
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.next_hop import KEEPS, choose
+from hivewise.routing.phone.home import Home
+from hivewise.routing.phone.homes import Homes
+from hivewise.routing.ring import holds
+
+_LEASE_MS: Final = 1000
+
+
+class Question(Call):
+    asking: "Asking"
+    done: Callable[[Outcome], None]
+    sides: list[Home] | None = None
+    """The homes that have replied, if it went on to another side."""
+    best: Reply | None = None
+    best_at = 0.0
+
+    def or_best(self, reply: Reply) -> Reply:
+        """The better of this and an earlier side's reply, unless that has outlived its lease."""
+        best, now = self.best, self.agenda.now
+        if best is not None and thousandths(best.answer) > thousandths(reply.answer):
+            best.age_ms += int((now - self.best_at) * 1000) if best.age_ms else 0
+            reply = best if best.age_ms <= _LEASE_MS else reply
+        self.best, self.best_at = reply, now
+        return reply
+
+    def expire(self) -> None:
+        self.asking.finish(self, self.or_best(refusal("timeout" if self.ways else "no_route")))
+
+
+class Asking:
+    def __init__(self, host: Host, homes: Homes, answering: Answering) -> None:
+        self._agenda, self._homes, self._name = host.agenda, homes, host.settings.name
+        self._zone_of, self._random = host.city.zone_of, host.random.random
+        self._answering = answering
+        self.pending: dict[int, Question] = {}
+        self.forwards = 0
+        homes.on_home = self._send_waiting
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        deadline_s: float,
+        hop_limit: int,
+        done: Callable[[Outcome], None],
+        explain: bool,
+    ) -> None:
+        agenda, zone = self._agenda, self._zone_of[context >> 8]
+        self._homes.note_question()
+        visited = [""] if self._homes.split else []  # a blank asks that no hop go unnamed
+        question = self.pending[query_id] = Question(
+            agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, visited, explain
+        )
+        question.asking, question.done = self, done
+        if not hop_limit:
+            self.finish(question, refusal("hop_limit"))
+        elif not self._send(question):
+            if self._homes.all or not self._homes.hopeful:
+                self.finish(question, refusal("no_route"))
+            else:  # a link may open in time
+                question.timer = agenda.at(question.deadline, question.on_timer)
+
+    def _send(self, question: Question) -> bool:
+        now, zone, sides = self._agenda.now, question.zone, question.sides
+        homes = self._homes.all if sides is None else self._homes.across(sides)
+        ways = [home.kept if holds(home.span, zone) else home.elsewhere for home in homes]
+        way = choose(ways, question.visited, zone, now, self._random)
+        if way is None or not way.link.usable:
+            return False
+        if not question.in_time(way):
+            self.finish(question, question.or_best(refusal("timeout")))
+            return True
+        if way.swamped(now) and (question.ways or way.first < KEEPS):  # it would only say so
+            self._homes.want_advice()
+            self.finish(question, question.or_best(refusal("busy")))
+            return True
+        self.forwards += 1
+        if question.steps is not None:
+            expected, name = way.estimate(now), self._name
+            question.note(name, way.link.public(zone), expected, "is the most promising home")
+        question.send(way)
+        return True
+
+    def _send_waiting(self) -> None:
+        for question in [q for q in self.pending.values() if not q.ways]:
+            self._send(question)
+
+    def on_reply(self, link: Neighbour, reply: Reply) -> None:
+        question = self.pending.get(reply.id)
+        if question is None or (way := question.way) is None or way.link is not link:
+            return
+        question.replied(way, reply)
+        if reply.reason == "busy":
+            self._homes.want_advice()
+        if reply.answer is None and question.may_retry(reply) and self._send(question):
+            return
+        if question.handed and not question.unbroken:
+            reply = question.or_best(reply)
+            replied = [home for home in self._homes.all if home.link is link]
+            question.sides = [*(question.sides or ()), *replied]
+            # A silent hub may have passed it on, to a node that the other side would ask too.
+            if replied and not question.silent and question.hops_left and self._send(question):
+                return
+        self.finish(question, reply)
+
+    def finish(self, question: Question, reply: Reply) -> None:
+        del self.pending[question.id]
+        own, name = self._answering.own(question.context), self._name
+        question.conclude(reply, own, self._homes.awake)
+        knows = own is not None or question.steps is not None
+        question.done(outcome(reply, name, self._answering.public(question.zone) if knows else ""))
+
+    def end_all(self) -> None:
+        for question in list(self.pending.values()):
+            cancel(question.timer)
+            self.finish(question, refusal("unavailable"))

@@ -1,0 +1,373 @@
+"""A phone's links: to the homes that it is advised to have, and only while it needs them.
+
+It needs them while it asks, and while it is an expert.
+"""
+
+from collections.abc import Callable
+from math import inf
+from typing import Final
+
+from hivewise.links.agenda import Timer, cancel
+from hivewise.links.wire import Address
+from hivewise.routing import messages as m
+from hivewise.routing.hub.home.advice import HOMES
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.params import ACTIVE_S, BREAK_S, SEARCH_S, TRUST_S
+from hivewise.routing.phone import agents
+from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
+from hivewise.routing.phone.search import Search
+from hivewise.routing.phone.watch import Watch, homes_apart, missing_hubs
+from hivewise.routing.summary import OwnSummary
+
+_ADVICE_S: Final = 2.0
+"""The least pause between requests for advice. It doubles each time, up to one of these two."""
+_ADVICE_ASKING_S: Final = 24.0
+_ADVICE_IDLE_S: Final = 1800.0
+
+
+class Homes:
+    __slots__ = (
+        "_advice_at", "_advice_s", "_agenda", "_confirmed", "_dial_at", "_dialled", "_due",
+        "_failed", "_host", "_links", "_met_at", "_questions", "_saved", "_split_at", "_step_up",
+        "_summary", "_timer", "advised", "all", "joined", "on_home", "search", "watch",
+    )  # fmt: skip
+
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        summary: OwnSummary,
+        memory: m.Memory,
+        step_up: Callable[[list[Address]], None],
+    ) -> None:
+        self._host, self._agenda, self._links = host, host.agenda, links
+        self._summary, self._step_up = summary, step_up
+        now = self._due = host.agenda.now
+        self.all: list[Home] = []
+        self.advised = memory.homes
+        self.search = Search(host, links, memory.roster)
+        self.watch = Watch(host.agenda, self.all, memory.adrift)
+        self.joined = False
+        self.on_home: Callable[[], None] | None = None
+        self._questions = 0
+        """In this spell of asking."""
+        self._split_at = self._met_at = inf
+        self._advice_at, self._advice_s = now, _ADVICE_S / 2
+        self._confirmed = False
+        """Whether the latest advice was to stay."""
+        self._dial_at = now
+        self._dialled: dict[Address, float] = {}
+        self._failed: dict[str, float] = {}
+        self._saved: m.Memory | None = None
+        self._timer: Timer | None = host.agenda.at(now, self._tick)
+
+    # What the rest of the node calls
+
+    def note_question(self) -> None:
+        now, watching = self._agenda.now, self.watch
+        if not self.awake:
+            self._tick()
+        idle = now > watching.active_until
+        if idle:
+            watching.excuse()
+            self._questions = 0
+        self._questions += 1
+        watching.active_until = now + ACTIVE_S
+        if idle:
+            self._tick()
+
+    def published(self, zones: list[int]) -> None:
+        agents.tell(self._summary, self.all, zones)
+        self.wake()
+
+    def want_advice(self) -> None:
+        """Something suggests that other homes would serve better."""
+        sooner = self._advice_at - self._advice_s + _ADVICE_S
+        if sooner < self._advice_at:
+            self._advice_at, self._advice_s = sooner, _ADVICE_S
+            self.wake(sooner)
+
+    def wake(self, when: float = -inf) -> None:
+        when = max(when, self._agenda.now)
+        if self._timer is not None and when < self._due:
+            cancel(self._timer)
+            self._due, self._timer = when, self._agenda.at(when, self._tick)
+
+    def stop(self) -> None:
+        cancel(self._timer)
+        self._timer = None
+
+    def memory(self) -> m.Memory:
+        adrift = self.watch.adrift(min(self._agenda.now, self._due))
+        return m.Memory(adrift, self.advised, self.search.roster)
+
+    @property
+    def awake(self) -> bool:
+        """If not, it was paused, and has yet to judge its contact anew."""
+        return self._agenda.now <= self._due + PATIENCE_S or self._due == -inf
+
+    @property
+    def split(self) -> bool:
+        return self._split_at < inf
+
+    def across(self, asked: list[Home]) -> list[Home]:
+        """The homes that none of these can reach, which may lead to other experts."""
+        return [h for h in self.all if all(h.address in one.view.missing for one in asked)]
+
+    @property
+    def hopeful(self) -> bool:
+        """Whether it has only just begun to look for a home."""
+        just_begun = self._agenda.now < self.search.alone_at + PATIENCE_S
+        return just_begun and bool(self._links.endpoint.dialling)
+
+    @property
+    def delivered(self) -> bool:
+        appointed = [home for home in self.all if home.is_agent and home.link.usable]
+        resting = self._agenda.now < self._summary.rest_until
+        return all(home.settled == home.sent for home in appointed) if appointed else resting
+
+    @property
+    def settled(self) -> bool:
+        placed = self._confirmed or not (self._is_expert() and self.watch.active)
+        return placed and self.delivered and not self._links.endpoint.dialling
+
+    # What the links report
+
+    def linked(self, link: Neighbour) -> None:
+        """An advised home is used at once. Any other must first show that it is a hub."""
+        if link.session.role != "phone" and link.name in self._advised_names():
+            self._add(link)
+
+    def greeted(self, link: Neighbour) -> None:
+        if link.card is not None:
+            self.joined = True
+            self._add(link)
+        elif self._home(link) is not None:
+            self._fail(link.name)
+            self._links.close(link)
+        elif link.session.dialled:
+            link.send(m.Advise([], [], [], self.search.checksum))  # it may know of hubs
+        self.wake()
+
+    def parted(self, link: Neighbour) -> None:
+        if (home := self._home(link)) is not None:
+            self.all.remove(home)
+            if home.is_agent:  # its report of the loss must not be the last word
+                agents.tell(self._summary, self.all, [])
+            self.wake()
+
+    def doubted(self, link: Neighbour) -> None:
+        self.wake()
+
+    def answered(self, address: Address) -> None:
+        self.search.answered(address)
+        self.wake(self._agenda.now + PATIENCE_S / 2)
+
+    # Messages
+
+    def on_view(self, link: Neighbour, view: m.View) -> None:
+        if (home := self._home(link)) is not None:
+            if view.retiring:
+                self._fail(link.name)
+            home.see(view)
+            self._tick()
+
+    def on_suspects(self, link: Neighbour, suspects: m.Suspects) -> None:
+        for home in self.all if link.card is not None else ():
+            if home.link.name in suspects.hubs:
+                home.link.suspect()
+
+    def on_born(self, link: Neighbour, born: m.Born) -> None:
+        """News that comes late would make the network seem younger, so the first to come counts."""
+        born_at = self._agenda.now - self._agenda.waited_s - born.age_ms / 1000
+        if link.session.role != "phone" and born_at > self.watch.born_at + TRUST_S:
+            self.watch.born_at = born_at
+            self.wake()
+
+    def on_standing(self, link: Neighbour, standing: m.Standing) -> None:
+        if (home := self._home(link)) is not None and standing.version == home.sent:
+            home.settled = home.sent
+            if home.is_agent:
+                self._summary.stands(standing, self._agenda.now, home.view.lasting)
+            self.wake()
+
+    def on_advise(self, link: Neighbour, advise: m.Advise) -> None:
+        """This phone is somebody's seed. Its own homes would tell where it drives."""
+        link.send(m.Advice([], self.search.roster))
+
+    def on_advice(self, link: Neighbour, advice: m.Advice) -> None:
+        if link.session.role == "phone":
+            return
+        if advice.roster and (link.card is not None or not self.search.roster):
+            self.search.roster = advice.roster
+        if (adviser := self._home(link)) is not None:
+            self.watch.introduce(adviser, advice.trusted)
+        if link.card is not None and advice.homes:
+            self._confirmed, self.advised = set(advice.homes) == set(self.advised), advice.homes
+        self.wake()
+
+    def _is_expert(self) -> bool:
+        return self._agenda.now >= self._summary.rest_until and self._summary.expert_in != []
+
+    def _advised_names(self) -> list[str]:
+        return [name for name, _ in self.advised]
+
+    def _home(self, link: Neighbour) -> Home | None:
+        for home in self.all:
+            if home.link is link:
+                return home
+        return None
+
+    def _add(self, link: Neighbour) -> None:
+        if self._home(link) is None:
+            self.all.append(self.watch.home(link))
+            if self.on_home is not None:
+                self.on_home()
+
+    def _fail(self, name: str) -> None:
+        self._failed[name] = self._agenda.now + ACTIVE_S
+        self.advised = [home for home in self.advised if home[0] != name]
+        self.want_advice()
+
+    # The tick
+
+    def _stopped(self) -> bool:
+        """A call, since compiled code would take one look at the timer to hold for a whole tick."""
+        return self._timer is None
+
+    def _tick(self) -> None:
+        if self._stopped():
+            return
+        now, summary = self._agenda.now, self._summary
+        cancel(self._timer)
+        late_s, self._due, due = now - self._due, -inf, now + PATIENCE_S
+        try:
+            if late_s > PATIENCE_S:
+                self._woke(late_s)
+            elif not self.watch.active:
+                self.watch.excuse()  # now, so that a restart does not lose the silence before
+            if self.watch.active or now >= summary.rest_until or not self.joined:
+                due = self._tend()
+            else:
+                self._links.close_all()
+                self.search.alone_at, self._dialled, due = inf, {}, summary.rest_until
+        finally:  # an error must not stop the ticks for good
+            if not self._stopped():
+                self._due, self._timer = due, self._agenda.at(due, self._tick)
+        if not self._stopped() and (memory := self.memory()) != self._saved:
+            self._saved = memory
+            self._host.remember(m.encode(memory))
+
+    def _woke(self, slept_s: float) -> None:
+        """Its app may have asked meanwhile, and after long its homes have given it up."""
+        now, watching = self._agenda.now, self.watch
+        watching.excuse(slept_s)
+        watching.active_until, self.search.alone_at = now + ACTIVE_S, inf
+        if slept_s > BREAK_S:
+            for link in list(self._links.all.values()):
+                self._links.endpoint.drop(link)
+
+    def _tend(self) -> float:
+        """Returns when it next has something to do."""
+        now, watching = self._agenda.now, self.watch
+        live = [home for home in self.all if home.link.usable]
+        apart = homes_apart(live)
+        self._split_at = min(self._split_at, now) if apart else inf
+        if watching.active:
+            watching.judge(live, bool(apart))
+        if not live:
+            return self._look_for_a_home()
+        self.search.alone_at = inf
+        lacking = self._follow_advice(live, apart)
+        lasting = apart if now > self._split_at + PATIENCE_S else []
+        # Each change of agent or homes is posted to every keeper, so the first waits for advice.
+        self._met_at = min(self._met_at, now)
+        early = not self._summary.version and now < self._met_at + PATIENCE_S
+        lacking = lacking or (early and not self.advised)
+        if not (early and lacking):
+            agents.appoint(self._summary, self.all, self._advised_names(), lasting, now)
+        at_ease = self.delivered and any(home.view.lasting and home.is_agent for home in live)
+        vigilant = watching.active or not at_ease
+        due = watching.keep_alive(live, vigilant, bool(apart))
+        if vigilant:
+            due = min(due, self.search.for_missing_hubs(missing_hubs(live, bool(apart))))
+        if now >= self._advice_at:
+            if self._agenda.starved and len(live) > 1:  # a move would only add to its work
+                self._advice_at = now + _ADVICE_S * self._host.random.random()
+            else:
+                self._ask_advice(live)
+        if lacking or apart or len(live) < len(self.all):
+            return now + STEP_S
+        return min(due, watching.active_until, self._advice_at) if watching.active else due
+
+    def _look_for_a_home(self) -> float:
+        now, search = self._agenda.now, self.search
+        strangers = search.for_a_home([address for _, address in self.advised], bool(self.all))
+        if strangers is not None:
+            self._step_up(strangers)
+        self._dialled = {}
+        hasty = bool(self.advised or self.all) and now < search.alone_at + 2 * SEARCH_S
+        return now + (STEP_S if hasty else PATIENCE_S / 2)  # a seed needs two round trips
+
+    def _follow_advice(self, live: list[Home], apart: list[Home]) -> bool:
+        """Dials the advised homes and leaves the others. Returns whether any is still lacking."""
+        now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
+        for link in [home.link for home in self.all]:
+            if now > (link.suspect_since or inf) + PATIENCE_S and link.name not in self._failed:
+                self._fail(link.name)
+        # A rider who asks once in a while is served by one link.
+        wanted = self.advised if self._is_expert() or self._questions > 1 else []
+        names = {home.link.name for home in live}
+        lacking = [(name, address) for name, address in wanted if name not in names]
+        self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
+        for name, address in lacking:
+            if address not in self._dialled:
+                if len(live) >= HOMES:  # it is served meanwhile, so it spreads its handshakes out
+                    if now < self._dial_at or self._agenda.starved:
+                        continue
+                    self._dial_at = now + _ADVICE_S * self._host.random.random()
+                self._dialled[address] = now
+                if name not in links.all:
+                    links.dial(address, brief=True)
+            elif now > self._dialled[address] + PATIENCE_S and address not in dialling:
+                self._fail(name)
+        advised = set(self._advised_names())
+        if len(names & advised) >= max(min(len(wanted), 2), 1):
+            self._leave_others(advised, apart)
+        return bool(lacking)
+
+    def _leave_others(self, advised: set[str], apart: list[Home]) -> None:
+        """An agent is left only once another has taken over, and a link only after its replies."""
+        relieved = any(h.is_agent and h.settled and h.link.usable for h in self.all)
+        for link in list(self._links.all.values()):
+            home, link.leaving = self._home(link), False
+            wanted = link.name in advised and not (home is not None and home.relieved)
+            if wanted or self._agenda.now < link.opened_at + STEP_S:
+                continue
+            if home is None:
+                if link.session.dialled and link.hello is not None:
+                    self._links.close(link)
+            elif home not in apart and not home.is_agent and (relieved or not home.sent):
+                link.leaving = True
+                if not link.calls:
+                    self._links.close(link)
+
+    def _ask_advice(self, live: list[Home]) -> None:
+        now, summary = self._agenda.now, self._summary
+        greeted = [home for home in live if home.view is not UNSEEN]
+        if not greeted:
+            self._advice_at = now + STEP_S
+            return
+        adviser = max(greeted, key=lambda h: (not h.view.retiring, h.view.calm, -h.link.cost()))
+        self._failed = {name: until for name, until in self._failed.items() if until > now}
+        appointed = [home.link.name for home in live if home.is_agent]
+        names = sorted(self._advised_names(), key=lambda name: name not in appointed)
+        failed = list(self._failed)[-m.MAX_MISSING :]
+        adviser.link.send(m.Advise(summary.weights(), names, failed, self.search.checksum))
+        summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
+        often = self.watch.active and self._questions > 1
+        self._advice_s = min(2 * self._advice_s, _ADVICE_ASKING_S if often else _ADVICE_IDLE_S)
+        self._advice_s *= 1 - self._host.random.random() / 2  # or a loss would keep phones in step
+        self._advice_at = now + self._advice_s

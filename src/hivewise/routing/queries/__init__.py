@@ -1,1 +1,0 @@
-"""A question from the app to its one reply. No I/O."""

@@ -1,1 +1,0 @@
-"""What leads to confidence, how that news travels, and when it can be trusted. No I/O."""
