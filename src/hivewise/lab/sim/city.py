@@ -67,16 +67,18 @@ class City:
         self.names = Names()
         for listed, device in zip(world.devices, self.devices.values(), strict=True):
             device.role = listed.role
-            self._enrol(device)
+            self._give_key(device)
         absent = {name for e in world.events if e.action == "absent" for name in e.devices}
         self._in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
         self.present = [device for device in self._in_order if device.name not in absent]
         """In the order in which they join: fog boxes first."""
         self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
         addresses += (device.address for device in self.seeds)
+        network.found([device for device in network.devices if device.name not in absent])
+        self._unenrolled = {self.devices[name] for name in absent}
         self._runs_here = np.zeros(len(self.devices), bool)
 
-    def _enrol(self, device: Device) -> None:
+    def _give_key(self, device: Device) -> None:
         """Every shard does this for every device, since a session shows its peer's key."""
         disks = len(self.names.keys.get(device.name, ()))
         device.alias_key = blake2s(f"{self.network.seed}/{device.name}/{disks}".encode()).digest()
@@ -150,8 +152,13 @@ class City:
                 "wipe": self._wipe,
             }[action]
             for device in devices:
-                if action == "wipe":
-                    self._enrol(device)
+                if action == "wipe":  # every shard plays the authority, for every device
+                    self._give_key(device)
+                    network.wipe(device)
+                elif action == "start" and device in self._unenrolled:
+                    network.enrol(device)
+                if action in ("wipe", "start"):
+                    self._unenrolled.discard(device)
                 if device in self.disks:
                     to_each(device)
 
@@ -169,9 +176,7 @@ class City:
         self._blocks = kept
 
     def _wipe(self, device: Device) -> None:
-        self.network.kill(device)
         self.disks[device] = self.disks[device].wiped(device.alias_key)
-        device.memory = b""
         self._restart(device)
 
     def _restart(self, device: Device) -> None:

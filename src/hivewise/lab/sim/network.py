@@ -1,24 +1,29 @@
 """The event loop: it runs every device's router in virtual time, and starts and stops them."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
+from functools import partial
 from heapq import heappop, heappush
 from itertools import count
 from math import inf
 from random import Random
-from typing import Final, Literal
+from typing import Any, Final
 
 from hivewise.lab.citylinks import Links
-from hivewise.lab.sim.medium import Medium, Packet, Station
+from hivewise.lab.sim.authority import Authority
+from hivewise.lab.sim.device import Device as Device
+from hivewise.lab.sim.medium import Medium, Packet
 from hivewise.lab.sim.waits import Waits
 from hivewise.lab.sim.wire import SimWire, WireDisk
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
-from hivewise.model.estimate import Published
-from hivewise.routing.interface import Host, Observer, Router, RouterFactory, Settings, Status
+from hivewise.pki.hublist import KnownList
+from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
 
 GOODBYE_S: Final = 0.3
+LISTED_PHONES: Final = 15
+"""So many are the hubs of a network that has no fog box."""
 SOCKET_PACKETS: Final = 256
 """How many packets wait for a paused node. Later ones are lost."""
 _UPTIME_S: Final = 100_000.0
@@ -29,54 +34,6 @@ _ACTION: Final = -1
 """Marks a queue entry as (when, _ACTION, order, action)."""
 _WAKE: Final = -1
 """Marks a queue entry as (when, device, _WAKE)."""
-
-
-class Device(Station):
-    """A machine, and the node on it while one runs."""
-
-    __slots__ = (
-        "agenda",
-        "backlog",
-        "calls",
-        "city",
-        "clock_s",
-        "leaving",
-        "memory",
-        "model",
-        "observer",
-        "router",
-        "settings",
-        "starts",
-        "state",
-        "wakes_at",
-        "wire",
-        "wire_disk",
-    )
-    agenda: Agenda
-    model: Published
-    router: Router
-    wire: SimWire
-
-    def __init__(self, index: int, settings: Settings) -> None:
-        super().__init__(index, settings.name, settings.kind)
-        self.settings = settings
-        self.observer: Observer | None = None
-        self.city: CityMap | None = None
-        """Its own copy of the map, if that differs from the network's."""
-        self.memory = b""
-        self.wire_disk = WireDisk()
-        self.state: Literal["down", "running", "paused"] = "down"
-        self.leaving = False
-        self.starts = 0
-        self.clock_s = 0.0
-        """How far this node's clock is ahead of the network's."""
-        self.wakes_at = inf
-        self.backlog: list[Packet] = []
-        self.calls: list[Callable[[Router], None]] = []
-        """What its app has asked of it during a pause."""
-
-    def remember(self, memory: bytes) -> None:
-        self.memory = memory
 
 
 class Network(Medium):
@@ -97,15 +54,68 @@ class Network(Medium):
         self._waits = waits
         self.city, self.seed = city, seed
         self.devices: list[Device] = []
+        self.authority = Authority()
         self._router = router
         self._order = count()
 
     def add(self, settings: Settings, dialable: bool = True) -> Device:
         """A device that is down. Its address here takes the place of the one in `settings`."""
         device = Device(len(self.devices), settings)
+        device.hubs = self.authority.credentials(device.name)
         self.devices.append(device)
         self.attach(device, dialable)
         return device
+
+    def found(self, present: Sequence[Device]) -> None:
+        """Issue the first list, as if before any of these was enrolled. The seeds come first."""
+        boxes = [device.name for device in present if device.kind == "fog"]
+        names = boxes or [device.name for device in present if device.may_relay][:LISTED_PHONES]
+        if names != list(self.authority.current.seat_of):
+            self.authority.found(names)
+        first = self.authority.current
+        for device in present:
+            device.hubs.at_enrolment, held = first.number, device.hubs.current.number
+            if held < first.number and (held or device.name in first.seat_of):
+                self.hand_list(device)
+
+    def enrol(self, device: Device) -> None:
+        """Give it new credentials. A box that is not listed gets a seat, on a list of its own."""
+        if device.kind == "fog" and device.name not in self.authority.current.seat_of:
+            self.authority.add(device.name)
+        device.hubs = self.authority.credentials(device.name)
+
+    def retire(self, device: Device, via: Device, switched_off: bool = False) -> None:
+        """Take it off the list. The operator hands the new list to one node."""
+        self.authority.retire(device.name, switched_off)
+        self.hand_list(via)
+
+    def hand_list(self, device: Device) -> None:
+        """Copy the authority's current list to it, whether or not its node runs."""
+        current = self.authority.current
+
+        def accept(_: Router) -> None:
+            device.hubs.accept(current.signed)
+
+        if device.state == "down":
+            device.hubs.current = current
+        else:
+            self.call(device, accept)
+
+    def wipe(self, device: Device) -> None:
+        """Kill it, empty its disk and enrol it again."""
+        self.kill(device)
+        device.memory, device.restored = b"", False
+        self.enrol(device)
+
+    def remap(self, device: Device, city: CityMap | None) -> None:
+        """Give it a map of its own, or the network's again. A running node reloads at once."""
+        device.city = city
+        if device.state == "running" and not device.leaving:
+            self._remember(device, device.router.memory())
+            self.start(device)
+
+    def _remember(self, device: Device, memory: bytes) -> None:
+        device.memory, device.saved_at = memory, self.now
 
     def move(self, device: Device, address: Address | None = None) -> None:
         """Change its address. A running node is not told, and a restarted one advertises it."""
@@ -134,6 +144,10 @@ class Network(Medium):
             newcomer=device.starts == 1,
             founder=not device.settings.seeds,
         )
+        if device.restored and hasattr(settings, "restored"):
+            settings = replace(settings, **dict[str, Any](restored=True))
+        device.restored = False
+        device.hubs = KnownList(device.hubs.current, device.hubs.verify, device.hubs.at_enrolment)
         host = Host(
             settings,
             device.city or self.city,
@@ -143,7 +157,9 @@ class Network(Medium):
             random,
             device.memory,
             device.observer,
-            device.remember,
+            partial(self._remember, device),
+            device.hubs,
+            self.now - device.saved_at if device.memory else 0.0,
         )
         device.router = (router or self._router)(host)
         self._set_alarm(device)
@@ -159,7 +175,8 @@ class Network(Medium):
         self.resume(device)
         if device.state == "down" or device.leaving:
             return
-        device.memory, device.leaving = device.router.memory(), True
+        self._remember(device, device.router.memory())
+        device.leaving = True
         self.call(device, lambda router: router.leave())
         life = device.starts
         self.at(self.now + GOODBYE_S, lambda: self.kill(device) if device.starts == life else None)

@@ -7,12 +7,16 @@
     story.settle()
     assert story.ask("bob", story.context(7)).node == "ann"
 
+The boxes that are added before the first `settle` are all on the first list of hubs. A later one
+is enrolled when it first starts, and only it holds the list that has it.
+
 Every question is also held to two promises: one reply from its node, and no loops.
 """
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from random import Random
 from typing import Any
 
@@ -21,6 +25,7 @@ import msgspec
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
 from hivewise.lab.citylinks import Links
 from hivewise.lab.sim.app import Question, ask
+from hivewise.lab.sim.device import Backup
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.network import Device, Network
 from hivewise.links.wire import Address
@@ -125,6 +130,9 @@ class Story:
         self.asked: dict[int, Asked] = {}
         self.new = True
         """Whether `settle` has yet to call `init`."""
+        self._founders: list[Device] = []
+        self._founded = 0
+        self._unenrolled: set[Device] = set()
         self.served: Counter[str] = Counter()
         """How many queries each node has served for others."""
         self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
@@ -154,18 +162,28 @@ class Story:
         lease_s: float = 1.0,
         seeds: Sequence[str] | None = None,
         seconds: float = 60.0,
+        city: CityMap | None = None,
+        late: bool = False,
         start: bool = True,
     ) -> Device:
-        """By default it joins through the first three dialable nodes; the first founds."""
+        """By default it joins through the first three dialable nodes; the first founds.
+
+        A `late` device is left off the first list, even if the network is still new.
+        """
         if seeds is None:
-            seeds = [d.name for d in self.network.devices if d.nat is None][:3]
+            seeds = list(islice((d.name for d in self.network.devices if d.nat is None), 3))
         addresses = [self.devices[seed].address for seed in seeds]
         capacity = capacity or DEFAULT_CAPACITY[kind]
         settings = Settings(name, kind, capacity, None, addresses, relay, lease_s)
         device = self.devices[name] = self.network.add(settings, dialable)
         device.model = self.models[name] = GivenModel(seconds=seconds)
         self.models[name].publish(knows or {})
-        device.observer = _Witness(self, name)
+        device.observer, device.city = _Witness(self, name), city
+        listed = self.network.authority.current.contents
+        if self.new and not late and listed.oldest == listed.number:
+            self._founders.append(device)
+        else:
+            self._unenrolled.add(device)
         if start:
             self.start(name)
         return device
@@ -175,6 +193,32 @@ class Story:
 
     def phone(self, name: str, knows: Mapping[Context, float] | None = None, **more: Any) -> Device:
         return self.add(name, "phone", knows, **more)
+
+    def boxes(self, names: Iterable[str], **more: Any) -> None:
+        """Enrol all these fog boxes, and only then start them, so that one list has them all."""
+        for device in [self.fog(name, start=False, **more) for name in names]:
+            self.start(device.name)
+
+    def add_box(
+        self, name: str, knows: Mapping[Context, float] | None = None, **more: Any
+    ) -> Device:
+        """A fog box on a new list, which at first only that box holds."""
+        return self.add(name, "fog", knows, late=True, **more)
+
+    def retire(self, name: str, via: str, switched_off: bool = False) -> None:
+        """Take a box off the list, and hand the new list to `via`. It does not stop the box."""
+        self._found()
+        self.network.retire(self.devices[name], self.devices[via], switched_off)
+
+    def hand_list(self, name: str) -> None:
+        """Copy the authority's current list to this node."""
+        self.network.hand_list(self.devices[name])
+
+    def _found(self) -> None:
+        """Bring the first list up to date with the devices that have been added."""
+        if len(self._founders) > self._founded:
+            self._founded = len(self._founders)
+            self.network.found(self._founders)
 
     def run(self, seconds: float) -> None:
         self.network.run_until(self.now + seconds)
@@ -207,9 +251,11 @@ class Story:
 
     def resolve(self, name: str, context: Context) -> str:
         """The device that goes by this name or alias in a context's zone."""
-        zone = self.network.city.zone_of[context >> 8]
-        devices = () if name in self.devices else self.devices.values()
-        return next((d.name for d in devices if alias(d.alias_key, zone) == name), name)
+        for device in () if name in self.devices else self.devices.values():
+            zones = {c.zone_of.get(context >> 8) for c in (device.city, self.network.city) if c}
+            if any(zone is not None and alias(device.alias_key, zone) == name for zone in zones):
+                return device.name
+        return name
 
     def _unsettled(self) -> list[str]:
         running = (d.name for d in self.network.devices if d.state == "running" and not d.leaving)
@@ -267,18 +313,37 @@ class Story:
         self.network.call(self.devices[name], lambda router: router.published(list(confidences)))
 
     def start(self, name: str, memory: bytes | None = None) -> None:
-        """With `memory`, from that older copy of its disk."""
+        """With `memory`, from an exact image of an older disk, which the node cannot detect."""
         device = self.devices[name]
         self.network.kill(device)
+        self._found()
+        if device in self._unenrolled:
+            self._unenrolled.remove(device)
+            self.network.enrol(device)
         if memory is not None:
             device.memory = memory
         self.network.start(device)
 
     def wipe(self, name: str) -> None:
-        """Start it with an empty disk."""
-        self.network.kill(self.devices[name])
+        """Start it with an empty disk, enrolled again."""
+        self._found()
+        self.network.wipe(self.devices[name])
         self.devices[name].model = self.models[name] = GivenModel(self.models[name].version + 1)
-        self.start(name, memory=b"")
+        self.start(name)
+
+    def backup(self, name: str) -> Backup:
+        """A copy of its files as they are on its disk now."""
+        return self.devices[name].backup()
+
+    def restore(self, name: str, backup: Backup) -> None:
+        """Kill it, put those files back and start it. The node is told that they are restored."""
+        self.kill(name)
+        self.devices[name].restore(backup)
+        self.start(name)
+
+    def remap(self, name: str, city: CityMap | None) -> None:
+        """Give it a map of its own, or with None the story's. A running node reloads at once."""
+        self.network.remap(self.devices[name], city)
 
     def kill(self, *names: str) -> None:
         for device in self._named(names):

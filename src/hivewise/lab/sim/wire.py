@@ -201,6 +201,7 @@ class SimWire:
         "revocations",
         "sessions",
         "station",
+        "turned_away",
     )
 
     def __init__(
@@ -214,6 +215,8 @@ class SimWire:
         """`ids` must never repeat for a device, so that sessions die with a restart."""
         self.medium, self.station = medium, station
         self.listener: Listener | None = None
+        self.turned_away = 0
+        """How many callers it has refused for load."""
         self.sessions: dict[int, SimSession] = {}
         self._agenda, self._ids, self._disk = agenda, ids, disk or WireDisk()
         self.revocations = SimRevocations(self._disk, self.sessions)
@@ -329,6 +332,7 @@ class SimWire:
                 if own_id in self._answers:
                     self._admit(sender, own_id, source)
         elif self._agenda.waited_s >= BEHIND_S:
+            self.turned_away += 1
             self._send_flight(source, their_id, Kind.BUSY, 0)
         elif flight == Kind.KNOCK:
             self._send_flight(source, their_id, Kind.COOKIE, 0)

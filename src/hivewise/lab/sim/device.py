@@ -1,0 +1,73 @@
+"""A simulated machine: its disk, and the node on it while one runs."""
+
+from collections.abc import Callable
+from copy import deepcopy
+from math import inf
+from typing import Literal, NamedTuple
+
+from hivewise.lab.sim.medium import Packet, Station
+from hivewise.lab.sim.wire import SimWire, WireDisk
+from hivewise.links.agenda import Agenda
+from hivewise.model.citymap import CityMap
+from hivewise.model.estimate import Published
+from hivewise.pki.hublist import HubList, KnownList
+from hivewise.routing.interface import Observer, Router, Settings
+
+
+class Backup(NamedTuple):
+    """A copy of what a node keeps about the network. Its trips are not part of it."""
+
+    memory: bytes
+    saved_at: float
+    hubs: HubList
+    at_enrolment: int
+    wire_disk: WireDisk
+
+
+class Device(Station):
+    __slots__ = (
+        "agenda", "backlog", "calls", "city", "clock_s", "hubs", "leaving", "memory", "model",
+        "observer", "restored", "router", "saved_at", "settings", "starts", "state", "wakes_at",
+        "wire", "wire_disk",
+    )  # fmt: skip
+    agenda: Agenda
+    model: Published
+    router: Router
+    wire: SimWire
+
+    def __init__(self, index: int, settings: Settings) -> None:
+        super().__init__(index, settings.name, settings.kind)
+        self.settings = settings
+        self.observer: Observer | None = None
+        self.city: CityMap | None = None
+        """Its own copy of the map, if that differs from the network's."""
+        self.memory = b""
+        self.saved_at = 0.0
+        """When `memory` was saved, on the network's clock."""
+        self.hubs = KnownList()
+        self.wire_disk = WireDisk()
+        self.restored = False
+        """Whether its files have been put back from a backup since it last started."""
+        self.state: Literal["down", "running", "paused"] = "down"
+        self.leaving = False
+        self.starts = 0
+        self.clock_s = 0.0
+        """How far this node's clock is ahead of the network's."""
+        self.wakes_at = inf
+        self.backlog: list[Packet] = []
+        self.calls: list[Callable[[Router], None]] = []
+        """What its app has asked of it during a pause."""
+
+    @property
+    def may_relay(self) -> bool:
+        return self.settings.relay and self.nat is None
+
+    def backup(self) -> Backup:
+        hubs, wire_disk = self.hubs, deepcopy(self.wire_disk)
+        return Backup(self.memory, self.saved_at, hubs.current, hubs.at_enrolment, wire_disk)
+
+    def restore(self, backup: Backup) -> None:
+        """Its node must be down."""
+        self.memory, self.saved_at = backup.memory, backup.saved_at
+        self.hubs = KnownList(backup.hubs, self.hubs.verify, backup.at_enrolment)
+        self.wire_disk, self.restored = deepcopy(backup.wire_disk), True
