@@ -20,13 +20,13 @@ from typing import Any, Final, NamedTuple
 
 from bench.ablations_variants import VARIANTS, Ablated
 from hivewise.lab.check import check_run
-from hivewise.lab.cluster.options import Options
-from hivewise.lab.cluster.replay import replay
-from hivewise.lab.generate import generate
+from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.options import Options
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import generate
 
 SEED: Final = 8301
 """Nothing was tuned on it."""

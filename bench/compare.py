@@ -40,15 +40,15 @@ from bench.rivals.results import (
 )
 from bench.rivals.scoring import score
 from bench.rivals.sweep import RATES, sweep
-from hivewise.lab.cluster.cluster import Cluster
-from hivewise.lab.cluster.options import Options
-from hivewise.lab.cluster.replay import replay
-from hivewise.lab.cluster.samples import write_sample
-from hivewise.lab.cluster.usage import cpu_s
-from hivewise.lab.generate import SCENARIOS, generate
+from hivewise.lab.run.cluster.cluster import Cluster
+from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.cluster.samples import write_sample
+from hivewise.lab.run.cluster.usage import cpu_s
+from hivewise.lab.run.options import Options
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import World, write_world
+from hivewise.lab.world.generate import SCENARIOS, generate
 
 PEAK: Final = 20_000
 LADDER: Final = (2500, 5000, 7500, 10_000, PEAK, 30_000, 40_000, 50_000, 60_000, 80_000)

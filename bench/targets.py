@@ -23,11 +23,11 @@ from bench.rivals.results import PROBE_EVERY_S, RESULTS, store
 from bench.rivals.scoring import score
 from bench.targets_text import details, summary
 from hivewise import _build
-from hivewise.lab.cluster.cluster import Cluster
-from hivewise.lab.cluster.options import Options
-from hivewise.lab.cluster.replay import replay
-from hivewise.lab.generate import SCENARIOS
+from hivewise.lab.run.cluster.cluster import Cluster
+from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.options import Options
 from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import SCENARIOS
 
 FEW_CORES = 4
 """What the nodes have in `overload`."""

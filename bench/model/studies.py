@@ -12,9 +12,9 @@ from statistics import median
 
 import numpy as np
 
-from hivewise.lab.generate import generate, make_city
-from hivewise.lab.generate.traffic import DAY_SIGMA, TRIP_SIGMA
 from hivewise.lab.world import World, read_world
+from hivewise.lab.world.generate import generate, make_city
+from hivewise.lab.world.generate.traffic import DAY_SIGMA, TRIP_SIGMA
 from hivewise.model.context import WEATHERS, Context, context_of, describe_slot
 from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Sample

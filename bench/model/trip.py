@@ -30,7 +30,7 @@ from hivewise.api.questions import TRIP_DEADLINE_MS
 from hivewise.api.trips import ask_trip
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
-from hivewise.lab.generate import generate, make_city
+from hivewise.lab.world.generate import generate, make_city
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import pool
 from hivewise.model.context import Context, slot_distance, split

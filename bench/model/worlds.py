@@ -9,8 +9,8 @@ from pathlib import Path
 
 import numpy as np
 
-from hivewise.lab.generate import generate
 from hivewise.lab.world import World
+from hivewise.lab.world.generate import generate
 from hivewise.model.context import context_of, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Model

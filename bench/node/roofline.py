@@ -10,9 +10,9 @@ import json
 from functools import partial
 from pathlib import Path
 
-from hivewise.lab.cluster import device
-from hivewise.lab.cluster.options import Options
-from hivewise.lab.cluster.replay import replay
+from hivewise.lab.run.cluster import device
+from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.options import Options
 from hivewise.links.agenda import cancel
 from hivewise.links.wire import MAX_PAYLOAD
 from hivewise.model.consensus import Consensus

@@ -11,10 +11,10 @@ from tempfile import TemporaryDirectory
 
 from playwright.async_api import async_playwright
 
-from hivewise.lab.cluster.cluster import Cluster
 from hivewise.lab.console import serve
-from hivewise.lab.generate import generate
+from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import generate
 
 OFFLINE = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
 STORY = (("Kill a hub", 40), ("Start rain", 30))

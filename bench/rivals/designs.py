@@ -11,7 +11,7 @@ from typing import Any, Final, NamedTuple, TypeAlias
 
 from bench.rivals.dht.router import with_gateways
 from bench.rivals.textbook.router import Textbook, Tuning
-from hivewise.lab.cluster.processes import processors
+from hivewise.lab.run.cluster.processes import processors
 
 CPUS_A_SHARD: Final = 4
 

@@ -14,7 +14,7 @@ from bench.rivals.results import BANDS, FORMAT, PROBE_EVERY_S, Result
 from hivewise.lab.check import check_run
 from hivewise.lab.check.offers import Asked, Offers
 from hivewise.lab.check.run import Run
-from hivewise.lab.cluster.samples import read_samples
+from hivewise.lab.run.cluster.samples import read_samples
 from hivewise.lab.world import World
 from hivewise.model.context import Context, context_of, split
 

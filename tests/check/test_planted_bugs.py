@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import broken, check_run
-from hivewise.lab.cluster.options import Options
-from hivewise.lab.cluster.replay import replay
+from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.options import Options
 from hivewise.lab.sim import app
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.story import grid_city

@@ -10,8 +10,8 @@ from dataclasses import replace
 from math import inf
 from pathlib import Path
 
-from hivewise.lab.generate import generate
 from hivewise.lab.world import Event, write_world
+from hivewise.lab.world.generate import generate
 
 HIVEWISE = str(Path(sys.executable).with_name("hivewise"))
 HELD_UP_MS = 15

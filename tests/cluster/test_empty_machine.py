@@ -2,8 +2,8 @@
 
 import time
 
-from hivewise.lab.cluster.plan import write_plan
-from hivewise.lab.cluster.ports import reserve_ports
+from hivewise.lab.run.cluster.plan import write_plan
+from hivewise.lab.run.ports import reserve_ports
 from tests.cluster.launch import hivewise, rows, small_world
 
 

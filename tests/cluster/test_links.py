@@ -10,8 +10,8 @@ from random import Random
 import pytest
 
 from hivewise.lab.citylinks import LOST, delay_s
-from hivewise.lab.cluster.board import Board, Cuts
-from hivewise.lab.cluster.shim import NAT_EXPIRY_S, Shim, Station
+from hivewise.lab.run.cluster.board import Board, Cuts
+from hivewise.lab.run.cluster.shim import NAT_EXPIRY_S, Shim, Station
 
 FOG, PHONE, HIDDEN, OTHER = (("127.0.0.1", port) for port in range(4))
 STATIONS = {

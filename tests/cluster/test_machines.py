@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import check_run
-from hivewise.lab.cluster.gather import gather
-from hivewise.lab.cluster.options import ClusterError
-from hivewise.lab.cluster.plan import read_plan, write_plan
-from hivewise.lab.cluster.ports import reserve_ports
+from hivewise.lab.run.cluster.gather import gather
+from hivewise.lab.run.cluster.plan import read_plan, write_plan
+from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world import Observations
 from tests.cluster.launch import (
     background,

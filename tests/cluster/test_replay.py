@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import check_run
-from hivewise.lab.cluster.options import ClusterError, Options
-from hivewise.lab.cluster.replay import replay
-from hivewise.lab.cluster.samples import read_samples
+from hivewise.lab.run.cluster.replay import replay
+from hivewise.lab.run.cluster.samples import read_samples
+from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.world import Observations
 from hivewise.routing.peer import Peer
 from tests.cluster.launch import broken_promises, hivewise, rows, small_world

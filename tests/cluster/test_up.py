@@ -11,8 +11,8 @@ from urllib.request import Request, urlopen
 
 from hivewise.client import Client
 from hivewise.lab.check import check_run
-from hivewise.lab.cluster.cluster import Cluster
-from hivewise.lab.cluster.options import Options
+from hivewise.lab.run.cluster.cluster import Cluster
+from hivewise.lab.run.options import Options
 from hivewise.node.config import split_address
 from tests.cluster.launch import (
     HIVEWISE,

@@ -13,13 +13,13 @@ from playwright.async_api import async_playwright, expect
 
 from hivewise.api.meanings import REASONS
 from hivewise.api.replies import Reply, Step
-from hivewise.lab.cluster.cluster import Cluster
-from hivewise.lab.cluster.options import Options
 from hivewise.lab.console import serve
 from hivewise.lab.console.journey import hops_of
 from hivewise.lab.console.show import FRESH_S
-from hivewise.lab.generate import generate
+from hivewise.lab.run.cluster.cluster import Cluster
+from hivewise.lab.run.options import Options
 from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import generate
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

@@ -9,13 +9,13 @@ import polars as pl
 import pytest
 
 from hivewise.lab.check import check_run
-from hivewise.lab.cluster.options import Options
-from hivewise.lab.cluster.ports import reserve_ports
-from hivewise.lab.packed import machine
-from hivewise.lab.packed.parts import load_part, write_parts
-from hivewise.lab.packed.plan import write_plan
-from hivewise.lab.packed.verdict import add_scores
 from hivewise.lab.records import replies_part
+from hivewise.lab.run.options import Options
+from hivewise.lab.run.packed import machine
+from hivewise.lab.run.packed.plan import write_plan
+from hivewise.lab.run.packed.verdict import add_scores
+from hivewise.lab.run.ports import reserve_ports
+from hivewise.lab.world.parts import load_part, write_parts
 from tests.cluster.launch import (
     background,
     broken_promises,

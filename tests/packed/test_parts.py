@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from hivewise.lab.generate import generate
-from hivewise.lab.generate.demand import Census
-from hivewise.lab.generate.roads import Roads
-from hivewise.lab.packed.parts import CENSUS_FILE, load_part, write_parts
+from hivewise.lab.world.generate import generate
+from hivewise.lab.world.generate.demand import Census
+from hivewise.lab.world.generate.roads import Roads
+from hivewise.lab.world.parts import CENSUS_FILE, load_part, write_parts
 
 CITY = {"fog": 4, "segments": 400}
 

@@ -7,9 +7,9 @@ import sys
 import pytest
 
 from hivewise.lab.check import check_run
-from hivewise.lab.generate import generate
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import generate
 
 SIMULATE = """
 import sys

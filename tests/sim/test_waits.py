@@ -4,9 +4,9 @@ from random import Random
 from statistics import mean
 
 from hivewise.lab.check import check_run
-from hivewise.lab.generate import generate
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.waits import Waits
+from hivewise.lab.world.generate import generate
 
 
 def test_a_node_waits_longer_while_it_is_busy_enough_to_nap():

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from bench.model.worlds import busiest, hardness, offers_at, turnover
-from hivewise.lab.generate import SCENARIOS, generate, make_city
-from hivewise.lab.generate.habits import FOG_SIGHT_M
-from hivewise.lab.generate.roads import Roads
-from hivewise.lab.generate.scenarios import FOG_QUERIES_PER_QUESTION
 from hivewise.lab.world import read_world, write_world
+from hivewise.lab.world.generate import SCENARIOS, generate, make_city
+from hivewise.lab.world.generate.habits import FOG_SIGHT_M
+from hivewise.lab.world.generate.roads import Roads
+from hivewise.lab.world.generate.scenarios import FOG_QUERIES_PER_QUESTION
 from hivewise.model.context import DAYS, WEATHERS, context_of, slot_of
 
 

@@ -3,8 +3,7 @@ from datetime import date
 import numpy as np
 import pytest
 
-from hivewise.lab import columns
-from hivewise.lab.world import Device, Event, read_world, write_world
+from hivewise.lab.world import Device, Event, columns, read_world, write_world
 from hivewise.model.context import slot_of
 
 BIG = 2**63 - 1

@@ -26,7 +26,7 @@ from bench.rivals.central.connection import Connect
 from bench.rivals.central.device import Device
 from bench.rivals.central.directory import Directory
 from hivewise.lab.citylinks import LOST, delay_s
-from hivewise.lab.cluster.ports import LOOPBACK, reserve_ports
+from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.node.runtime import loop

@@ -11,7 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from hivewise.cli.lab import errors_reported, progress, run_until_signalled
-from hivewise.lab.cluster.options import Options
+from hivewise.lab.run.options import Options
 
 QUESTION: Final = (8812, "08:10", "rain")
 
@@ -23,7 +23,7 @@ def demo(
     ] = None,
 ) -> None:
     """Start a small city, ask it a question, and serve its console. Nothing is left behind."""
-    from hivewise.lab.cluster.processes import raise_open_file_limit
+    from hivewise.lab.run.cluster.processes import raise_open_file_limit
 
     with errors_reported(), TemporaryDirectory(prefix="hivewise-demo-") as folder:
         raise_open_file_limit()
@@ -40,9 +40,9 @@ async def _show(folder: Path, devices: int, seconds: float | None) -> None:
     from hivewise.cli.show import describe_reply
     from hivewise.client import Client
     from hivewise.lab import console
-    from hivewise.lab.cluster.cluster import Cluster
-    from hivewise.lab.generate import generate
+    from hivewise.lab.run.cluster.cluster import Cluster
     from hivewise.lab.world import write_world
+    from hivewise.lab.world.generate import generate
 
     progress(f"inventing a city of {devices} devices")
     write_world(generate("rush-hour", devices), folder / "world")

@@ -14,7 +14,7 @@ from typing import Annotated, Final, Literal
 
 import typer
 
-from hivewise.lab.cluster.options import ClusterError, Options
+from hivewise.lab.run.options import ClusterError, Options
 
 app = typer.Typer(help="Make worlds, play them on processes or in virtual time, judge the runs.")
 
@@ -106,9 +106,9 @@ def generate(
     processes: Annotated[int, typer.Option(min=1, help="To count the parts' history with.")] = 1,
 ) -> None:
     """Invent a city. What is left out comes from the scenario."""
-    from hivewise.lab import generate as generator
-    from hivewise.lab.packed.parts import write_parts
+    from hivewise.lab.world import generate as generator
     from hivewise.lab.world import write_world
+    from hivewise.lab.world.parts import write_parts
 
     with errors_reported():
         if (world / "run.json").exists():
@@ -142,7 +142,7 @@ def up(
     """Start a process for each device, with its history, and keep them up until SIGTERM."""
     from hivewise.cli.local import announce
     from hivewise.lab import console
-    from hivewise.lab.cluster.cluster import Cluster
+    from hivewise.lab.run.cluster.cluster import Cluster
 
     options = Options(links, lease_ms, hold_back=hold_back, progress=progress)
 
@@ -170,8 +170,8 @@ def replay(
     processes: Processes = None,
 ) -> None:
     """Start the devices, play the world in real time, and stop."""
-    from hivewise.lab.cluster.cluster import Cluster
-    from hivewise.lab.cluster.replay import play
+    from hivewise.lab.run.cluster.cluster import Cluster
+    from hivewise.lab.run.cluster.replay import play
 
     options = Options(links, lease_ms, hold_back=hold_back, progress=progress)
 
@@ -182,7 +182,7 @@ def replay(
     if processes is None:
         _run_to_the_end(play_through())
     else:
-        from hivewise.lab.packed import machine
+        from hivewise.lab.run.packed import machine
 
         with _stoppable():
             machine.replay(world, out, processes, options)
@@ -224,7 +224,7 @@ def check(
 ) -> None:
     """Print the verdicts and measures. Exit with status 1 if a promise broke."""
     from hivewise.lab.check import broken, check_run, render
-    from hivewise.lab.packed import verdict
+    from hivewise.lab.run.packed import verdict
 
     with errors_reported():
         sliced = verdict.has_scores(run)
@@ -245,8 +245,8 @@ def plan(
     processes: Processes = None,
 ) -> None:
     """Share a world's devices among several machines."""
-    from hivewise.lab.cluster.plan import write_plan
-    from hivewise.lab.packed import plan as packed
+    from hivewise.lab.run.cluster.plan import write_plan
+    from hivewise.lab.run.packed import plan as packed
 
     with errors_reported():
         listed = hosts.replace(",", " ").split()
@@ -285,9 +285,9 @@ def part(
 
     A plan with --processes needs no --start and no --disks.
     """
-    from hivewise.lab.cluster.part import Part
-    from hivewise.lab.packed.machine import play_part
-    from hivewise.lab.packed.plan import is_packed
+    from hivewise.lab.run.cluster.part import Part
+    from hivewise.lab.run.packed.machine import play_part
+    from hivewise.lab.run.packed.plan import is_packed
 
     if is_packed(plan_dir):
         with _stoppable():
@@ -321,9 +321,9 @@ def merge(
     ] = None,
 ) -> None:
     """Join the machines' records into one run, for `lab check`."""
-    from hivewise.lab.cluster.gather import gather
-    from hivewise.lab.packed import machine
-    from hivewise.lab.packed.plan import is_packed
+    from hivewise.lab.run.cluster.gather import gather
+    from hivewise.lab.run.packed import machine
+    from hivewise.lab.run.packed.plan import is_packed
 
     with errors_reported():
         if not is_packed(plan_dir):

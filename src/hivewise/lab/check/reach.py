@@ -8,9 +8,9 @@ from math import inf
 import numpy as np
 from scipy.sparse.csgraph import connected_components
 
-from hivewise.lab.blocks import Block, blocks_after
 from hivewise.lab.check.lookup import Bools, Spans
 from hivewise.lab.world import BLOCKS, Event, Floats, Ints
+from hivewise.lab.world.blocks import Block, blocks_after
 
 
 class _State:

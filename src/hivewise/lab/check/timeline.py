@@ -7,10 +7,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from hivewise.lab.blocks import ARROW
 from hivewise.lab.check.lookup import Bools, History, Spans, take
 from hivewise.lab.check.reach import Reach
 from hivewise.lab.world import Event, Floats, Ints
+from hivewise.lab.world.blocks import ARROW
 
 STABLE_AFTER_S: Final = 15.0
 _LEAVING_S: Final = 10.0

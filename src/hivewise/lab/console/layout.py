@@ -6,8 +6,8 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.linalg import lsqr
 
-from hivewise.lab.generate.roads import Roads
 from hivewise.lab.world import Floats, World
+from hivewise.lab.world.generate.roads import Roads
 
 
 class Layout:

@@ -13,13 +13,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from hivewise.lab.blocks import Block, blocks_after
 from hivewise.lab.disk import Disk
 from hivewise.lab.names import Names
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard
 from hivewise.lab.world import BLOCKS, Action, Ints, World
+from hivewise.lab.world.blocks import Block, blocks_after
 from hivewise.links.wire import Address
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample

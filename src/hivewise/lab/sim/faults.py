@@ -10,10 +10,10 @@ from functools import partial
 from random import Random
 from typing import Final
 
-from hivewise.lab.blocks import ARROW
 from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.world import Action, Device, Event
+from hivewise.lab.world.blocks import ARROW
 from hivewise.routing.params import KEEP_ALIVE_S, TRUST_S
 
 WEIGHTS: Final = {

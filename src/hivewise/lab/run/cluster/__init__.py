@@ -1,0 +1,4 @@
+"""A world played on real processes. Start at `cluster.Cluster`.
+
+Node processes import this package, so it imports nothing itself.
+"""

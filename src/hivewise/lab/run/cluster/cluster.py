@@ -1,0 +1,337 @@
+"""A world's devices as real processes, and the events that happen to them."""
+
+import asyncio
+import signal
+import time
+from collections.abc import Collection, Coroutine, Iterable, Sequence
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any, Final, Self
+
+from hivewise.api.device import Status
+from hivewise.client import Client
+from hivewise.lab.merge import merge
+from hivewise.lab.names import Names
+from hivewise.lab.records import NodeRow, RunInfo, RunLog, record_alias_key
+from hivewise.lab.run.cluster import device, load
+from hivewise.lab.run.cluster.board import Board, Cuts
+from hivewise.lab.run.cluster.fleet import Fleet
+from hivewise.lab.run.cluster.processes import fork_server, processors, raise_open_file_limit
+from hivewise.lab.run.cluster.site import Node, Site
+from hivewise.lab.run.options import Options, refuse_if_used
+from hivewise.lab.run.ports import LOOPBACK, reserve_ports
+from hivewise.lab.world import BLOCKS, CUTS, Action, World, read_world
+from hivewise.lab.world.blocks import Block, blocks_after
+from hivewise.node.store.database import stored_ids
+from hivewise.pki.authority import Authority
+
+HUBS_FIRST_S: Final = 3.0
+"""The longest that phones are kept waiting for the hubs to be ready."""
+INIT_S: Final = 1.5
+"""For word that the network is new to reach every node."""
+SNAPSHOT_S: Final = 0.5
+"""Time enough for a thousand nodes to write a snapshot each."""
+
+
+class Cluster:
+    """Entering starts the devices and lets them settle. Leaving stops them and merges the records.
+
+    Times are on the world's clock, which `begin` sets.
+    """
+
+    def __init__(self, world_dir: Path, out: Path, options: Options | None = None) -> None:
+        self.world_dir, self.out = world_dir.absolute(), out.absolute()
+        self.options = options or Options()
+        self.extra: dict[str, Any] = {}
+        """Kept in run.json."""
+        self.end_s: float | None = 0.0
+        """Up to when the world's questions were asked."""
+        self._aliases = Names()
+        self._blocks: list[Block] = []
+        self._stack = AsyncExitStack()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._launching: dict[str, asyncio.Task[None]] = {}
+        self._started = time.time()
+
+    async def __aenter__(self) -> Self:
+        raise_open_file_limit()
+        refuse_if_used(self.out)
+        self.options.progress(f"reading {self.world_dir}")
+        self.world: World = read_world(self.world_dir)
+        try:
+            await self._open()
+            await self._bring_up()
+        except BaseException:
+            await self._stop()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        try:
+            self.signal_all(device.SNAPSHOT)
+            await asyncio.sleep(SNAPSHOT_S)
+            self._write_info()
+        finally:
+            await self._stop()
+        self._log.disks((n.name, id_) for n in self.nodes.values() for id_ in stored_ids(n.data))
+        self._conclude()
+
+    @property
+    def nodes(self) -> dict[str, Node]:
+        return self.site.nodes
+
+    @property
+    def running(self) -> set[str]:
+        return self.fleet.live - self.fleet.paused
+
+    def a_rider(self) -> Node:
+        """A running device to ask from: the last phone, if there is one."""
+        running = [node for node in self.nodes.values() if node.name in self.fleet.live]
+        return max(running, key=lambda node: (node.kind == "phone", node.number))
+
+    def resolve(self, shown: str, segment: int) -> str:
+        """The device behind a name in a reply about the segment."""
+        return self._aliases.resolve(shown, self.world.city.zone_of[segment])
+
+    def begin(self) -> None:
+        """Makes the world's time 0 a moment from now. Only the first call counts."""
+        if not self.board.zero:
+            self._begin_at(time.time() + SNAPSHOT_S)
+
+    def now_s(self) -> float:
+        self.begin()
+        return time.time() - self.board.zero
+
+    async def until(self, at_s: float) -> None:
+        while (left_s := at_s - self.now_s()) > 0:
+            await asyncio.sleep(left_s)
+
+    async def status(self, name: str) -> Status:
+        return await self.fleet.status(self.nodes[name])
+
+    def impair(self, name: str, *, delay_s: float = 0.0, loss: float = 0.0) -> None:
+        """Adds delay and loss to all of a device's packets, each way. The defaults undo it."""
+        self.board.impair(self.nodes[name].number, delay_s, loss)
+
+    def signal_all(self, signum: signal.Signals) -> None:
+        for name in self.running:
+            self.fleet.children[name].send(signum)
+
+    async def apply(self, action: Action, names: Iterable[str]) -> None:
+        """Makes an event happen now, and records it for the devices to which it made a change."""
+        names = list(names if action in BLOCKS else dict.fromkeys(names))
+        if action in CUTS:
+            self.change_cuts(action, names)
+            self.record(action, names)
+            return
+        while launching := {self._launching[name] for name in names if name in self._launching}:
+            await asyncio.wait(launching)
+        fleet, here = self.fleet, [name for name in names if name in self.nodes]
+        if action in ("start", "wipe"):
+            await self._restart(
+                action, [n for n in here if action == "wipe" or n not in fleet.live]
+            )
+            return
+        act, able = {
+            "kill": (fleet.kill, fleet.live),
+            "absent": (fleet.kill, fleet.live),
+            "leave": (fleet.leave, fleet.live),
+            "pause": (fleet.pause, self.running),
+            "resume": (fleet.resume, fleet.paused),
+        }[action]
+        changed = [name for name in here if name in able]
+        self.record(action, changed)
+        for name in changed:
+            act(name)
+
+    def change_cuts(self, action: Action, names: Sequence[str]) -> None:
+        def rows(group: Iterable[str]) -> list[int]:
+            return [self.world.index_of[name] for name in group]
+
+        if action in BLOCKS:
+            self._blocks = blocks_after(self._blocks, action, names)
+            blocks = [(rows(senders), rows(to)) for senders, to in self._blocks]
+            self.board.set_blocks(blocks)
+        else:
+            (self._cuts.partition if action == "partition" else self._cuts.heal)(rows(names))
+
+    def record(self, action: str, names: Collection[str]) -> None:
+        if names:
+            self._log.event(self.now_s(), action, names)
+
+    def record_memory(self, name: str, pss_bytes: int) -> None:
+        self._log.memory(self.now_s(), name, pss_bytes)
+
+    # Starting and stopping. A part of a run over several machines overrides the first three.
+
+    def _make_site(self) -> Site:
+        ports = self._stack.enter_context(reserve_ports(len(self.world.devices)))
+        addresses = [(LOOPBACK, port) for port in ports]
+        map, disks = self.world_dir / "segments.csv", self.out / "devices"
+        site = Site(self.world, map, addresses, range(len(ports)), disks)
+        Authority.create(site.authority)
+        return site
+
+    async def _bring_up(self) -> None:
+        await self._provision()
+        until = time.time() + self.options.settle_s
+        await self._settle(await self._found(until), until)
+
+    def _conclude(self) -> None:
+        self.options.progress("merging the records")
+        merge(self.out, self.board.zero, world=self.world)
+
+    async def _open(self) -> None:
+        options, enter = self.options, self._stack.enter_async_context
+        self.site = site = self._make_site()
+        self._log = RunLog(self.out)
+        self._stack.callback(self._log.close)
+        self.board = Board(self.out / "board", len(self.world.devices))
+        self._stack.callback(self._remove_board)
+        self._cuts = Cuts(self.board)
+        stage = device.Stage(
+            self.out,
+            site.map,
+            site.stations(),
+            self.board,
+            options.links,
+            options.router,
+            options.probe,
+            options.hold_back,
+        )
+        self.helpers = await enter(fork_server(load.preload))
+        """Forks the lab's own workers, which may use numpy."""
+        cpus = processors() if options.node_cpus is None else len(options.node_cpus)
+        servers = range(device.sessions(len(self.nodes), cpus))
+        forkers = [await enter(fork_server(partial(device.preload, stage))) for _ in servers]
+        self.fleet = Fleet(forkers, self.board, options.progress)
+        self._stack.callback(self.fleet.live.clear)
+        for node in self.nodes.values():
+            site.configure(node, options.lease_ms)
+
+    def _remove_board(self) -> None:
+        for path in self.out.glob("board*"):
+            path.unlink()
+
+    async def _provision(self) -> None:
+        self.options.progress(f"enrolling {len(self.nodes)} devices and loading their history")
+        await self.site.provision(self.helpers)
+        for node in self.nodes.values():
+            self._note_alias_key(node)
+
+    def _note_alias_key(self, node: Node) -> None:
+        self._aliases.add(node.name, key := node.alias_key)
+        record_alias_key(self.out, node.name, key)
+
+    async def _found(self, until: float) -> list[Node]:
+        """Starts the founder, then the other seeds and the fog boxes, then the phones."""
+        site, lease_ms = self.site, self.options.lease_ms
+        present = [node for node in self.nodes.values() if node.name not in site.absent]
+        if absent := sorted(site.absent.intersection(self.nodes)):
+            self._log.event(0.0, "absent", absent)
+        self.options.progress(f"starting {len(present)} nodes")
+        founder = [node for node in present if node.number == site.seeds[0]]
+        others = [node for node in present if node.number != site.seeds[0]]
+        hubs = [node for node in others if node.number in site.seeds or node.kind == "fog"]
+        for node in founder:
+            site.configure(node, lease_ms, founding=True)
+        self._started = time.time()
+        await asyncio.gather(*map(self.fleet.start, founder))
+        await self.fleet.wait_for(founder, "up", until)
+        for node in founder:
+            site.configure(node, lease_ms)  # the network will not be new when it starts again
+        await asyncio.gather(*map(self.fleet.start, hubs))
+        await self.fleet.wait_for(hubs, "ready", time.time() + HUBS_FIRST_S)
+        await asyncio.gather(*(self.fleet.start(node) for node in others if node not in hubs))
+        self._write_nodes()
+        return present
+
+    async def _settle(self, nodes: list[Node], until: float) -> None:
+        """Waits twice, since a node that settled early may have been disturbed by later ones.
+
+        Then the founder is told that the network is new.
+        """
+        self.options.progress("waiting for the nodes to settle")
+        await self.fleet.wait_for(nodes, "settled", until)
+        unsettled = [node.name for node in await self.fleet.wait_for(nodes, "settled", until)]
+        self.extra |= {
+            "settled_in_s": round(time.time() - self._started, 1),
+            "unsettled": unsettled,
+        }
+        if unsettled:
+            some = " ".join(unsettled[:5])
+            self.options.progress(f"going on with {len(unsettled)} not settled, such as {some}")
+        for founder in (node for node in nodes if node.number == self.site.seeds[0]):
+            async with Client(founder.api, founder.token) as client:
+                await client.init()
+            await asyncio.sleep(INIT_S)
+
+    def _begin_at(self, zero: float) -> None:
+        self.board.zero = zero
+        self.signal_all(device.SNAPSHOT)
+        if self.options.node_cpus is not None:
+            self.fleet.confine(self.options.node_cpus)
+        self._write_info()
+
+    async def _stop(self) -> None:
+        """Nodes are killed, not asked to leave: only what is durable should count as stored."""
+        for task in self._tasks:
+            task.cancel()
+        await self._stack.aclose()
+
+    async def _restart(self, action: Action, names: list[str]) -> None:
+        self.record(action, names)
+        for name in self.fleet.live.intersection(names):
+            self.fleet.kill(name)
+        for name in names:
+            self._launching[name] = self._spawn(self._launch(self.nodes[name], action == "wipe"))
+        await asyncio.gather(*(self._launching[name] for name in names))
+        self._write_nodes()
+
+    async def _launch(self, node: Node, wipe: bool) -> None:
+        try:
+            await self.fleet.gone(node.name)
+            if wipe:
+                await asyncio.to_thread(self.site.wipe, node)
+                self._note_alias_key(node)
+            await self.fleet.start(node)
+        finally:
+            del self._launching[node.name]
+        self._spawn(self._record_ready(node))
+
+    async def _record_ready(self, node: Node) -> None:
+        child, started = self.fleet.children[node.name], time.time()
+        while node.name in self.fleet.live and self.fleet.children[node.name] is child:
+            if not await self.fleet.lacking([node], "ready") and node.name in self.running:
+                self.record("ready", [node.name])
+                return
+            # Each look wakes the node, so a crowd that starts together is looked at less often.
+            wait_s = 0.05 if time.time() < started + 5 else 0.25
+            await asyncio.sleep(wait_s + len(self._tasks) / 500)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def _write_nodes(self) -> None:
+        pids = {name: child.pid for name, child in self.fleet.children.items()}
+        self._log.nodes(
+            NodeRow(n.name, n.kind, pids.get(n.name), n.peer, n.api, n.token, str(n.config))
+            for n in self.nodes.values()
+        )
+
+    def _write_info(self) -> None:
+        self.begin()
+        zero = self.board.zero
+        info = RunInfo(
+            world=str(self.world_dir),
+            links=self.options.links,
+            lease_ms=self.options.lease_ms,
+            hold_back=self.options.hold_back,
+            start_s=self._started - zero,
+            end_s=self.end_s,
+            extra=self.extra | {"zero_unix_s": zero, "crashes": self.fleet.crashes},
+        )
+        self._log.info(info)

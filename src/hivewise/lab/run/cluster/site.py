@@ -1,0 +1,191 @@
+"""Where a world's devices live, and how each gets its credentials, config and history."""
+
+import asyncio
+import shutil
+from collections.abc import Collection, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from datetime import date
+from functools import cached_property, partial
+from pathlib import Path
+from typing import Final
+from urllib.parse import quote
+
+from hivewise.files.maps import read_map
+from hivewise.lab.run.cluster.processes import Forker, processors
+from hivewise.lab.run.cluster.shim import Station
+from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.ports import LOOPBACK
+from hivewise.lab.world import Device, Observations, World
+from hivewise.links.wire import Address
+from hivewise.model.citymap import CityMap
+from hivewise.model.observation import Observation
+from hivewise.node.config import Config, join_address, write_config
+from hivewise.node.folder import Folder
+from hivewise.node.store.store import Store, StoreError
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
+from hivewise.routing.interface import Kind
+
+SEEDS: Final = 4
+
+
+@dataclass(frozen=True)
+class Node:
+    """A device of this machine. Its API has the same port number as its UDP socket."""
+
+    number: int
+    """Its row in devices.csv."""
+    device: Device
+    address: Address
+    folder: Path
+
+    @property
+    def name(self) -> str:
+        return self.device.name
+
+    @property
+    def kind(self) -> Kind:
+        return self.device.kind
+
+    @property
+    def peer(self) -> str:
+        return join_address(*self.address)
+
+    @property
+    def api(self) -> str:
+        return f"http://{LOOPBACK}:{self.address[1]}"
+
+    @cached_property
+    def token(self) -> str:
+        return Folder(self.data).token()
+
+    @property
+    def alias_key(self) -> bytes:
+        return read_identities((self.credentials / CERTIFICATE_FILE).read_bytes())[0].alias_key
+
+    @property
+    def config(self) -> Path:
+        return self.folder / "config.toml"
+
+    @property
+    def credentials(self) -> Path:
+        return self.folder / "credentials"
+
+    @property
+    def data(self) -> Path:
+        return self.folder / "data"
+
+    @property
+    def log(self) -> Path:
+        return self.folder / "log"
+
+
+class Site:
+    """`addresses` has one for each of the world's devices. `here` are the rows of this machine."""
+
+    def __init__(
+        self,
+        world: World,
+        map: Path,
+        addresses: Sequence[Address],
+        here: Sequence[int],
+        disks: Path,
+    ) -> None:
+        self._world, self._addresses = world, addresses
+        self.map, self.disks, self.authority = map, disks, disks / "authority"
+        self.nodes: dict[str, Node] = {}
+        for number in here:
+            device = world.devices[number]
+            folder = disks / f"{number}-{quote(device.name, safe='')}"
+            self.nodes[device.name] = Node(number, device, addresses[number], folder)
+        self.absent = {name for e in world.events if e.action == "absent" for name in e.devices}
+        self.seeds = _choose_seeds(world.devices, self.absent)
+        """Rows of the devices that all others join through. The first founds the network."""
+
+    def stations(self) -> dict[Address, Station]:
+        devices = self._world.devices
+        by_rank = sorted(range(len(devices)), key=lambda number: _strength(devices[number]))
+        return {
+            self._addresses[number]: Station(
+                number, devices[number].kind, devices[number].dialable, rank
+            )
+            for rank, number in enumerate(by_rank)
+        }
+
+    def configure(self, node: Node, lease_ms: int, *, founding: bool = False) -> None:
+        device = node.device
+        seeds = [] if founding else [seed for seed in self.seeds if seed != node.number]
+        config = Config(
+            map=self.map,
+            time_zone="UTC",
+            seeds=tuple(join_address(*self._addresses[seed]) for seed in seeds),
+            credentials=node.credentials,
+            data=node.data,
+            kind=device.kind,
+            bind=node.peer,
+            advertise=node.peer if device.dialable else None,
+            api=node.api.removeprefix("http://"),
+            capacity=device.capacity,
+            relay=device.kind == "phone" and device.dialable,
+            lease_ms=lease_ms,
+            today=self._world.today,
+        )
+        node.folder.mkdir(parents=True, exist_ok=True)
+        write_config(config, node.config)
+
+    async def provision(self, forker: Forker) -> None:
+        """Enrols every device and puts its history on its disk, on all processors."""
+        world = self._world
+        history = world.observations[world.observations.is_history]
+        rows = history.by_device(len(world.devices))
+        nodes = sorted(self.nodes.values(), key=lambda node: -len(rows[node.number]))
+        workers = min(processors(), len(nodes))
+        shares = [[(n, history[rows[n.number]]) for n in nodes[w::workers]] for w in range(workers)]
+        jobs = [partial(_provision, self.authority, self.map, world.today, s) for s in shares]
+        children = await asyncio.gather(*map(forker.spawn, jobs))
+        if any(await asyncio.gather(*(child.wait() for child in children))):
+            raise ClusterError("the devices' disks could not be prepared; the cause is above")
+
+    def wipe(self, node: Node) -> None:
+        """The token stays, so that nodes.csv and the device's apps go on working."""
+        for path in node.data.iterdir():
+            if path.name != "token":
+                path.unlink()
+        shutil.rmtree(node.credentials)
+        authority = Authority(self.authority)
+        authority.revoke(node.name)
+        authority.provision(node.name, node.credentials, role=node.device.role)
+
+
+def _strength(device: Device) -> tuple[bool, int]:
+    return device.kind == "fog", device.capacity
+
+
+def _choose_seeds(devices: Sequence[Device], absent: Collection[str]) -> list[int]:
+    fit = [n for n, device in enumerate(devices) if device.dialable and device.name not in absent]
+    if not fit:
+        raise ClusterError(
+            "no device that is present at the start can be dialled, so none can join"
+        )
+    return sorted(fit, key=lambda number: devices[number].kind != "fog")[:SEEDS]
+
+
+def _provision(
+    authority_folder: Path, map: Path, today: date, share: list[tuple[Node, Observations]]
+) -> None:
+    authority = Authority(authority_folder)
+    for node, history in share:
+        authority.provision(node.name, node.credentials, role=node.device.role)
+        Folder(node.data).token()
+        write_history(node.data, read_map(map), today, history.records())
+
+
+def write_history(
+    folder: Path, city: CityMap, today: date, observations: Sequence[Observation]
+) -> None:
+    """Puts observations on the disk of a device that is not running, in one step."""
+    with closing(Store(folder, city, today)) as store:
+        (receipt,), _ = store.add([observations])
+    if receipt.conflict:
+        raise StoreError(f"id {receipt.conflict} names two different observations")

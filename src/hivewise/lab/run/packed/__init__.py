@@ -1,0 +1,10 @@
+"""Many devices to a process, on the real clock and real UDP. docs/scale.md says what is left out.
+
+plan       who runs which device, and at which socket
+switch     a process's socket and event loop, with city links beneath its devices
+devices    their routers, models and events
+apps       their riders' questions and observations
+worker     one process from start to end, which `director` keeps in step with the others
+journal    what a process records, which `gather` turns into a run
+slices     judging a world in parts, a slice of the map at a time
+"""

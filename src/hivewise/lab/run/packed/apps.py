@@ -1,0 +1,124 @@
+"""The riders' apps in one process. Like the real client, an app owns a question's last timer."""
+
+from collections import Counter, deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import groupby
+from typing import Final
+
+import numpy as np
+
+from hivewise.api.asker import RETURN_S
+from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT, inside
+from hivewise.lab.disk import fresh_legs
+from hivewise.lab.records import ReplyLog
+from hivewise.lab.run.packed.devices import Devices, Packed
+from hivewise.lab.run.packed.slices import query_ids, question_numbers
+from hivewise.lab.run.packed.switch import Switch, clock
+from hivewise.lab.world import Ints
+from hivewise.lab.world.parts import Part
+from hivewise.model.context import Context, context_of
+from hivewise.routing.interface import Outcome, Router
+
+_GIVE_UP_S: Final = inside(DEADLINE_MS)
+_CHUNK: Final = 500
+"""Rows that are made ready at once. More would hold up the process."""
+
+
+@dataclass(slots=True)
+class _Question:
+    number: int
+    id: int
+    due_s: float
+    asker: Packed
+    context: Context
+    ended: bool = False
+    """Whether the app has its reply, from the node or from its own timer."""
+    node_replied: bool = False
+
+
+class Apps:
+    """A question's clock starts when it was due."""
+
+    def __init__(
+        self, part: Part, devices: Devices, switch: Switch, replies: ReplyLog, hold_back: bool
+    ) -> None:
+        self._hold_back = hold_back
+        self.tally: Counter[str] = Counter()
+        """Replies so far, by reason."""
+        self.worst_lag_s = 0.0
+        self._part, self._devices, self._switch, self._replies = part, devices, switch, replies
+        questions, observations = part.world.questions, part.world.observations
+        here = np.fromiter(devices.by_row, np.int64)
+        rows = np.flatnonzero(np.isin(questions.device, here))
+        rows = rows[np.argsort(questions.at_s[rows], kind="stable")]
+        numbers = question_numbers(part, rows)
+        ids = query_ids(part, numbers, questions.segment[rows])
+        slots = part.world.question_slots()[rows].astype(np.int64)
+        self._to_ask = self._questions(rows, numbers, ids, slots)
+        self._next = next(self._to_ask, None)
+        self._waiting: deque[_Question] = deque()
+        live = np.flatnonzero(~observations.is_history & np.isin(observations.device, here))
+        self._live = live[np.lexsort((observations.device[live], observations.at_s[live]))]
+
+    def begin(self) -> None:
+        self._switch.urgent = self._tend
+        self._feed(0)
+
+    def _tend(self, now: float) -> None:
+        zero, waiting = self._devices.zero, self._waiting
+        while waiting and (waiting[0].ended or zero + waiting[0].due_s + _GIVE_UP_S <= now):
+            if not (question := waiting.popleft()).ended:
+                self.worst_lag_s = max(self.worst_lag_s, now - zero - question.due_s - _GIVE_UP_S)
+                self._end(question, Outcome([question.asker.listed.name], reason="unavailable"))
+        while (due := self._next) is not None and zero + due.due_s <= now:
+            self.worst_lag_s = max(self.worst_lag_s, now - zero - due.due_s)
+            self._next = next(self._to_ask, None)
+            waiting.append(due)
+            if due.asker.router is None or due.asker.leaving:
+                self._end(due, Outcome([due.asker.listed.name], reason="unavailable"))
+            else:
+                self._switch.call(due.asker, partial(self._hand_over, due))
+
+    def _hand_over(self, question: _Question, router: Router) -> None:
+        left_s = self._devices.zero + question.due_s + _GIVE_UP_S - RETURN_S - clock()
+        if left_s > 0:
+            done = partial(self._done, question)
+            router.ask(question.id, question.context, left_s, HOP_LIMIT, done)
+
+    def _done(self, question: _Question, outcome: Outcome) -> None:
+        if question.node_replied or not question.ended:  # the checker must see a second reply
+            self._end(question, outcome)
+        question.node_replied = True
+
+    def _end(self, question: _Question, outcome: Outcome) -> None:
+        question.ended = True
+        self.tally[outcome.reason or "vouched"] += 1
+        self._replies.outcome(question.number, clock() - self._devices.zero, question.id, outcome)
+
+    def _questions(self, rows: Ints, numbers: Ints, ids: Ints, slots: Ints) -> Iterator[_Question]:
+        for first in range(0, len(rows), _CHUNK):
+            some = slice(first, first + _CHUNK)
+            due = self._part.world.questions[rows[some]]
+            columns = numbers[some], ids[some], due.at_s, due.device, due.segment, slots[some]
+            for number, id_, at_s, row, *where in zip(*(c.tolist() for c in columns), strict=True):
+                yield _Question(number, id_, at_s, self._devices.by_row[row], context_of(*where))
+
+    def _feed(self, first: int) -> None:
+        """Schedules some observations. What is due together on one device goes in one call."""
+        table, devices, live = self._part.world.observations, self._devices, self._live
+        if first == len(live):
+            return
+        end = min(first + _CHUNK, len(live))
+        while end < len(live) and table.at_s[live[end]] == table.at_s[live[end - 1]]:
+            end += 1
+        due = table[rows := live[first:end]]
+        fresh = fresh_legs(self._part.world, rows) if self._hold_back else {}
+        calls = zip(due.at_s.tolist(), due.device.tolist(), strict=True)
+        listed = zip(calls, rows.tolist(), due.samples(), strict=True)
+        for (at_s, device), group in groupby(listed, lambda each: each[0]):
+            samples = {row: sample for _, row, sample in group}
+            observe = partial(devices.observe, devices.by_row[device], samples, fresh)
+            self._switch.at(devices.zero + at_s, observe)
+        self._switch.at(devices.zero + due.at_s[-1].item(), partial(self._feed, end))

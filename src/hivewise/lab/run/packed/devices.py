@@ -1,0 +1,270 @@
+"""One process's devices: each has its own credentials, sessions, model and router."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from math import inf
+from pathlib import Path
+from random import Random
+from typing import Final
+
+import numpy as np
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from hivewise.lab.disk import Disk
+from hivewise.lab.recorder import Recorder
+from hivewise.lab.run.packed.journal import Counting, Enrolled, Happened, Journal
+from hivewise.lab.run.packed.plan import Plan
+from hivewise.lab.run.packed.switch import Station, Switch, address_of, clock
+from hivewise.lab.world import BLOCKS, CUTS, Action, Device, Ints
+from hivewise.lab.world.blocks import Block, blocks_after
+from hivewise.lab.world.parts import Part
+from hivewise.links.agenda import Agenda, Timer, cancel
+from hivewise.links.secure import SecureWire
+from hivewise.links.tickets import Tickets
+from hivewise.model.holdback import Leg
+from hivewise.model.observation import Sample
+from hivewise.model.publishing import Model
+from hivewise.node.runtime.peering import ANSWERING, GOODBYE_S
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import Credentials, Identity
+from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
+
+SEEDS: Final = 4
+"""In each device's config."""
+PHONES_A_SEED: Final = 4000
+"""A whole city joins within minutes here, and a seed shares its processor with other devices."""
+_READY_POLL_S: Final = 0.05
+
+
+class Packed(Station):
+    """Its disk, credentials, tickets and memory are held in memory, and outlast a restart."""
+
+    credentials: Credentials
+    disk: Disk
+    recorder: Recorder
+    tickets: Tickets | None
+
+    def __init__(self, number: int, place: int, listed: Device) -> None:
+        super().__init__(number, listed.kind, listed.dialable)
+        self.place, self.listed = place, listed
+        self.memory = b""
+        self.newcomer = self.leaving = False
+        self.starts = 0
+        self.release: Timer | None = None
+
+    def remember(self, memory: bytes) -> None:
+        self.memory = memory
+
+
+class Devices:
+    def __init__(
+        self,
+        part: Part,
+        plan: Plan,
+        authority: Path,
+        switch: Switch,
+        journal: Journal,
+        router: RouterFactory,
+    ) -> None:
+        self.by_row: dict[int, Packed] = {}
+        """By their place among the part's devices."""
+        self.zero = inf
+        """The world's time 0, on the switch's clock."""
+        self.unix_s = partial(_plus, time.time() - clock())
+        seeds = max(SEEDS, int((~part.is_fog).sum()) // PHONES_A_SEED)
+        self.seeds: list[int] = part.may_seed[:seeds].tolist()
+        """The first founds the network."""
+        self._part, self._plan, self._switch, self._journal = part, plan, switch, journal
+        self._make_router, self._authority = router, Authority(authority)
+        root = x509.load_pem_x509_certificate(self._authority.certificate)
+        self._trusted = {self._authority.identity.name: root}
+        self._random = Random()
+        self._cuts: Counter[frozenset[int]] = Counter()
+        self._blocks: list[Block] = []
+
+    def prepare(self, rows: Ints, now_and_then: Callable[[], None]) -> None:
+        """Enrols these of the part's devices, and trains their models."""
+        part, observations = self._part, self._part.world.observations
+        live = observations[~observations.is_history & np.isin(observations.device, rows)]
+        to_learn: dict[int, set[int]] = {}
+        for row, sample in zip(live.device.tolist(), live.samples(), strict=True):
+            to_learn.setdefault(row, set()).add(sample[0])
+        for place, (row, history) in enumerate(part.history(rows)):  # in the order of the rows
+            device = Packed(int(part.numbers[row]), place, part.world.devices[row])
+            self._enrol(device, first=True)
+            secret = self._random.randbytes(16)
+            model = Model.from_history(history.samples(), part.today, secret=secret)
+            model.keep_learning(to_learn.get(row, ()))
+            device.disk = Disk(model)
+            self.by_row[row] = self._switch.stations[device.number] = device
+            now_and_then()
+
+    def _enrol(self, device: Packed, *, first: bool) -> None:
+        key, listed = ec.generate_private_key(ec.SECP256R1()), device.listed
+        signed = self._authority.sign(listed.name, key.public_key(), listed.role, first=first)
+        identity = Identity.of(signed)
+        device.credentials = Credentials(key, signed, identity, self._trusted, ())
+        device.newcomer, device.tickets = first, None
+        self._journal.add(Enrolled(listed.name, identity.alias_key))
+
+    def start(self, device: Packed, *, founds: bool = False) -> None:
+        listed, switch = device.listed, self._switch
+        self._kill(device)
+        device.starts += 1
+        settings = Settings(
+            listed.name,
+            listed.kind,
+            listed.capacity,
+            address_of(device.number) if listed.dialable else None,
+            [] if founds else [address_of(seed) for seed in self._seeds_for(device)],
+            relay=listed.role == "relay",
+            lease_s=self._plan.lease_ms / 1000,
+            alias_key=device.credentials.identity.alias_key,
+            newcomer=device.newcomer,
+            founder=founds,
+        )
+        device.newcomer = False
+        recorder = Recorder(listed.name, self.unix_s, *self._journal.tapes(device.place))
+        device.recorder, recorder.has_aliases = recorder, listed.kind != "fog"
+        observer = recorder if self._part.recipe is None else Counting(recorder)
+        recorder.published(device.disk.model)
+        self._journal.flush()
+        agenda = device.agenda = Agenda(clock())
+        send, most = partial(switch.send, device), ANSWERING[listed.kind]
+        wire = SecureWire(
+            device.credentials, agenda, send, max_answering=most, tickets=device.tickets
+        )
+        device.tickets = wire.tickets
+        device.receive, device.on_packet = wire.receive, recorder.packet
+        city, model, memory = self._part.world.city, device.disk.model, device.memory
+        device.router = self._make_router(
+            Host(settings, city, model, agenda, wire, Random(), memory, observer, device.remember)
+        )
+        switch.call(device, lambda _: self._plan_release(device))  # also sets its first timer
+
+    def _seeds_for(self, device: Packed) -> Sequence[int]:
+        """A phone has a few of them, as if from a name that the operator spreads over them all."""
+        if device.kind == "fog" or device.number in self.seeds or len(self.seeds) <= SEEDS:
+            return [seed for seed in self.seeds[:SEEDS] if seed != device.number]
+        return Random(device.number).sample(self.seeds, SEEDS)
+
+    def status(self, device: Packed) -> Status | None:
+        """None unless it is running."""
+        if device.router is None or device.leaving or device.backlog is not None:
+            return None
+        device.agenda.now = clock()
+        return device.router.status()
+
+    def snapshot(self, device: Packed) -> None:
+        if (status := self.status(device)) is not None and device.router is not None:
+            device.recorder.snapshot(status, len(device.router.entries()))
+
+    def observe(
+        self, device: Packed, samples: Mapping[int, Sample], fresh: Mapping[int, Leg]
+    ) -> None:
+        """One call from the app, with its observations by row."""
+        self._use_disk(device, partial(device.disk.store, samples, fresh))
+
+    def _use_disk(self, device: Packed, use: Callable[[float, Recorder, Router], None]) -> None:
+        def run(router: Router) -> None:
+            use(clock(), device.recorder, router)
+            self._journal.flush()  # before any answer can name what was published
+            self._plan_release(device)
+
+        if not device.leaving:
+            self._switch.call(device, run)
+
+    def _plan_release(self, device: Packed) -> None:
+        """On its own timers, which a pause holds up and a crash forgets."""
+        cancel(device.release)
+        if (at := device.disk.next_release(clock())) < inf:
+            release = partial(self._use_disk, device, device.disk.release)
+            device.release = device.agenda.at(at, release)
+
+    def apply(self, action: Action, names: tuple[str, ...], *, record_cuts: bool) -> None:
+        """Every process applies a cut, and one records it."""
+        if action in CUTS:
+            self._change_cuts(action, names)
+            if record_cuts:
+                self._record(action, names)
+            return
+        index_of = self._part.world.index_of
+        for device in filter(None, (self.by_row.get(index_of[name]) for name in names)):
+            self._record(action, (device.listed.name,))
+            match action:
+                case "kill":
+                    self._kill(device)
+                case "leave":
+                    self._leave(device)
+                case "pause":
+                    self._switch.pause(device)
+                case "resume":
+                    self._switch.resume(device)
+                case "wipe":
+                    self._wipe(device)
+            if action in ("start", "wipe") and (device.router is None or device.leaving):
+                self.start(device)
+                self._watch_until_ready(device, device.starts)
+
+    def _record(self, action: str, names: tuple[str, ...]) -> None:
+        self._journal.add(Happened(clock() - self.zero, action, names))
+
+    def _kill(self, device: Packed) -> None:
+        if device.router is not None:
+            self._switch.end_turn()
+            device.stop()
+            device.leaving = False
+
+    def _leave(self, device: Packed) -> None:
+        def leave(router: Router) -> None:
+            device.memory, device.leaving = router.memory(), True
+            router.leave()
+
+        def stop(life: int) -> None:
+            if device.starts == life:
+                self._kill(device)
+
+        self._switch.resume(device)
+        if not device.leaving:
+            self._switch.call(device, leave)
+            self._switch.at(clock() + GOODBYE_S, partial(stop, device.starts))
+
+    def _wipe(self, device: Packed) -> None:
+        self._kill(device)
+        device.disk, device.memory = device.disk.wiped(self._random.randbytes(16)), b""
+        self._enrol(device, first=False)
+
+    def _watch_until_ready(self, device: Packed, life: int) -> None:
+        if device.starts != life or device.router is None or device.leaving:
+            return
+        if (status := self.status(device)) is not None and status.ready:
+            self._record("ready", (device.listed.name,))
+        else:
+            self._switch.at(clock() + _READY_POLL_S, partial(self._watch_until_ready, device, life))
+
+    def _change_cuts(self, action: Action, names: tuple[str, ...]) -> None:
+        def numbers(group: Sequence[str] | frozenset[str]) -> frozenset[int]:
+            return frozenset(self._part.world.index_of[name] for name in group)
+
+        if action in BLOCKS:
+            self._blocks = blocks_after(self._blocks, action, names)
+        elif action == "partition":
+            self._cuts[numbers(names)] += 1
+        else:
+            self._cuts -= Counter([numbers(names)])
+        cuts = list(self._cuts)
+        blocks = [(numbers(senders), numbers(receivers)) for senders, receivers in self._blocks]
+
+        def is_cut(sender: int, receiver: int) -> bool:
+            return any((sender in side) != (receiver in side) for side in cuts) or any(
+                sender in senders and receiver in receivers for senders, receivers in blocks
+            )
+
+        self._switch.is_cut = is_cut if cuts or blocks else None
+
+
+def _plus(ahead_s: float) -> float:
+    return clock() + ahead_s

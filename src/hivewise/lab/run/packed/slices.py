@@ -1,0 +1,172 @@
+"""Cuts the records of a world in parts by zone, so that no machine need hold them all.
+
+A question is judged by the offers for its context and by the visits of its query. So a *slice* of
+the zones, with all that every machine recorded about them, is a run in itself. There are as many
+slices as machines. A query's id carries its slice, since a node records no more of a visit.
+"""
+
+import shutil
+from collections.abc import Sequence
+from contextlib import closing
+from dataclasses import fields
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+import polars as pl
+
+from hivewise.files.maps import read_map
+from hivewise.lab.merge import merge
+from hivewise.lab.names import Names
+from hivewise.lab.records import Outage, RunInfo, RunLog
+from hivewise.lab.resolving import Resolver
+from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.packed.gather import Records, copy_replies, outages
+from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
+from hivewise.lab.run.packed.plan import Plan
+from hivewise.lab.run.packed.verdict import Machine, survey, write_score
+from hivewise.lab.world import Device, Ints, Observations, Questions, World
+from hivewise.lab.world.parts import Part, read_recipe
+from hivewise.model.citymap import CityMap
+
+_NUMBER_BITS: Final = 32
+_SLICE_BITS: Final = 10
+_MACHINE_FILE: Final = "machine.json"
+
+
+def question_numbers(part: Part, rows: Ints) -> Ints:
+    """Unique over all parts. In an ordinary world, the rows themselves."""
+    return rows * (part.recipe.parts if part.recipe else 1) + part.index
+
+
+def query_ids(part: Part, numbers: Ints, segments: Ints) -> Ints:
+    noise = np.random.default_rng().integers(
+        1 << 63 - _SLICE_BITS - _NUMBER_BITS, size=len(numbers)
+    )
+    slice_of = _slice_of(part.world.city, part.recipe.parts if part.recipe else 1)
+    slices = np.array([slice_of[segment] for segment in segments.tolist()], np.int64)
+    return (noise << _SLICE_BITS | slices) << _NUMBER_BITS | numbers
+
+
+def _slice_of(city: CityMap, slices: int) -> dict[int, int]:
+    turn = {zone: rank % slices for rank, zone in enumerate(city.zones)}
+    return {segment: turn[zone] for segment, zone in city.zone_of.items()}
+
+
+def note_part(part: Part, out: Path) -> None:
+    """Keeps what the judges need of a part that exists nowhere else."""
+    if part.recipe is None:
+        return
+    devices, questions = part.world.devices, part.world.questions
+    listed = pl.DataFrame(devices, Device._fields, orient="row").with_columns(number=part.numbers)
+    listed.write_parquet(out / "devices.parquet")
+    columns = {column.name: getattr(questions, column.name) for column in fields(Questions)}
+    columns["device"] = part.numbers[questions.device].astype(np.int32)
+    columns["question"] = question_numbers(part, np.arange(len(questions)))
+    pl.DataFrame(columns).write_parquet(out / "questions.parquet")
+
+
+def cut(world_dir: Path, plan: Plan, machine: int, out: Path) -> None:
+    """Writes a folder `slice-K` for each slice, beside the machine's journals."""
+    if read_recipe(world_dir) is None:
+        return
+    journals = [out / f"{process}{JOURNAL_SUFFIX}" for process in plan.processes_of(machine)]
+    records, merged = Records(), out / "merged"
+    for journal in journals:
+        records.add(journal)
+    copy_replies(journals, merged)
+    merge(merged, records.zero_unix_s, records.tapes)
+    records.tapes.clear()
+
+    slice_of = _slice_of(read_map(world_dir / "segments.csv"), plan.machines)
+    by_segment = pl.col("segment").cast(pl.Int64).replace_strict(slice_of)
+    by_id = pl.col("id").cast(pl.Int64) // (1 << _NUMBER_BITS) % (1 << _SLICE_BITS) % plan.machines
+    folders = [out / f"slice-{index}" for index in range(plan.machines)]
+    for folder in folders:
+        folder.mkdir(exist_ok=True)
+
+    def deal(name: str, rows: pl.DataFrame, by: pl.Expr) -> None:
+        groups = rows.with_columns(slice=by).partition_by("slice", include_key=False, as_dict=True)
+        for index, folder in enumerate(folders):
+            groups.get((index,), rows.clear()).write_parquet(folder / f"{name}.parquet")
+
+    deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
+    for name, by in (("offers", by_segment), ("visits", by_id), ("replies", by_id)):
+        deal(name, pl.read_csv(merged / f"{name}.csv", infer_schema=False), by)
+    devices = pl.read_parquet(out / "devices.parquet")
+    keys = pl.Series([records.names.keys[name] for name in devices["name"]])
+    events = [(e.at_s, e.action, " ".join(e.names)) for e in records.events]
+    summary = msgspec.json.encode(survey(machine, records, merged, devices))
+    for_all = {
+        "devices": devices.with_columns(keys=keys),
+        "events": pl.DataFrame(
+            events, {"at_s": float, "action": str, "devices": str}, orient="row"
+        ),
+    }
+    for folder in folders:
+        for name, rows in for_all.items():
+            rows.write_parquet(folder / f"{name}.parquet")
+        (folder / _MACHINE_FILE).write_bytes(summary)  # last: it says that the folder is whole
+    shutil.rmtree(merged)
+
+
+def judge(
+    world_dir: Path, plan: Plan, parts: Sequence[Path], index: int, out: Path
+) -> list[Outage]:
+    """Scores one slice into `out`, from every machine's folder for it among the `parts`."""
+    plan.processes_of(index)
+    found = (file for part in parts for file in part.rglob(f"slice-{index}/{_MACHINE_FILE}"))
+    read = {file.parent: msgspec.json.decode(file.read_bytes(), type=Machine) for file in found}
+    folders = {machine.index: folder for folder, machine in read.items()}
+    if missing := [machine for machine in range(plan.machines) if machine not in folders]:
+        raise ClusterError(f"the folder slice-{index} of machine {missing[0]} is missing")
+    machines = [read[folders[machine]] for machine in range(plan.machines)]
+    if len({machine.zero_unix_s for machine in machines}) > 1:
+        raise ClusterError("these parts are not all of one run")
+
+    def table(name: str) -> pl.DataFrame:
+        return pl.concat(
+            [pl.read_parquet(folder / f"{name}.parquet") for folder in folders.values()]
+        )
+
+    devices, questions = table("devices").sort("number"), table("questions").sort("question")
+    world = _world_of(read_map(world_dir / "segments.csv"), devices, questions)
+    run, end_s = out / f"slice-{index}", max(machine.end_s for machine in machines)
+    with closing(RunLog(run)) as log:
+        lost = outages((each for machine in machines for each in machine.lost), end_s)
+        log.info(
+            RunInfo(
+                world=str(world_dir.absolute()),
+                links=plan.links,
+                lease_ms=plan.lease_ms,
+                hold_back=plan.hold_back,
+                end_s=end_s,
+                outages=lost,
+            )
+        )
+    table("events").sort("at_s", maintain_order=True).write_csv(run / "events.csv")
+    offers, visits = table("offers"), table("visits")
+    offers.write_csv(run / "offers.csv")
+    visits.write_csv(run / "visits.csv")
+    resolver = Resolver(world, Names(dict(devices.select("name", "keys").iter_rows())))
+    visited = visits.select("device", question=pl.col("id").cast(pl.Int64) % (1 << _NUMBER_BITS))
+    nobody = pl.DataFrame(schema={"device": str, "served": int})
+    for seen in (offers, visited.join(questions.select("question", "segment"), on="question")):
+        resolver.expect(seen.select("device", pl.col("segment").cast(pl.Int64)), nobody)
+    del offers, visits
+    replies = table("replies")
+    rows = np.searchsorted(questions["question"], replies["question"].cast(pl.Int64))
+    resolver.resolve(replies.with_columns(question=rows)).write_csv(run / "replies.csv")
+    write_score(run, world, machines[index], plan.machines, out)
+    (run / "misses.csv").replace(out / f"misses-{index}.csv")
+    shutil.rmtree(run)
+    return lost
+
+
+def _world_of(city: CityMap, devices: pl.DataFrame, questions: pl.DataFrame) -> World:
+    asked: list[Any] = [questions[column.name].to_numpy() for column in fields(Questions)]
+    # With no observations, a world's today is the Monday that the generator's always is.
+    empty: list[Any] = [*(each[:0] for each in asked[:4]), np.empty(0, "M8[s]"), np.empty(0)]
+    listed = list(map(Device._make, devices.select(Device._fields).iter_rows()))
+    return World(list(city.segments.values()), listed, Observations(*empty), Questions(*asked))
