@@ -74,7 +74,7 @@ def merge(
     at_start: dict[str, list[str]] = {}
     for batch in _batches(tapes):
         visits = _decode({d: t.visits for d, t in batch.items()}, _VISIT, zero_s)
-        out.add("visits.csv", visits.select("id", "device"))
+        out.add("visits.csv", visits.filter(pl.col("id") >= 0).select("id", "device"))
         loads.append(_load(visits))
         if machine_of:
             machine = pl.col("device").replace_strict(machine_of, default=None)
@@ -208,6 +208,8 @@ def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dic
     acks: list[tuple[float, str, str | None, int, int]] = []
     erased: list[tuple[float, str, str]] = []
     opaque: list[tuple[float, str, str]] = []
+    linked: list[tuple[float, str, str, bool]] = []
+    hubs: list[tuple[float, str, bool]] = []
     with out.open("snapshots.jsonl") as snapshots:
         for device, tape in tapes.items():
             for note in _NOTES.decode_lines(tape.notes):
@@ -219,6 +221,10 @@ def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dic
                         erased += [(at_s, device, id_) for id_ in note.ids]
                     case Opaque():
                         opaque.append((at_s, device, note.message))
+                    case records.Linked():
+                        linked.append((at_s, device, note.peer, note.open))
+                    case records.Hub():
+                        hubs.append((at_s, device, note.hub))
                     case Snapshot():
                         if at_s < _START_S:
                             at_start.setdefault(device, note.status.neighbours)
@@ -231,6 +237,10 @@ def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dic
     out.add("erased.csv", pl.DataFrame(erased, schema, orient="row"))
     schema = {"at_s": float, "device": str, "message": str}
     out.add("opaque.csv", pl.DataFrame(opaque, schema, orient="row"))
+    schema = {"at_s": float, "device": str, "peer": str, "open": bool}
+    out.add("link_changes.csv", pl.DataFrame(linked, schema, orient="row"))
+    schema = {"at_s": float, "device": str, "hub": bool}
+    out.add("volunteers.csv", pl.DataFrame(hubs, schema, orient="row"))
     return at_start
 
 

@@ -95,6 +95,12 @@ class Recorder(Observer):
         mark = _OWN if served is None else _SERVED if served else _BUSY
         self._visit(_pack_visit(query_id, self._clock(), mark))
 
+    def linked(self, peer: str, is_open: bool) -> None:
+        self._write(records.Linked(self._clock(), peer, is_open))
+
+    def volunteered(self, is_hub: bool) -> None:
+        self._write(records.Hub(self._clock(), is_hub))
+
     def sent(self, to: str, message: msgspec.Struct) -> None:
         """Records, once each, what this device says of its own knowledge and of others'.
 

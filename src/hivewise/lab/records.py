@@ -90,7 +90,20 @@ class Opaque(msgspec.Struct, tag=True):
     message: str
 
 
-Note: TypeAlias = Acknowledged | Erased | Snapshot | Opaque
+class Linked(msgspec.Struct, tag=True):
+    at_s: float
+    peer: str
+    open: bool
+
+
+class Hub(msgspec.Struct, tag=True):
+    """A phone became a hub, or ceased to be one."""
+
+    at_s: float
+    hub: bool
+
+
+Note: TypeAlias = Acknowledged | Erased | Snapshot | Opaque | Linked | Hub
 
 
 class Tapes(NamedTuple):
