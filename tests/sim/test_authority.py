@@ -2,12 +2,12 @@
 
 import pytest
 
-from hivewise.lab.generate import generate
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.network import LISTED_PHONES, Network
 from hivewise.lab.sim.shards import Shard
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.lab.world import Event
+from hivewise.lab.world.generate import generate
 from hivewise.routing.interface import Status
 
 
