@@ -13,7 +13,7 @@ from statistics import fmean
 from bench.model.confidence import ablated, parser_of, print_table, studies
 from bench.model.studies import Study, offers
 from hivewise.model import consensus
-from hivewise.model.consensus import pool
+from hivewise.model.consensus import weigh
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate
 
@@ -27,16 +27,16 @@ OPTIONS: dict[str, list[tuple[object, str, object]]] = {
 
 def judge(study: Study, known: dict[Context, list[Estimate]]) -> dict[str, float]:
     known = {context: known[context][:4] for context in known.keys() & study.truth.keys()}
-    pooled = {context: pool(estimates) for context, estimates in known.items()}
+    pooled = {context: weigh(estimates) for context, estimates in known.items()}
     several = [context for context, estimates in known.items() if len(estimates) > 1]
     alone = sum(abs(log(known[c][0].seconds / study.truth[c])) for c in several)
     together = sum(abs(log(pooled[c][0].seconds / study.truth[c])) for c in several)
 
     def caught(factor: float, others: int) -> float:
         lies = ((factor * study.truth[c], known[c][:others]) for c in several)
-        return fmean(pool([Estimate(s, s, s, 0.99, 96, 1e-4, -3), *rest])[1] for s, rest in lies)
+        return fmean(weigh([Estimate(s, s, s, 0.99, 96, 1e-4, -3), *rest])[2] for s, rest in lies)
 
-    disputed = [disputed for _, disputed in pooled.values()]
+    disputed = [disputed for *_, disputed in pooled.values()]
     return {
         "less error": 1 - together / alone,
         "80% interval covers": fmean(

@@ -32,7 +32,7 @@ from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
 from hivewise.lab.world.generate import generate, make_city
 from hivewise.model.citymap import Segment
-from hivewise.model.consensus import pool
+from hivewise.model.consensus import weigh
 from hivewise.model.context import Context, slot_distance, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Model
@@ -62,7 +62,7 @@ class Oracle:
         near = min(known, key=lambda other: slot_distance(slot, other))
         answer = Answer("best", 1, known[near][0])
         if near == slot:
-            return Outcome([], answer, consensus=pool(known[slot])[0])
+            return Outcome([], answer, consensus=weigh(known[slot])[0])
         return Outcome([], reason="unknown", nearby=(near, answer))
 
 

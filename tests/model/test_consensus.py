@@ -8,15 +8,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hivewise.model.confidence import confidence_of, entropy_of
-from hivewise.model.consensus import pool
+from hivewise.model.confidence import confidence_of, entropy_of, idle_of
+from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Model
-from tests.model.test_confidence import DAY, TODAY
+from tests.model.test_confidence import DAY, TODAY, commuted, trips
 
 
-def expert(seconds, count=12, spread=0.2):
-    entropy, reach = entropy_of(spread**2, count), exp(1.4 * spread)
+def expert(seconds, count=12, spread=0.2, idle=0):
+    entropy, reach = entropy_of(spread**2, count, idle), exp(1.4 * spread)
     confidence = confidence_of(entropy)
     return Estimate(
         seconds, seconds / reach, seconds * reach, confidence, count, spread**2, entropy
@@ -27,20 +27,58 @@ def expert(seconds, count=12, spread=0.2):
 @pytest.mark.parametrize("lie_s", [0.5, 2.2, 8, 32])
 def test_a_sure_device_that_two_contradict_is_disputed_and_left_out(lie_s, others):
     honest = [expert(seconds) for seconds in others]
-    assert pool([expert(lie_s, 96, 0.001), *honest]) == (pool(honest)[0], True)
-    assert pool([expert(lie_s, 3, 5), *honest]) == (pool(honest)[0], True)
-    assert pool([honest[0], expert(lie_s, 96, 0.001), *honest[1:]]) == (pool(honest)[0], False)
+    together = weigh(honest)[0]
+    assert weigh([expert(lie_s, 96, 0.001), *honest]) == (together, 1, True)
+    assert weigh([expert(lie_s, 3, 5), *honest]) == (together, 1, True)
+    assert weigh([honest[0], expert(lie_s, 96, 0.001), *honest[1:]]) == (together, 0, False)
 
 
 def test_a_lie_too_small_to_catch_has_no_more_say_than_another_expert():
-    pooled, disputed = pool([expert(78, 96, 0.001), expert(60), expert(60)])
-    assert not disputed and pooled.seconds <= 65.5
+    pooled, reply, disputed = weigh([expert(78, 96, 0.001), expert(60), expert(60)])
+    assert not disputed and reply == 0 and pooled.seconds <= 65.5
 
 
 def test_two_that_flatly_differ_are_disputed_and_not_averaged():
-    pooled, disputed = pool([expert(32), expert(4)])
-    assert disputed and pooled.seconds == 32 and pooled.low_s < 4 and pooled.high_s > 32
-    assert not pool([expert(60), expert(85)])[1]
+    pooled, reply, disputed = weigh([expert(32), expert(4)])
+    assert (disputed, reply, pooled.seconds) == (True, 0, 32)
+    assert pooled.low_s < 4 and pooled.high_s > 32
+    assert not weigh([expert(60), expert(85)])[2]
+
+
+def test_the_reply_is_the_most_confident_of_those_who_agree_against_the_first():
+    bike = expert(100, 24, 0.06)
+    for others, leader in ([45, 47, 44], 1), ([98, 45, 47], 2), ([900, 45, 47], 2):
+        pooled, reply, disputed = weigh([bike, *map(expert, others)])
+        assert (reply, disputed) == (leader, True) and 44 <= pooled.seconds <= 47
+    assert weigh([bike, expert(45), expert(15)])[1:] == (0, True)
+
+
+@pytest.mark.parametrize("ago", [45, 71, 365, 3000])
+@pytest.mark.parametrize("then_s", [60, 85, 170])
+def test_riders_who_left_long_ago_do_not_outvote_one_who_drives_the_road_daily(ago, then_s):
+    daily = commuted(trips(50, 100, 0.12))
+    former = [commuted(trips(40, then_s, 0.12), DAY - ago)] * 2
+    pooled, reply, disputed = weigh([daily, *former])
+    assert (reply, disputed) == (0, False)
+    assert abs(log(pooled.seconds / daily.seconds)) < min(0.08, abs(log(then_s / 100)) / 2)
+
+
+def test_an_old_answer_that_newer_ones_contradict_is_disputed():
+    old, new = expert(60, 96, 0.1, idle=4), expert(100, 6)
+    pooled, reply, disputed = weigh([old, old, new])
+    assert (pooled.seconds, reply, disputed) == (100, 0, True)
+    assert weigh([old, old, new, new])[1:] == (2, True)
+
+
+def test_old_opinions_that_a_new_one_confirms_still_vote():
+    pooled, reply, disputed = weigh([expert(400, 96, 0.05), expert(60), expert(60, idle=8)])
+    assert (pooled.seconds, reply, disputed) == (60, 1, True)
+
+
+@pytest.mark.parametrize("spread", [0.01, 0.2, 0.8])
+def test_age_is_read_from_the_figures_that_are_published_anyway(spread):
+    ages = [idle_of(commuted(trips(9, 60, spread), DAY - 14 * n)) for n in (0, 1, 2, 4, 5, 9, 99)]
+    assert ages == [0, 0, 1, 2, 4, 8, 16]
 
 
 def test_honest_experts_are_more_accurate_together_and_seldom_disputed():
@@ -53,7 +91,7 @@ def test_honest_experts_are_more_accurate_together_and_seldom_disputed():
         ]
         offers.append(Model.from_history(samples, TODAY).estimates)
     best = [sorted((o[road] for o in offers), key=lambda e: -e.confidence)[:4] for road in roads]
-    pooled, disputed = zip(*map(pool, best), strict=True)
+    pooled, _, disputed = zip(*map(weigh, best), strict=True)
     alone = fmean(abs(log(experts[0].seconds / 60)) for experts in best)
     trip = NormalDist(log(60), (0.2**2 + 0.05**2) ** 0.5)
 
@@ -72,5 +110,6 @@ anything = st.floats(allow_nan=False, allow_infinity=False)
     )
 )
 def test_no_figures_that_a_peer_can_send_break_the_pool(estimates):
-    pooled, _ = pool(estimates)
+    pooled, reply, disputed = weigh(estimates)
+    assert reply in range(len(estimates)) and (disputed or reply == 0)
     assert 0 <= pooled.low_s <= pooled.seconds <= pooled.high_s and isfinite(pooled.high_s)

@@ -10,7 +10,7 @@ from typing import Final
 
 from hivewise.model.estimate import Estimate
 from hivewise.model.posterior import PRIOR_WEIGHT, Evidence
-from hivewise.model.rounding import PERIOD_DAYS, TIME_GRID, rounded_prior
+from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID, rounded_prior
 
 TOLERANCE: Final = log(1.05)
 NORMAL_90: Final = 1.2816
@@ -52,6 +52,13 @@ def entropy_of(variance: float, count: int, idle: int = 0) -> float:
     """Of the belief about the true typical log time, in nats."""
     lasting = BIAS**2 + BIAS_SHARE**2 * variance + DRIFT**2 * idle
     return log(2 * pi * e * (SAMPLING * variance / count + lasting)) / 2
+
+
+def idle_of(estimate: Estimate) -> int:
+    """The idle periods that its entropy includes, so that no further field need be published."""
+    variance, count = min(max(estimate.variance, 0.0), 1e3), min(max(estimate.count, 1), COUNTS[-1])
+    drift = exp(2 * min(estimate.entropy, 1e2)) - exp(2 * entropy_of(variance, count))
+    return round(min(max(drift / (2 * pi * e * DRIFT**2), 0), _MOST_IDLE))
 
 
 def confidence_of(entropy: float) -> float:
