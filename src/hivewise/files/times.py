@@ -38,6 +38,18 @@ def city_time(text: str, zone: tzinfo) -> datetime:
         ) from None
 
 
+def period_edge(edge: date | str | None, *, ends: bool) -> datetime | None:
+    """The moment at which a period begins, or just before which it ends. A date is included."""
+    if edge is None or isinstance(edge, datetime):
+        return edge
+    text = str(edge).strip()
+    try:
+        whole_day = len(text) <= len("2027-01-04")
+        return datetime.fromisoformat(text) + timedelta(days=ends and whole_day)
+    except (ValueError, OverflowError):
+        raise ValueError(f"write {text[:60]!r} like 2027-01-04 or 2027-01-04T08:10") from None
+
+
 def _written(text: str, zone: tzinfo) -> datetime:
     text = text.upper().replace("\N{MINUS SIGN}", "-")
     if len(text) > 60 or not (written := _WRITTEN.fullmatch(text)):
