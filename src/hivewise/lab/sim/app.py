@@ -41,13 +41,16 @@ def ask(network: Network, question: Question) -> None:
         if question.node_replied:
             raise AssertionError(f"{question.asker.name} replied twice to query {question.id}")
         question.node_replied = True
-        if (waits := question.asker.waits) is None:
-            reply(outcome)
+        at = network.time_on(question.asker)
+        if (waits := question.asker.waits) is not None:
+            at += waits.reply_s()
+        if at > network.now:
+            network.at(at, lambda: reply(outcome))
         else:
-            network.at(network.now + waits.reply_s(), lambda: reply(outcome))
+            reply(outcome)
 
     def hand_over(router: Router) -> None:
-        left_s = ends - RETURN_S - network.now
+        left_s = ends - RETURN_S - network.time_on(question.asker)
         if left_s > 0:
             router.ask(
                 question.id, question.context, left_s, question.hop_limit, done, question.explain

@@ -71,7 +71,7 @@ class City:
         absent = {name for e in world.events if e.action == "absent" for name in e.devices}
         self._in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
         self.present = [device for device in self._in_order if device.name not in absent]
-        """In the order in which they join: fog boxes first."""
+        """Those that can be dialled come first, and among them the fog boxes."""
         self.seeds = [device for device in self.present[:SEEDS] if device.nat is None]
         addresses += (device.address for device in self.seeds)
         network.found([device for device in network.devices if device.name not in absent])

@@ -13,6 +13,7 @@ from random import Random
 from typing import Any, Final, TypeAlias
 
 from hivewise.lab.citylinks import FOG_S, LOST, Links, delay_s
+from hivewise.lab.sim.processor import Processor
 from hivewise.lab.sim.waits import Waits
 from hivewise.links.wire import Address
 from hivewise.pki.roles import Role
@@ -22,8 +23,8 @@ PORT: Final = 7400
 NAT_EXPIRY_S: Final = 30.0
 _LOOPBACK_S: Final = 0.0001
 
-Packet: TypeAlias = tuple[float, int, int, int, int, Any, Address, Address]
-"""(arrival, receiver's index, sender's index, session, number, payload, from, to)."""
+Packet: TypeAlias = tuple[float, int, int, int, int, Any, Address, Address, int]
+"""(arrival, receiver's index, sender's index, session, number, payload, from, to, size)."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,6 +99,7 @@ class Station:
         "nat",
         "on_packet",
         "outbox",
+        "processor",
         "radio",
         "role",
         "sides",
@@ -115,6 +117,8 @@ class Station:
         self.conditions: Conditions | None = None
         self.radio: Radio | None = None
         self.waits: Waits | None = None
+        self.processor: Processor | None = None
+        """With none, its work takes no time."""
         self.sides = 0
         """One bit for each partition that it is inside."""
         self.cut_from = self.cut_to = 0
@@ -188,7 +192,7 @@ class Medium:
     ) -> None:
         if sender.on_packet is not None:
             sender.on_packet(size)
-        now = self.now
+        now = self.now if sender.processor is None else sender.processor.send(size, self.now)
         source = sender.address if sender.nat is None else sender.nat.outgoing(to, now)
         if sender.radio is not None:
             now = sender.radio.awake_at(now)
@@ -202,7 +206,7 @@ class Medium:
         arrival = now + (self._flat_s or delay_s(sender.kind, receiver.kind, sender.uniform))
         if arrival == LOST:
             return
-        packet = (arrival, receiver.index, sender.index, session, number, payload, source, to)
+        packet = (arrival, receiver.index, sender.index, session, number, payload, source, to, size)
         if sender.conditions is not None or receiver.conditions is not None:
             self._send_impaired(sender, receiver, packet)
         elif receiver.outbox is None:

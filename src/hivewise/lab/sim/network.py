@@ -13,11 +13,14 @@ from hivewise.lab.citylinks import Links
 from hivewise.lab.sim.authority import Authority
 from hivewise.lab.sim.device import Device as Device
 from hivewise.lab.sim.medium import Medium, Packet
+from hivewise.lab.sim.processor import CALL_S, TIMERS_S, Processor
 from hivewise.lab.sim.waits import Waits
 from hivewise.lab.sim.wire import SimWire, WireDisk
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
+from hivewise.node.runtime.driver import BATCH
+from hivewise.node.runtime.reactor import TICK_S
 from hivewise.pki.hublist import KnownList
 from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
 
@@ -25,7 +28,7 @@ GOODBYE_S: Final = 0.3
 LISTED_PHONES: Final = 15
 """So many are the hubs of a network that has no fog box."""
 SOCKET_PACKETS: Final = 256
-"""How many packets wait for a paused node. Later ones are lost."""
+"""How many packets wait for a paused node that has no processor. Later ones are lost."""
 _UPTIME_S: Final = 100_000.0
 _INSTANT_S: Final = 0.001
 _ROUNDING_S: Final = 1e-9
@@ -48,10 +51,14 @@ class Network(Medium):
         links: Links = "city",
         now: float = 0.0,
         waits: bool = False,
+        speed: float | None = None,
     ) -> None:
-        """With `waits`, nodes act as late as the cluster's do. Otherwise they take no time."""
+        """With a `speed`, each device has a processor, and otherwise its work takes no time.
+
+        With `waits`, nodes also act as late as the cluster's do, which share their processors.
+        """
         super().__init__(links, now)
-        self._waits = waits
+        self._waits, self._speed = waits, speed
         self.city, self.seed = city, seed
         self.devices: list[Device] = []
         self.authority = Authority()
@@ -62,6 +69,7 @@ class Network(Medium):
         """A device that is down. Its address here takes the place of the one in `settings`."""
         device = Device(len(self.devices), settings)
         device.hubs = self.authority.credentials(device.name)
+        device.processor = None if self._speed is None else Processor(self._speed)
         self.devices.append(device)
         self.attach(device, dialable)
         return device
@@ -161,6 +169,8 @@ class Network(Medium):
             device.hubs,
             self.now - device.saved_at if device.memory else 0.0,
         )
+        if device.processor is not None:
+            device.processor.begin(self.now)
         device.router = (router or self._router)(host)
         self._set_alarm(device)
 
@@ -169,6 +179,8 @@ class Network(Medium):
             return
         device.state, device.leaving, device.wakes_at = "down", False, inf
         device.backlog, device.calls = [], []
+        if device.processor is not None:
+            device.processor.reset()
         del device.router, device.wire, device.agenda
 
     def leave(self, device: Device) -> None:
@@ -190,6 +202,8 @@ class Network(Medium):
         if device.state != "paused":
             return
         device.state = "running"
+        if device.processor is not None:
+            return self._set_alarm(device)
         now = device.agenda.now = self.now + device.clock_s
         if device.uniform() < 0.5:
             device.agenda.run(now)
@@ -222,24 +236,41 @@ class Network(Medium):
 
         stall()
 
+    def set_speed(self, device: Device, speed: float) -> None:
+        """Give it a processor that is this many times as fast as a server's core."""
+        processor = Processor(speed)
+        if device.processor is None:
+            device.processor = processor
+            for packet in device.backlog:
+                processor.queue(packet)
+            device.backlog = []
+        device.processor.speed = speed
+
     def step_clock(self, device: Device, ahead_s: float) -> None:
         """Its node's clock jumps forward. No node reads a clock that can go back."""
         device.clock_s += ahead_s
         self.call(device, lambda _: None)
 
     def call(self, device: Device, action: Callable[[Router], None]) -> None:
-        """Call into its router: now, on resuming if it is paused, or never if it is down."""
-        if device.state == "running":
+        """Call into its router: now, or once it is free and not paused. Never if it is down."""
+        if device.state == "paused":
+            device.calls.append(action)
+        elif device.state == "running" and device.processor is not None:
+            device.calls.append(action)
+            self._work_soon(device, device.processor)
+        elif device.state == "running":
             device.agenda.now = self.now + device.clock_s
             action(device.router)
             self._set_alarm(device)
-        elif device.state == "paused":
-            device.calls.append(action)
 
     def status(self, device: Device) -> Status:
         if device.state == "running":
-            device.agenda.now = self.now + device.clock_s
+            device.agenda.now = self.time_on(device) + device.clock_s
         return device.router.status()
+
+    def time_on(self, device: Device) -> float:
+        """The network's time, or later if the device's work has run ahead of it."""
+        return self.now if device.processor is None else max(self.now, device.processor.free_at)
 
     def at(self, when: float, action: Callable[[], object]) -> None:
         heappush(self.queue, (max(when, self.now), _ACTION, next(self._order), action))
@@ -264,8 +295,16 @@ class Network(Medium):
                     if now != device.wakes_at:
                         continue
                     device.wakes_at = inf
+                    if device.processor is not None:
+                        self._take_turn(device, device.processor)
+                        continue
                     device.agenda.run(now + device.clock_s)
                 elif device.state == "down" or not admits(devices[entry[2]], device, entry):
+                    continue
+                elif device.processor is not None:
+                    device.processor.queue(entry)
+                    if device.state == "running":
+                        self._work_soon(device, device.processor)
                     continue
                 elif device.state == "paused":
                     if len(device.backlog) < SOCKET_PACKETS:
@@ -280,8 +319,51 @@ class Network(Medium):
             self._set_alarm(device)
         self.now = max(self.now, end)
 
+    def _work_soon(self, device: Device, processor: Processor) -> None:
+        if processor.free_at <= self.now:
+            self._take_turn(device, processor)
+        elif processor.free_at < device.wakes_at:
+            self._set_alarm(device)
+
+    def _take_turn(self, device: Device, processor: Processor) -> None:
+        """As a real node's driver does: a batch of packets, the app's calls, then the timers."""
+        now, clock_s, inbox = self.now, device.clock_s, processor.inbox
+        agenda, router = device.agenda, device.router
+        if processor.free_at > now:  # the alarm was set before its last turn
+            return self._set_alarm(device)
+        late_s = now + clock_s + _ROUNDING_S - agenda.due()
+        if inbox or late_s >= 0:
+            processor.lag.saw(now, now - inbox[0][0] if inbox else late_s)
+            agenda.lag_s = processor.lag.mean_s
+        processor.begin(now)
+        router.cork()
+        for _ in range(min(len(inbox), BATCH)):
+            waited_s = processor.free_at - inbox[0][0]
+            packet = processor.read()
+            agenda.now = processor.free_at + clock_s
+            agenda.waited_s = waited_s if waited_s > TICK_S else 0.0
+            device.wire.receive(self.devices[packet[2]], packet)
+        if device.calls:
+            calls, device.calls = device.calls, []
+            for call in calls:
+                processor.spend(CALL_S)
+                agenda.now = processor.free_at + clock_s
+                call(router)
+        if late_s >= 0:
+            router.uncork()
+            router.cork()
+            processor.spend(TIMERS_S)
+            agenda.run(processor.free_at + clock_s)
+        router.uncork()
+        agenda.waited_s = 0.0
+        self._set_alarm(device)
+
     def _set_alarm(self, device: Device) -> None:
         when = device.agenda.due() - device.clock_s + _ROUNDING_S
+        if (processor := device.processor) is not None and (
+            processor.inbox or device.calls or when < processor.free_at
+        ):
+            when = processor.free_at
         if when < device.wakes_at and device.state == "running":
             device.wakes_at = max(when, self.now)
             heappush(self.queue, (device.wakes_at, device.index, _WAKE))

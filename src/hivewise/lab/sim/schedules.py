@@ -103,7 +103,15 @@ class Schedule:
         write_world(world, folder / "world")
         run, everyone = folder / "run", tuple(device.name for device in self.devices)
         # No measured waits: a seed that found a bug must not change when they are measured again.
-        simulate(folder / "world", run, seed=self.seed, router=router, script=script, waits=False)
+        simulate(
+            folder / "world",
+            run,
+            seed=self.seed,
+            router=router,
+            script=script,
+            waits=False,
+            speed=None,
+        )
         notes = [event for fault in self.faults for event in fault.notes(everyone)]
         for at_s in filter(self.has_mute_island, range(0, round(self.seconds), 5)):
             notes += [Event(at_s, "partition", everyone), Event(at_s, "heal", everyone)]

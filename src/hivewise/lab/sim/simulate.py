@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from random import Random
 from typing import Final, NamedTuple
 
 from hivewise.api.questions import DEADLINE_MS
@@ -19,17 +20,19 @@ from hivewise.lab.sim.feed import Feed
 from hivewise.lab.sim.network import Network
 from hivewise.lab.sim.shards import Shard, in_shards
 from hivewise.lab.world import World, read_world
-from hivewise.routing.interface import Kind, RouterFactory
+from hivewise.routing.interface import RouterFactory
 from hivewise.routing.peer import Peer
 
-JOINS_PER_S: Final[dict[Kind, float]] = {"fog": 500, "phone": 2500}
+START_WITHIN_S: Final = 0.5
+"""All devices start in this time, however many they are. Only their timers' phases differ."""
 SETTLE_LIMIT_S: Final = 120
-"""After the last join. The world then starts anyway, and run.json says how many were unsettled."""
+"""The world then starts anyway, and run.json says how many were unsettled."""
+_PHONES_PER_S: Final = 2500
+"""A large city is given a second more for so many devices."""
 UNSETTLED_SHARE: Final = 0.001
 """A large city always has a few devices that are mending a link."""
 INIT_S: Final = 2.0
 """For word that the network is new to reach every node."""
-_WAVE_GAP_S: Final = 0.5
 
 
 class _Result(NamedTuple):
@@ -50,6 +53,7 @@ def simulate(
     seed: int = 1,
     links: Links = "city",
     waits: bool = True,
+    speed: float | None = 1.0,
     lease_ms: int = 1000,
     hold_back: bool = False,
     router: RouterFactory = Peer,
@@ -60,7 +64,8 @@ def simulate(
 ) -> list[object]:
     """The run has the same rows for any number of `processes`. Raises ValueError for bad input.
 
-    On city links nodes act as late as a real cluster's, unless `waits` is false.
+    Each device has a processor of this `speed`: 1 is a server's core. With None work takes no time.
+    On city links nodes also act as late as a real cluster's, unless `waits` is false.
     `script` is called in each process at the world's time 0, to schedule further faults or
     measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
     A caller that holds the `world` already can pass it, to save reading `world_dir`.
@@ -76,7 +81,7 @@ def simulate(
         say("reading the world")
         world = read_world(world_dir)
     waits = waits and links == "city"
-    run = _Run(world, out, seed, links, waits, lease_ms, hold_back, router, script, say)
+    run = _Run(world, out, seed, links, waits, speed, lease_ms, hold_back, router, script, say)
     with _rare_collections():
         results = run.play(processes)
         say("writing the run")
@@ -91,6 +96,7 @@ class _Run:
     seed: int
     links: Links
     waits: bool
+    speed: float | None
     lease_ms: int
     hold_back: bool
     router: RouterFactory
@@ -104,7 +110,12 @@ class _Run:
     def play(self, processes: int) -> list[_Result]:
         self.say(f"training {len(self.world.devices):,} models")
         network = Network(
-            self.world.city, self.router, seed=self.seed, links=self.links, waits=self.waits
+            self.world.city,
+            self.router,
+            seed=self.seed,
+            links=self.links,
+            waits=self.waits,
+            speed=self.speed,
         )
         city = City(self.world, network, self.lease_ms / 1000)
         _ = self.world.today, self.end_s  # worked out once, and not by each shard
@@ -160,22 +171,15 @@ class _Run:
 
 
 def _join(city: City, shard: Shard, say: Callable[[str], None]) -> int:
-    """Start the founder, the other seeds, the fog boxes and the phones, and let them settle.
-
-    Then the founder is told that the network is new.
-    """
-    network, at_s, wave = city.network, 0.0, None
+    """Start every device at once, let them settle, and tell the first that its network is new."""
+    network, random = city.network, Random(city.network.seed)
     for rank, device in enumerate(city.present):
-        before, wave = wave, (rank == 0, device in city.seeds, device.kind)
-        at_s += _WAVE_GAP_S if rank and wave != before else 1 / JOINS_PER_S[device.kind]
+        at_s = random.uniform(0, START_WITHIN_S) if rank else 0.0
         if device in city.disks:
             network.at(at_s, partial(city.start, device, founds=rank == 0))
     unsettled = len(city.present)
-    for second in range(1, math.ceil(at_s) + SETTLE_LIMIT_S):
+    for second in range(1, SETTLE_LIMIT_S + len(city.present) // _PHONES_PER_S):
         _run_until(shard, network, second, second)
-        if second <= at_s:
-            say(f"joining, {second} s in")
-            continue
         unsettled = shard.total(sum(not network.status(d).settled for d in city.running()))
         say(f"settling, {second} s in: {unsettled:,} devices to go")
         if unsettled <= UNSETTLED_SHARE * len(city.present):

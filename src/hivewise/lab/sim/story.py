@@ -122,8 +122,10 @@ class Story:
         seed: int = 1,
         links: Links = "city",
         city: CityMap | None = None,
+        speed: float | None = None,
     ) -> None:
-        self.network = Network(city or grid_city(), router, seed=seed, links=links)
+        """With a `speed` every node has a processor. 1 is a server's core."""
+        self.network = Network(city or grid_city(), router, seed=seed, links=links, speed=speed)
         self.random = Random(seed)
         self.devices: dict[str, Device] = {}
         self.models: dict[str, GivenModel] = {}
@@ -364,6 +366,11 @@ class Story:
     def starve(self, *names: str, stall_s: float, for_s: float) -> None:
         for device in self._named(names):
             self.network.starve(device, stall_s, for_s)
+
+    def set_speed(self, *names: str, speed: float) -> None:
+        """Give these a processor, or change its speed."""
+        for device in self._named(names):
+            self.network.set_speed(device, speed)
 
     def partition(self, *names: str) -> Callable[[], None]:
         """Cut these off from the rest. Returns what heals it."""

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any, Final
 
 from hivewise.lab.sim.medium import Medium, Packet, Station
+from hivewise.lab.sim.processor import FLIGHT_S, SESSION_S
 from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.links.handshake import BEHIND_S, Kind, resend_s
 from hivewise.links.session import WINDOW
@@ -269,7 +270,7 @@ class SimWire:
     def _push(self, call: _Call, flight: Kind, their_id: int = 0, silences: int = 0) -> None:
         cancel(call.timer)
         call.flight, call.their_id, call.silences = flight, their_id, silences
-        self._send_flight(call.address, their_id, flight, call.id)
+        self._send_flight(call.address, their_id, flight, call.id, again=silences > 0)
         wait_s = resend_s(silences, resuming=flight == Kind.RESUME)
         if flight != Kind.RESUME:
             wait_s *= 0.5 + self.station.uniform()
@@ -328,7 +329,9 @@ class SimWire:
             if revoked:
                 self._send_flight(source, their_id, Kind.REFUSED, 0)
             elif own_id in self._answers or own_id in self.sessions:
-                self._send_flight(source, their_id, Kind.DONE, own_id)
+                self._send_flight(
+                    source, their_id, Kind.DONE, own_id, again=own_id in self.sessions
+                )
                 if own_id in self._answers:
                     self._admit(sender, own_id, source)
         elif self._agenda.waited_s >= BEHIND_S:
@@ -360,9 +363,18 @@ class SimWire:
             self._open(dialler, (own_id, their_id), source, dialled=False)
 
     def _open(self, peer: Station, ids: tuple[int, int], address: Address, dialled: bool) -> None:
+        self._spend(SESSION_S)
         if self.listener is not None:
             session = self.sessions[ids[0]] = SimSession(self, peer, ids, address, dialled)
             self.listener.opened(session)
 
-    def _send_flight(self, to: Address, their_id: int, flight: Kind, word: Any) -> None:
+    def _send_flight(
+        self, to: Address, their_id: int, flight: Kind, word: Any, again: bool = False
+    ) -> None:
+        if not again:
+            self._spend(FLIGHT_S.get(flight, 0.0))
         self.medium.send(self.station, to, their_id, -flight.value, word, _FLIGHT_BYTES[flight])
+
+    def _spend(self, price_s: float) -> None:
+        if self.station.processor is not None:
+            self.station.processor.spend(price_s)

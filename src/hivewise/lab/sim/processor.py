@@ -1,0 +1,95 @@
+"""A simulated device's processor and socket buffer, so that its node can fall behind.
+
+Work is priced by what any protocol has: packets, bytes, timers and handshakes. So a change that
+sends more costs more, with no new price. journal/simulated-processor.md says where they come from.
+"""
+
+from collections import deque
+from typing import Any, Final
+
+from hivewise.api.lag import Lag
+from hivewise.links.handshake import Kind
+
+# Seconds of one server core, which is a speed of 1.
+WAKE_S: Final = 20e-6
+"""After an idle moment, for the system call and the cold caches."""
+PACKET_IN_S: Final = 25e-6
+BYTE_IN_S: Final = 0.12e-6
+PACKET_OUT_S: Final = 20e-6
+BYTE_OUT_S: Final = 0.06e-6
+TIMERS_S: Final = 50e-6
+"""For all the timers that are due together."""
+CALL_S: Final = 40e-6
+"""A question or a trip from the device's own app."""
+SESSION_S: Final = 120e-6
+FLIGHT_S: Final = {
+    Kind.HELLO: 270e-6,
+    Kind.WELCOME: 490e-6,
+    Kind.FINISH: 1190e-6,
+    Kind.DONE: 760e-6,
+    Kind.RESUME: 130e-6,
+    Kind.RESUMED: 200e-6,
+}
+"""The cryptography that goes into each flight of a handshake. Sending it again costs none."""
+
+BUFFER_BYTES: Final = 8 << 20
+"""Linux doubles the 4 MiB that a node asks for. With its default `rmem_max` it gives 416 KiB."""
+_SMALL_BYTES: Final = 550
+_ROOM_BYTES: Final = 832, 2304
+"""What the kernel counts against a socket's buffer for a small packet, and for a large one."""
+_COLD_S: Final = 0.001
+
+
+class Processor:
+    __slots__ = ("buffer_bytes", "busy_s", "free_at", "held_bytes", "inbox", "lag", "lost", "speed")
+
+    def __init__(self, speed: float = 1.0, buffer_bytes: int = BUFFER_BYTES) -> None:
+        if not speed > 0:
+            raise ValueError(f"a processor's speed must be above 0, not {speed}")
+        self.speed, self.buffer_bytes = speed, buffer_bytes
+        self.busy_s = 0.0
+        """All the time that it has worked."""
+        self.lost = 0
+        """Packets that found the buffer full."""
+        self.reset()
+
+    def reset(self) -> None:
+        """Its node has ended."""
+        self.free_at = 0.0
+        """When the work that it has begun will be done, on the network's clock."""
+        self.inbox: deque[Any] = deque()
+        self.held_bytes = 0
+        self.lag = Lag()
+
+    def begin(self, now: float) -> None:
+        idle_s = now - self.free_at
+        if idle_s > 0:
+            self.free_at = now
+            if idle_s > _COLD_S:
+                self.spend(WAKE_S)
+
+    def spend(self, price_s: float) -> None:
+        took_s = price_s / self.speed
+        self.free_at += took_s
+        self.busy_s += took_s
+
+    def send(self, size: int, now: float) -> float:
+        """When a packet leaves: after the work that led to it."""
+        self.spend(PACKET_OUT_S + BYTE_OUT_S * size)
+        return max(self.free_at, now)
+
+    def queue(self, packet: Any) -> None:
+        held_bytes = self.held_bytes + _ROOM_BYTES[packet[8] > _SMALL_BYTES]
+        if held_bytes > self.buffer_bytes:
+            self.lost += 1
+        else:
+            self.held_bytes = held_bytes
+            self.inbox.append(packet)
+
+    def read(self) -> Any:
+        packet = self.inbox.popleft()
+        size = packet[8]
+        self.held_bytes -= _ROOM_BYTES[size > _SMALL_BYTES]
+        # A flight's bytes are keys and padding, which `FLIGHT_S` pays for if they are ever used.
+        self.spend(PACKET_IN_S + BYTE_IN_S * size if packet[4] > 0 else PACKET_IN_S)
+        return packet
