@@ -1,10 +1,10 @@
 """A simulated node with a processor falls behind, loses packets, and knows how late it is."""
 
 import pytest
-from test_network import Probe
 
 from hivewise.lab.sim import processor as prices
 from hivewise.lab.sim.story import Story
+from tests.sim.test_network import Probe
 
 SPEED = 0.01
 READ_S = (prices.PACKET_IN_S + 24 * prices.BYTE_IN_S) / SPEED
