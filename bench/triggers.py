@@ -1,0 +1,272 @@
+"""Shows that no passing trigger leaves the network down, in the simulator, with processors.
+
+python -m bench.triggers --processes 16
+python -m bench.triggers outage surge --busy 0.5 --small --keep runs/triggers
+
+Every device is slowed by the same factor, chosen so that the boxes are as busy in a calm city as
+`--busy` says. It fails if the network is not back by the end, or if a promise breaks.
+"""
+
+import argparse
+import multiprocessing
+import os
+import sys
+import tempfile
+from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+from random import Random
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from hivewise.lab.check import check_run
+from hivewise.lab.sim.city import City
+from hivewise.lab.sim.simulate import simulate
+from hivewise.lab.world import Action, Event, Questions, World, write_world
+from hivewise.lab.world.generate import generate
+from hivewise.routing.interface import DEFAULT_CAPACITY
+
+AT_S: Final = 15
+"""When the trigger comes."""
+UP_SHARE: Final = 0.95
+WINDOW_S: Final = 5
+"""The network is up while each window this long has that good share."""
+STAYS_UP_S: Final = 15
+"""It must be up for this long at the end of the run."""
+SURGE: Final = 10
+"""Times the boxes' capacity."""
+
+
+class Size(NamedTuple):
+    boxes: int
+    phones: int
+    after_s: int
+    """How long the run goes on after the trigger has passed."""
+
+
+FULL: Final = Size(8, 1000, 60)
+SMALL: Final = Size(4, 200, 45)
+"""For pytest."""
+_RATE: Final = 0.1
+"""Questions a second for each phone."""
+_ROADS_A_BOX: Final = 25
+
+
+class Trigger(NamedTuple):
+    for_s: int
+    begin: Action | None = None
+    end: Action | None = None
+    boxes: float = 0.0
+    phones: float = 0.0
+    """The share of each that it strikes."""
+
+
+TRIGGERS: Final = {
+    "outage": Trigger(15, "partition", "heal", phones=1),
+    "freeze-quarter-2": Trigger(2, "pause", "resume", boxes=0.25),
+    "freeze-quarter-15": Trigger(15, "pause", "resume", boxes=0.25),
+    "freeze-all-2": Trigger(2, "pause", "resume", boxes=1),
+    "freeze-all-15": Trigger(15, "pause", "resume", boxes=1),
+    "half-lost": Trigger(0, "kill", boxes=0.5),
+    "restart-all": Trigger(2, "kill", "start", boxes=1, phones=1),
+    "half-join": Trigger(0, "absent", "start", phones=0.5),
+    "surge": Trigger(10),
+}
+
+
+@dataclass(frozen=True)
+class Result:
+    name: str
+    busy: float
+    """The boxes' mean share of their processors before the trigger, as measured."""
+    good: list[int]
+    answerable: list[int]
+    """Both by the second."""
+    broken: dict[str, int]
+
+    def share(self, from_s: int, to_s: int | None = None) -> float | None:
+        answerable = sum(self.answerable[from_s:to_s])
+        return sum(self.good[from_s:to_s]) / answerable if answerable else None
+
+    @property
+    def passed_s(self) -> int:
+        return AT_S + TRIGGERS[self.name].for_s
+
+    @property
+    def recovery_s(self) -> int | None:
+        """From when the trigger passed until the network was up for good. None if it was not."""
+        starts = range(self.passed_s, len(self.good) - WINDOW_S + 1)
+        down = [s for s in starts if (self.share(s, s + WINDOW_S) or 0) < UP_SHARE]
+        up_s = down[-1] + 1 if down else self.passed_s
+        return up_s - self.passed_s if up_s <= len(self.good) - STAYS_UP_S else None
+
+    @property
+    def wrong(self) -> list[str]:
+        wrong = [f"{name}: {count}" for name, count in self.broken.items()]
+        if (self.share(0, AT_S - 1) or 0) < UP_SHARE:
+            wrong.append("down before the trigger")
+        return wrong + ["stays down"] * (self.recovery_s is None)
+
+    def __str__(self) -> str:
+        during = AT_S, max(self.passed_s, AT_S + WINDOW_S)
+        shares = self.share(0, AT_S - 1), self.share(*during), self.share(-STAYS_UP_S)
+        cells = ["-" if share is None else f"{share:.1%}" for share in shares]
+        cells.append("never" if self.recovery_s is None else f"{self.recovery_s} s")
+        return _row(self.name, f"{self.busy:.0%}", *cells) + "  " + ", ".join(self.wrong)
+
+    def course(self) -> str:
+        shares = (self.share(s, s + WINDOW_S) for s in range(0, len(self.good), WINDOW_S))
+        return " ".join("-" if share is None else f"{100 * share:.0f}" for share in shares)
+
+
+def _row(name: str, *cells: str) -> str:
+    return f"{name:18}" + "".join(f"{cell:>8}" for cell in cells)
+
+
+def calm_world(size: Size, seconds: float, seed: int) -> World:
+    devices, rate = size.boxes + size.phones, _RATE * size.phones
+    roads = _ROADS_A_BOX * size.boxes
+    return generate("rush-hour", devices, rate, seconds, seed, fog=size.boxes, segments=roads)
+
+
+def _set_speed(city: City, speed: float) -> None:
+    for device in city.network.devices:
+        city.network.set_speed(device, speed)
+
+
+def _busy_meter(city: City) -> Callable[[], float]:
+    """Each call gives the boxes' mean share of their processors since the call before."""
+    network = city.network
+    boxes = [d.processor for d in network.devices if d.kind == "fog" and d.processor is not None]
+    last_s, last_at = sum(box.busy_s for box in boxes), network.now
+
+    def read() -> float:
+        nonlocal last_s, last_at
+        worked_s, span_s = sum(box.busy_s for box in boxes) - last_s, network.now - last_at
+        last_s, last_at = last_s + worked_s, network.now
+        return worked_s / span_s / len(boxes)
+
+    return read
+
+
+def speed_for(busy: float, size: Size, seed: int) -> float:
+    """Slows a calm city by steps, since a box that is busier handles more in each turn."""
+    speeds = [1.0]
+
+    def script(city: City) -> None:
+        meter = _busy_meter(city)
+
+        def adjust() -> None:
+            speeds.append(speeds[-1] * meter() / busy)
+            _set_speed(city, speeds[-1])
+
+        for at_s in (4, 9, 14):
+            city.at(at_s, adjust)
+
+    with tempfile.TemporaryDirectory() as scratch:
+        run = Path(scratch)
+        simulate(run, run, world=calm_world(size, AT_S, seed), seed=seed, script=script)
+    return speeds[-1]
+
+
+def struck(world: World, trigger: Trigger, speed: float, seed: int) -> World:
+    """The world with the trigger in it, and with capacities that suit the processors."""
+    devices = [
+        device._replace(capacity=max(1, round(DEFAULT_CAPACITY["fog"] * speed)))
+        if device.kind == "fog"
+        else device
+        for device in world.devices
+    ]
+    if trigger.begin is None:
+        rate = SURGE * sum(device.capacity for device in devices if device.kind == "fog")
+        return replace(world, devices=devices, questions=_surge(world, rate, trigger.for_s, seed))
+    random, names = Random(seed), list[str]()
+    for kind, share in (("fog", trigger.boxes), ("phone", trigger.phones)):
+        group = [device.name for device in devices if device.kind == kind]
+        names += random.sample(group, round(share * len(group)))
+    events = [Event(0 if trigger.begin == "absent" else AT_S, trigger.begin, tuple(names))]
+    if trigger.end is not None:
+        events.append(Event(AT_S + trigger.for_s, trigger.end, tuple(names)))
+    return replace(world, devices=devices, events=events)
+
+
+def _surge(world: World, rate: float, for_s: float, seed: int) -> Questions:
+    random, count = np.random.default_rng(seed), round(rate * for_s)
+    more = replace(
+        world.questions[random.integers(len(world.questions), size=count)],
+        at_s=random.uniform(AT_S, AT_S + for_s, count).round(5),
+        device=random.choice(np.flatnonzero(~world.is_fog), count).astype(np.int32),
+    )
+    questions = Questions.join([world.questions, more])
+    return questions[np.argsort(questions.at_s, kind="stable")]
+
+
+def play(name: str, speed: float, size: Size, seed: int, keep: Path | None = None) -> Result:
+    trigger, busy = TRIGGERS[name], list[float]()
+    calm = calm_world(size, AT_S + trigger.for_s + size.after_s, seed)
+    world = struck(calm, trigger, speed, seed)
+
+    def script(city: City) -> None:
+        _set_speed(city, speed)
+        meter = _busy_meter(city)
+        city.at(AT_S - 0.1, lambda: busy.append(meter()))
+
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = keep / f"{name}-{speed:.4f}" if keep else Path(scratch)
+        if keep:
+            write_world(world, folder / "world")
+        simulate(folder / "world", folder / "run", world=world, seed=seed, script=script)
+        report = check_run(folder / "run", world)
+    findings = (pair for promise in report["promises"].values() for pair in promise.items())
+    broken = {kind: finding["count"] for kind, finding in findings if finding["count"]}
+    seconds = report["per_second"]
+    return Result(name, busy[0], seconds["good"], seconds["answerable"], broken)
+
+
+def play_all(
+    names: Iterable[str], busy: Iterable[float], size: Size, seed: int = 1
+) -> list[Result]:
+    """One after another, in this process."""
+    speeds = [speed_for(share, size, seed) for share in busy]
+    return [play(name, speed, size, seed) for name in names for speed in speeds]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("triggers", nargs="*", help=f"of {', '.join(TRIGGERS)}; by default all")
+    parser.add_argument("--busy", type=float, nargs="+", default=[0.2, 0.5])
+    parser.add_argument("--small", action="store_true", help="the city that pytest uses")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--processes", type=int, default=2)
+    parser.add_argument("--keep", type=Path, help="keep each world and run in this folder")
+    args = parser.parse_args()
+    if unknown := set(args.triggers) - TRIGGERS.keys():
+        parser.error(f"no such trigger: {', '.join(sorted(unknown))}")
+    if not all(0 < share < 1 for share in args.busy):
+        parser.error("--busy takes shares between 0 and 1")
+
+    os.environ["POLARS_MAX_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    size, failed = SMALL if args.small else FULL, 0
+    with ProcessPoolExecutor(args.processes, multiprocessing.get_context("spawn")) as pool:
+        speeds = list(pool.map(partial(speed_for, size=size, seed=args.seed), args.busy))
+        slowed = " and ".join(f"{1 / speed:.1f}" for speed in speeds)
+        print(f"{size.boxes} boxes and {size.phones} phones, {slowed} times slower than a core")
+        print(_row("trigger", "busy", "before", "during", "after", "back in"), flush=True)
+        games = [
+            pool.submit(play, name, speed, size, args.seed, args.keep)
+            for name in args.triggers or TRIGGERS
+            for speed in speeds
+        ]
+        for game in games:
+            result = game.result()
+            print(result, f"\n{'':18}  each {WINDOW_S} s: {result.course()}", flush=True)
+            failed += bool(result.wrong)
+    print(f"{failed} of {len(games)} failed, in {os.times().children_user:.0f} s of processor time")
+    return int(failed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
