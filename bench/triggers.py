@@ -12,13 +12,12 @@ import multiprocessing
 import os
 import sys
 import tempfile
-from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, cast
 
 import numpy as np
 
@@ -47,8 +46,8 @@ class Size(NamedTuple):
     """How long the run goes on after the trigger has passed."""
 
 
-FULL: Final = Size(8, 1000, 60)
-SMALL: Final = Size(4, 200, 45)
+FULL: Final = Size(16, 1000, 60)
+SMALL: Final = Size(4, 120, 45)
 """For pytest."""
 _RATE: Final = 0.1
 """Questions a second for each phone."""
@@ -132,44 +131,32 @@ def calm_world(size: Size, seconds: float, seed: int) -> World:
     return generate("rush-hour", devices, rate, seconds, seed, fog=size.boxes, segments=roads)
 
 
-def _set_speed(city: City, speed: float) -> None:
-    for device in city.network.devices:
-        city.network.set_speed(device, speed)
-
-
-def _busy_meter(city: City) -> Callable[[], float]:
-    """Each call gives the boxes' mean share of their processors since the call before."""
-    network = city.network
+def _slow_down(speed: float, city: City) -> list[float]:
+    """The list gets the boxes' mean share of their processors, from now until the trigger."""
+    network, busy, span_s = city.network, list[float](), AT_S - 0.1
+    for device in network.devices:
+        network.set_speed(device, speed)
     boxes = [d.processor for d in network.devices if d.kind == "fog" and d.processor is not None]
-    last_s, last_at = sum(box.busy_s for box in boxes), network.now
 
-    def read() -> float:
-        nonlocal last_s, last_at
-        worked_s, span_s = sum(box.busy_s for box in boxes) - last_s, network.now - last_at
-        last_s, last_at = last_s + worked_s, network.now
-        return worked_s / span_s / len(boxes)
+    def worked_s() -> float:
+        return sum(box.busy_s for box in boxes) / len(boxes)
 
-    return read
+    before_s = worked_s()
+    city.at(span_s, lambda: busy.append((worked_s() - before_s) / span_s))
+    return busy
 
 
-def speed_for(busy: float, size: Size, seed: int) -> float:
-    """Slows a calm city by steps, since a box that is busier handles more in each turn."""
-    speeds = [1.0]
+def _simulate(world: World, speed: float, seed: int, folder: Path) -> float:
+    """Returns how busy the boxes were before the trigger."""
+    script = partial(_slow_down, speed)
+    [busy] = simulate(folder / "world", folder / "run", world=world, seed=seed, script=script)
+    return cast(list[float], busy)[0]
 
-    def script(city: City) -> None:
-        meter = _busy_meter(city)
 
-        def adjust() -> None:
-            speeds.append(speeds[-1] * meter() / busy)
-            _set_speed(city, speeds[-1])
-
-        for at_s in (4, 9, 14):
-            city.at(at_s, adjust)
-
+def calm_busy(size: Size, seed: int) -> float:
+    """How busy the boxes are at full speed. Divided by the share wanted, it gives the speed."""
     with tempfile.TemporaryDirectory() as scratch:
-        run = Path(scratch)
-        simulate(run, run, world=calm_world(size, AT_S, seed), seed=seed, script=script)
-    return speeds[-1]
+        return _simulate(calm_world(size, AT_S, seed), 1.0, seed, Path(scratch))
 
 
 def struck(world: World, trigger: Trigger, speed: float, seed: int) -> World:
@@ -205,33 +192,24 @@ def _surge(world: World, rate: float, for_s: float, seed: int) -> Questions:
 
 
 def play(name: str, speed: float, size: Size, seed: int, keep: Path | None = None) -> Result:
-    trigger, busy = TRIGGERS[name], list[float]()
+    trigger = TRIGGERS[name]
     calm = calm_world(size, AT_S + trigger.for_s + size.after_s, seed)
     world = struck(calm, trigger, speed, seed)
-
-    def script(city: City) -> None:
-        _set_speed(city, speed)
-        meter = _busy_meter(city)
-        city.at(AT_S - 0.1, lambda: busy.append(meter()))
-
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep / f"{name}-{speed:.4f}" if keep else Path(scratch)
         if keep:
             write_world(world, folder / "world")
-        simulate(folder / "world", folder / "run", world=world, seed=seed, script=script)
+        busy = _simulate(world, speed, seed, folder)
         report = check_run(folder / "run", world)
     findings = (pair for promise in report["promises"].values() for pair in promise.items())
     broken = {kind: finding["count"] for kind, finding in findings if finding["count"]}
     seconds = report["per_second"]
-    return Result(name, busy[0], seconds["good"], seconds["answerable"], broken)
+    return Result(name, busy, seconds["good"], seconds["answerable"], broken)
 
 
-def play_all(
-    names: Iterable[str], busy: Iterable[float], size: Size, seed: int = 1
-) -> list[Result]:
-    """One after another, in this process."""
-    speeds = [speed_for(share, size, seed) for share in busy]
-    return [play(name, speed, size, seed) for name in names for speed in speeds]
+def play_small(name: str, busy: float, seed: int = 1) -> Result:
+    """For a test, which asserts that its `wrong` is empty."""
+    return play(name, calm_busy(SMALL, seed) / busy, SMALL, seed)
 
 
 def main() -> int:
@@ -239,6 +217,7 @@ def main() -> int:
     parser.add_argument("triggers", nargs="*", help=f"of {', '.join(TRIGGERS)}; by default all")
     parser.add_argument("--busy", type=float, nargs="+", default=[0.2, 0.5])
     parser.add_argument("--small", action="store_true", help="the city that pytest uses")
+    parser.add_argument("--phones", type=int, help="this many phones instead")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--keep", type=Path, help="keep each world and run in this folder")
@@ -250,8 +229,10 @@ def main() -> int:
 
     os.environ["POLARS_MAX_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
     size, failed = SMALL if args.small else FULL, 0
+    size = size._replace(phones=args.phones or size.phones)
     with ProcessPoolExecutor(args.processes, multiprocessing.get_context("spawn")) as pool:
-        speeds = list(pool.map(partial(speed_for, size=size, seed=args.seed), args.busy))
+        calm = pool.submit(calm_busy, size, args.seed).result()
+        speeds = [calm / share for share in args.busy]
         slowed = " and ".join(f"{1 / speed:.1f}" for speed in speeds)
         print(f"{size.boxes} boxes and {size.phones} phones, {slowed} times slower than a core")
         print(_row("trigger", "busy", "before", "during", "after", "back in"), flush=True)
