@@ -1,13 +1,18 @@
 """Real wires joined by an imaginary network, in virtual time."""
 
+import re
 import time
 from math import inf
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.handshake import MAGIC
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
 from hivewise.pki.authority import make_request, new_key
+from hivewise.pki.bulletin import RevocationList
 from hivewise.pki.certs import Credentials
 from hivewise.pki.revocations import KnownRevocations
 
@@ -16,6 +21,15 @@ ONE_WAY_S = 0.03
 
 def is_kind(packet, kind):
     return packet.startswith(MAGIC) and packet[3:4] == bytes([kind])
+
+
+def blocks_of(pem):
+    return re.findall(rb"-----BEGIN.*?END [A-Z0-9 ]+-----\n", pem, re.S)
+
+
+def signed_lists(pem):
+    lists = (x509.load_pem_x509_crl(block) for block in blocks_of(pem) if b"X509 CRL" in block)
+    return [RevocationList.parse(each.public_bytes(Encoding.DER)) for each in lists]
 
 
 class Device:

@@ -15,7 +15,8 @@ from hivewise.cli.ca import app
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import zone_at
 from hivewise.pki.authority import Authority, make_request, new_key
-from hivewise.pki.certs import DAY_S, CertificateError, Credentials, Fault, read_identities
+from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import DAY_S, CertificateError, Fault, read_identities
 from tests.secure.harness import Device
 
 
@@ -65,7 +66,8 @@ def test_revocations_made_at_once_all_reach_the_list(authority):
     with ThreadPoolExecutor(6) as pool:
         devices = list(pool.map(lambda name: Device(Authority(authority.folder), name), names))
         list(pool.map(authority.revoke, names))
-    assert len(devices[0].credentials(revoked=authority.revocations()).revoked) == 12
+    marks = {mark for each in devices for mark in each.credentials().identity.marks[:2]}
+    assert devices[0].credentials(revoked=authority.revocations()).revoked == marks
 
 
 def test_a_role_is_kept_by_renewal_and_can_rise_but_not_fall(authority):

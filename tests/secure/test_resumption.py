@@ -8,8 +8,8 @@ from hivewise.links.handshake import Kind
 from hivewise.links.secure import REVIEW_S
 from hivewise.links.tickets import LIFETIME_S, Tickets
 from hivewise.links.wire import DIAL_TIMEOUT_S
-from hivewise.pki.certs import DAY_S, load_revocations
-from tests.secure.harness import ONE_WAY_S, Device, is_kind
+from hivewise.pki.identity import DAY_S
+from tests.secure.harness import ONE_WAY_S, Device, is_kind, signed_lists
 
 RESUMED = [Kind.RESUME, Kind.RESUMED]
 FELL_BACK = [Kind.RESUME, Kind.NO_TICKET, Kind.HELLO, Kind.WELCOME, Kind.FINISH, Kind.DONE]
@@ -126,7 +126,7 @@ def test_a_ticket_is_no_way_round_a_revocation(
     judge = fog if revoked == "phone" else phone
     if after_s:
         ask(network, phone, fog, after_s)
-    judge.wire.revocations.accept(load_revocations(authority.revoke(revoked))[0].der)
+    judge.wire.revocations.accept(signed_lists(authority.revoke(revoked))[0].der)
     network.run(1)
     ask(network, phone, fog)
     assert fog.sessions == judge.sessions == [] and phone.failed

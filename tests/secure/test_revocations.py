@@ -8,10 +8,11 @@ import pytest
 from cryptography import x509
 
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD
-from hivewise.pki.authority import LIST_ENTRIES, Authority
-from hivewise.pki.certs import DAY_S, CertificateError, RevocationList, load_revocations
+from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import LIST_ENTRIES, RevocationList
+from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.revocations import KnownRevocations
-from tests.secure.harness import Device
+from tests.secure.harness import Device, signed_lists
 
 
 @pytest.fixture
@@ -35,7 +36,7 @@ def enrol(authority, names, **options):
 
 
 def test_one_more_revocation_costs_one_packet_however_long_the_list(authority, box):
-    names = [f"d{number}" for number in range(3 * LIST_ENTRIES)]
+    names = [f"d{number}" for number in range(3 * LIST_ENTRIES // 2)]  # a serial and a key each
     serials, behind = enrol(authority, names), knowing(box)
     assert behind.digest() == b""
     assert len(tell(knowing(box, authority.revoke(*names[1:])), behind)) == 3
@@ -52,8 +53,10 @@ def test_a_phone_is_given_only_the_revoked_hubs(authority, box, tmp_path):
     tell(knowing(box, authority.revoke("phone", "relay", "fog")), phone, hub=False)
     assert [serial in phone for serial in serials] == [False, True, True]
     authority.provision("new", tmp_path / "new")
-    handed = load_revocations((tmp_path / "new" / "revoked.pem").read_bytes())
-    assert {serial for each in handed for serial in each.serials} == set(serials[1:])
+    handed = signed_lists((tmp_path / "new" / "revoked.pem").read_bytes())
+    hubs = [each for each, revoked in authority.issued() if revoked and each.role != "phone"]
+    marks = {mark for each in hubs for mark in each.marks[:2]}
+    assert {serial for each in handed for serial in each.serials} == marks and len(marks) == 4
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -64,7 +67,7 @@ def test_two_nodes_come_to_agree_whatever_each_has_missed(authority, box, tmp_pa
     restored = Authority(shutil.copytree(authority.folder, tmp_path / "backup"))
     one, other = knowing(box), knowing(box)
     files = [rng.choice([authority, restored]).revoke(*names[at::10]) for at in range(10)]
-    items = [each.der for pem in files for each in load_revocations(pem)]
+    items = [each.der for pem in files for each in signed_lists(pem)]
     for node in (one, other):
         for item in rng.sample(items, len(items) // 4):
             node.accept(item)
@@ -83,7 +86,7 @@ def test_only_the_authoritys_own_word_counts(authority, box, tmp_path):
     node, foreign, rng = knowing(box), Authority.create(tmp_path / "foreign"), random.Random(1)
     for signer in (authority, foreign):
         Device(signer, "lost")
-    real, alien = (load_revocations(each.revoke("lost"))[0].der for each in (authority, foreign))
+    real, alien = (signed_lists(each.revoke("lost"))[0].der for each in (authority, foreign))
     signed = x509.load_der_x509_crl(real)
     places = [
         real.index(part) + at
@@ -100,14 +103,14 @@ def test_news_ends_the_sessions_and_is_then_announced(network, authority, phone,
     network.link(phone, fog)
     seen = []
     fog.wire.revocations.on_change = lambda: seen.append(fog.inboxes[0].losses)
-    item = load_revocations(authority.revoke("phone"))[0].der
+    item = signed_lists(authority.revoke("phone"))[0].der
     assert [fog.wire.revocations.accept(item) for _ in range(2)] == [True, False]
     fog.wire.reload(fog.wire.credentials)
     assert seen == [1, 1]
 
 
 def test_a_revocation_that_was_only_heard_outlasts_a_restart(network, authority, phone, fog):
-    fog.wire.revocations.accept(load_revocations(authority.revoke("phone"))[0].der)
+    fog.wire.revocations.accept(signed_lists(authority.revoke("phone"))[0].der)
     fog = network.restart(fog)
     phone.wire.dial(fog.address)
     network.run(DIAL_TIMEOUT_S)
@@ -130,10 +133,10 @@ def test_entries_are_dropped_once_their_certificates_have_expired(authority, box
     items, later = node.missing(b"", True), Authority(authority.folder, lambda: now)
     for days, left in [(2.9, {brief, long}), (5, {long}), (365.9, {long}), (400, set())]:
         now = time.time() + days * DAY_S
-        node.prune()
+        node.reload(published := box.credentials(revoked=later.revoke()))
         assert not any(map(node.accept, items))
         assert {serial for serial in (brief, long) if serial in node} == left
-        assert box.credentials(revoked=later.revoke()).revoked == left
+        assert left <= published.revoked and len(published.revoked) == len(node) == 2 * len(left)
 
 
 def test_a_file_cut_between_two_lists_is_refused(authority, box):

@@ -377,6 +377,6 @@ def test_fuzzed_credentials_load_or_give_a_certificate_error(authority):
             SecureWire(credentials, Network().agenda, print).start_tls(dialler=True)
         except CertificateError:
             return
-        assert (credentials.name, len(credentials.revoked)) == ("phone", 1)
+        assert (credentials.name, len(credentials.revoked)) == ("phone", 2)  # serial and key
 
     fuzz()

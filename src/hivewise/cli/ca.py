@@ -1,4 +1,4 @@
-"""`hivewise ca`: create an authority, and enrol, renew and revoke devices."""
+"""`hivewise ca`: create an authority, enrol, renew and revoke devices, and list the hubs."""
 
 import json
 import time
@@ -16,29 +16,32 @@ from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
 from hivewise.model.aliases import ALIAS_MARK, alias
 from hivewise.node.config import load_config
+from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
-from hivewise.pki.certs import (
+from hivewise.pki.certs import Credentials
+from hivewise.pki.disk import make_folder, write_new
+from hivewise.pki.identity import (
     AUTHORITY_FILE,
     KEY_FILE,
     REVOKED_FILE,
     CertificateError,
-    Credentials,
     Identity,
     date_text,
     read_identities,
 )
-from hivewise.pki.disk import make_folder, write_new
+from hivewise.pki.ledger import LEDGER_FILE
 from hivewise.pki.roles import Role
 
 REQUEST_FILE: Final = "device.csr"
 _MAX_GUESSES: Final = 50_000_000
 """Devices times zones. It takes about half a minute."""
 
-app = typer.Typer(help="Create an authority, and enrol, renew and revoke devices.")
+app = typer.Typer(help="Create an authority, enrol, renew and revoke devices, and list the hubs.")
 
 AuthorityFolder = Annotated[Path, typer.Argument(help="The authority's folder.")]
 Name = Annotated[str, typer.Argument(help="The device's name: up to 64 bytes, with no spaces.")]
 _ROLE_HELP: Final = "fog for a fog box; relay for a phone that may serve as a hub."
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Days = Annotated[int, typer.Option(min=1, max=ca.MAX_DAYS, help="How long it stays valid.")]
 
 
@@ -51,11 +54,31 @@ def _errors_reported() -> Iterator[None]:
         raise typer.Exit(1) from None
 
 
+@contextmanager
+def _authority(folder: Path) -> Iterator[ca.Authority]:
+    with _errors_reported():
+        authority = ca.Authority(folder)
+        yield authority
+        for warning in authority.warnings():
+            typer.echo(f"warning: {warning}", err=True)
+
+
+def _say_how_to_spread(authority: Path) -> None:
+    typer.echo(f"Load {authority / REVOKED_FILE} into any hub, and it spreads from there.")
+
+
 @app.command()
-def create(authority: AuthorityFolder, days: Days = ca.AUTHORITY_DAYS) -> None:
+def create(
+    authority: AuthorityFolder,
+    days: Days = ca.AUTHORITY_DAYS,
+    replaces: Annotated[
+        Path | None, typer.Option(help="The old authority's folder, to keep its list of hubs.")
+    ] = None,
+) -> None:
     """Create an authority. Whoever can read its folder can enrol devices."""
     with _errors_reported():
-        made = ca.Authority.create(authority, days=days).identity
+        old = None if replaces is None else ca.Authority(replaces)
+        made = ca.Authority.create(authority, days=days, replaces=old).identity
     typer.echo(f"Created {made.name} in {authority}, valid until {date_text(made.expires_at)}.")
 
 
@@ -84,10 +107,9 @@ def enrol(
     role: Annotated[Role, typer.Option(help=_ROLE_HELP)] = "phone",
     days: Days = ca.DEVICE_DAYS,
 ) -> None:
-    """Sign a device's request."""
-    with _errors_reported():
+    """Sign a device's request. A fog box joins the list of hubs."""
+    with _authority(authority) as signer:
         ca.refuse_existing(out, *ca.HANDED_OVER)
-        signer = ca.Authority(authority)
         certificate = signer.enrol(request.read_bytes(), name=name, days=days, role=role)
         signer.hand_over(certificate, out)
     typer.echo(f"Enrolled {_term(certificate)}.")
@@ -103,47 +125,122 @@ def renew(
     days: Days = ca.DEVICE_DAYS,
 ) -> None:
     """Sign a fresh certificate for the key that a device already has."""
-    with _errors_reported():
+    with _authority(authority) as signer:
         ca.refuse_existing(out.parent, out.name)
-        certificate = ca.Authority(authority).renew(name, days=days, role=role)
+        certificate = signer.renew(name, days=days, role=role)
         write_new(out, certificate)
     typer.echo(f"Renewed {_term(certificate)}, in {out}.")
+    if role is not None:
+        typer.echo(f"For its new role it needs {authority / REVOKED_FILE} too.")
 
 
 @app.command()
 def revoke(
     authority: AuthorityFolder,
-    names: Annotated[list[str], typer.Argument(help="The devices to shut out, for good.")],
+    names: Annotated[
+        list[str] | None, typer.Argument(help="The devices to shut out, for good.")
+    ] = None,
+    key: Annotated[
+        list[Path] | None,
+        typer.Option(help="The request or certificate of a device that the ledger has lost."),
+    ] = None,
+    ban: Annotated[
+        bool, typer.Option("--ban", help="Shut out the names for good, whatever their keys.")
+    ] = False,
+    keep_seat: Annotated[
+        bool, typer.Option("--keep-seat", help="For a box that you will enrol with a new key.")
+    ] = False,
 ) -> None:
-    """Revoke devices, and sign a new revocation list."""
-    with _errors_reported():
-        ca.Authority(authority).revoke(*names)
-    typer.echo(f"Revoked {' '.join(names)}.")
-    typer.echo(f"Load {authority / REVOKED_FILE} into any hub, and it spreads from there.")
+    """Revoke devices, and retire those that are hubs."""
+    names, key = names or [], key or []
+    with _authority(authority) as signer:
+        if not names and not key:
+            raise BadRequest("name a device, or give its --key")
+        signer.revoke(
+            *names, keys=[file.read_bytes() for file in key], ban=ban, keep_seat=keep_seat
+        )
+    typer.echo(f"Revoked {' '.join(map(str, [*names, *key]))}.")
+    _say_how_to_spread(authority)
+
+
+@app.command()
+def retire(
+    authority: AuthorityFolder,
+    names: Annotated[list[str], typer.Argument(help="The boxes to take off the list.")],
+    switched_off: Annotated[
+        bool,
+        typer.Option(
+            "--switched-off",
+            help="They will never run again, so they need not count as missing for 31 days.",
+        ),
+    ] = False,
+) -> None:
+    """Take boxes off the list of hubs. Their certificates stay valid."""
+    with _authority(authority) as signer:
+        left = len(signer.retire(*names, switched_off=switched_off).names)
+    typer.echo(f"Retired {' '.join(names)}. Hubs left on the list: {left}.")
+    _say_how_to_spread(authority)
+
+
+@app.command()
+def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
+    """Show the list of hubs, and the retired boxes that still count on earlier lists."""
+    with _authority(authority) as signer:
+        contents = signer.hubs().contents
+    rows = [
+        {"seat": seat, "state": "retired" if entry.removed else "hub", "name": entry.name}
+        for seat, entry in enumerate(contents.seats)
+        if entry
+    ]
+    if as_json:
+        return typer.echo(json.dumps({"number": contents.number, "seats": rows}, indent=2))
+    typer.echo(f"List number {contents.number}" if rows else "No hub is listed.")
+    for row in rows:
+        typer.echo("{seat:4}  {state:7}  {name}".format_map(row))
 
 
 @app.command()
 def publish(authority: AuthorityFolder) -> None:
-    """Sign the revocation list anew, without the certificates that have since expired."""
-    with _errors_reported():
-        ca.Authority(authority).revoke()
+    """Sign revoked.pem anew, without expired certificates and old lists of hubs."""
+    with _authority(authority) as signer:
+        signer.revoke()
     typer.echo(f"Wrote {authority / REVOKED_FILE}.")
+
+
+@app.command()
+def recover(
+    authority: AuthorityFolder,
+    sources: Annotated[
+        list[Path] | None,
+        typer.Argument(help=f"A hub's data folder, or the last {REVOKED_FILE} that was signed."),
+    ] = None,
+    nothing_lost: Annotated[
+        bool, typer.Option("--nothing-lost", help="Nothing was signed since this copy was made.")
+    ] = False,
+) -> None:
+    """After restoring the authority from a backup: take up the list and revocations in use."""
+    with _authority(authority) as signer:
+        if bool(sources) == nothing_lost:
+            raise BadRequest("give either a hub's data folder or --nothing-lost")
+        signer.recover(*(read_bulletin(each, signer.roots) for each in sources or ()))
+        typer.echo(f"Recovered. Hubs on the list: {len(signer.hubs().names)}.")
+    _say_how_to_spread(authority)
 
 
 @app.command()
 def show(
     folder: Annotated[Path, typer.Argument(help="An authority's folder, or a device's.")],
-    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+    as_json: AsJson = False,
 ) -> None:
     """List what an authority has signed, or check a device's credentials (exit 1 if unusable)."""
     now = time.time()
     fault = None
     with _errors_reported():
-        if (folder / ca.LEDGER_FILE).exists():
+        if (folder / LEDGER_FILE).exists():
             devices = ca.Authority(folder).issued()
         else:
             own = Credentials.load(folder)
-            devices = [(own.identity, own.identity.serial in own.revoked)]
+            devices = [(own.identity, not own.revoked.isdisjoint(own.identity.marks))]
             fault = own.fault(own.identity, now, own.revoked)
         roots = read_identities((folder / AUTHORITY_FILE).read_bytes())
     rows = [_row("authority", root, False, now) for root in roots]

@@ -25,7 +25,7 @@ from hivewise.links.handshake import (
 from hivewise.links.session import SecureSession
 from hivewise.links.tls import HandshakeError, Tls
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address
-from hivewise.pki.certs import Fault
+from hivewise.pki.identity import Fault
 
 MAX_UNPROVEN: Final = 32
 """The most unfinished handshakes with no cookie, which bounds the cost of forged addresses."""
@@ -164,6 +164,7 @@ class Answerer:
         elif self._turn_away(dial_id, address):
             return
         elif hindrance or len(self._unproven) >= MAX_UNPROVEN:
+            host.count("cookie_demanded", address)
             return self._send_cookie(dial_id, address)
         else:
             self._unproven.add(dial_id)
@@ -216,7 +217,7 @@ class Answerer:
         self._unproven.discard(dial_id)
         session = host.admit(identity, keys, address, dialled=False)
         if isinstance(session, Fault):
-            answer.proof = host.revocations.proof(identity.serial)
+            answer.proof = host.revocations.proof(identity)
             return reply(Kind.REFUSED, bytes([session]))
         run, rekeys = NOTE.unpack(note)
         if rekeys and not host.rekey(rekeys, session, keys.control_key):

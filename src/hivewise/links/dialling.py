@@ -26,7 +26,7 @@ from hivewise.links.session import SecureSession
 from hivewise.links.tickets import Ticket
 from hivewise.links.tls import HandshakeError, Tls
 from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, MAX_PACKET, Address
-from hivewise.pki.certs import Fault
+from hivewise.pki.identity import Fault
 
 _LOST_HELLOS: Final = 4
 """So many HELLOs lost in a row, with a KNOCK answered before each, suggests a small MTU."""

@@ -18,6 +18,7 @@ EVENTS: Final[dict[str, str | None]] = {
     "ticket_refused": None,
     "handshake_resent": None,
     "handshake_put_off": None,
+    "cookie_demanded": None,
     "turned_away": None,
     "malformed": None,
     "stale": None,
@@ -55,6 +56,9 @@ class Events:
     @property
     def counters(self) -> dict[str, int]:
         return dict.fromkeys(EVENTS, 0) | self._counts
+
+    def total(self, *events: str) -> int:
+        return sum(self._counts.get(event, 0) for event in events)
 
     def count(self, event: str, address: Address, detail: str = "") -> None:
         count = self._counts[event] = self._counts.get(event, 0) + 1

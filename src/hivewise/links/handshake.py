@@ -28,11 +28,11 @@ from hivewise.links.session import SecureSession, Send
 from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls
 from hivewise.links.wire import Address
-from hivewise.pki.certs import Fault, Identity
+from hivewise.pki.identity import Fault, Identity
 from hivewise.pki.revocations import KnownRevocations
 
 MAGIC: Final = b"HW"
-VERSION: Final = 2
+VERSION: Final = 3
 ID_BYTES: Final = 8
 HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16

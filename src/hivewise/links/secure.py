@@ -28,7 +28,8 @@ from hivewise.links.session import Intake, SecureSession, Send
 from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls, make_context
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address, Listener
-from hivewise.pki.certs import DAY_S, CertificateError, Credentials, Fault, Identity
+from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import DAY_S, CertificateError, Fault, Identity
 from hivewise.pki.revocations import KnownRevocations
 
 REVIEW_S: Final = 60.0
@@ -108,7 +109,7 @@ class SecureWire:
             self._dialling[address].brief &= brief
             return
         ticket = self.tickets.held_for(address)
-        if ticket is not None and self._fault(ticket.peer, self._clock()) is not None:
+        if ticket is not None and self.revocations.fault(ticket.peer) is not None:
             ticket = None
         dial = self._dialling[address] = Dial(self, address, ticket)
         self._dials[dial.id], dial.brief = dial, brief
@@ -146,6 +147,13 @@ class SecureWire:
         return self.events.counters
 
     @property
+    def turned_away(self) -> int:
+        """Rises each time that a caller is kept out, or made to wait, for lack of room."""
+        return self.events.total(
+            "turned_away", "handshakes_full", "handshake_put_off", "cookie_demanded"
+        )
+
+    @property
     def held(self) -> tuple[int, int]:
         """How many sessions and how many handshakes take up memory now."""
         return len(self._sessions), len(self._dials) + len(self._answerer or ())
@@ -162,7 +170,7 @@ class SecureWire:
     def admit(
         self, identity: Identity, secrets: Secrets, address: Address, *, dialled: bool
     ) -> SecureSession | Fault:
-        fault = self._fault(identity, self._clock())
+        fault = self.revocations.fault(identity)
         if fault is not None:
             self.count(fault.name.lower(), address, identity.name)
             return fault
@@ -260,19 +268,16 @@ class SecureWire:
 
     # Upkeep
 
-    def _fault(self, identity: Identity, unix_s: float) -> Fault | None:
-        if not self.revocations.has_list_of(identity.issuer):
-            return Fault.UNTRUSTED
-        return self.credentials.fault(identity, unix_s, self.revocations)
-
     def _drop_context(self) -> None:
         self._context = None
 
     def _end_revoked(self, serials: frozenset[int]) -> None:
-        for session in [s for s in self._sessions.values() if s.identity.serial in serials]:
+        for session in [
+            s for s in self._sessions.values() if serials.intersection(s.identity.marks)
+        ]:
             self.count("revoked", session.address, session.name)
             session.end(tell_peer=True)
-        if self.credentials.identity.serial in serials:
+        if serials.intersection(self.credentials.identity.marks):
             self.events.log_afresh()
             self._warn_of_own_certificate()
 
@@ -287,7 +292,7 @@ class SecureWire:
         self._warn_of_own_certificate()
         now = self._clock()
         for session in list(self._sessions.values()):
-            fault = self._fault(session.identity, now)
+            fault = self.revocations.fault(session.identity)
             # A certificate that was valid once is "not yet" so only if our clock has fallen back.
             if fault is not None and fault is not Fault.NOT_YET_VALID:
                 self.count(fault.name.lower(), session.address, session.name)

@@ -6,7 +6,7 @@ from typing import Any, Final, TypeAlias
 from hivewise.links.cipher import make_cipher
 from hivewise.links.tls import Secrets
 from hivewise.links.wire import MAX_PAYLOAD, Address, Receiver
-from hivewise.pki.certs import Identity
+from hivewise.pki.identity import Identity
 
 Send: TypeAlias = Callable[[bytes, Address], None]
 AnyAddress: TypeAlias = tuple[Any, ...]

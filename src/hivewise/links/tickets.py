@@ -14,7 +14,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hivewise.links.wire import Address
-from hivewise.pki.certs import DAY_S, Identity
+from hivewise.pki.identity import DAY_S, Identity
 from hivewise.pki.roles import Role
 
 LIFETIME_S: Final = 7 * DAY_S

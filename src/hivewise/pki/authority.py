@@ -7,12 +7,9 @@ certificate = Authority(folder).enrol(request)  # on the operator's machine or b
 
 import os
 import secrets
-import sqlite3
 import time
-from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
-from datetime import UTC, datetime
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
@@ -24,14 +21,16 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from hivewise.model.aliases import ALIAS_MARK
-from hivewise.pki.certs import (
+from hivewise.pki.bulletin import Bulletin, Signer
+from hivewise.pki.disk import make_folder, write_new
+from hivewise.pki.hublist import HubList
+from hivewise.pki.identity import (
     AUTHORITY_FILE,
+    BACKDATE_S,
     CERTIFICATE_FILE,
     DAY_S,
     FIRST_FIELD,
     KEY_FILE,
-    OF_HUBS,
-    OF_PHONES,
     REVOKED_FILE,
     ROLE_FIELD,
     CertificateError,
@@ -40,41 +39,26 @@ from hivewise.pki.certs import (
     check_name,
     check_public_key,
     common_name,
+    date_of,
     date_text,
     load_key,
-    load_revocations,
     parsing,
     public_bytes,
     read_identities,
+    subject_of,
 )
-from hivewise.pki.disk import make_folder, write_new, write_over
-from hivewise.pki.roles import ROLES, Role
+from hivewise.pki.ledger import LEDGER_FILE, Ledger, create_ledger, open_ledger
+from hivewise.pki.roles import Role
+from hivewise.pki.seating import Seating
 
 AUTHORITY_DAYS: Final = 20 * 365
 DEVICE_DAYS: Final = 365
 MAX_DAYS: Final = 100 * 365
-BACKDATE_S: Final = DAY_S
-"""A device whose clock is slow, or set to the wrong zone, must still accept a new certificate."""
-
-LIST_ENTRIES: Final = 20
-"""So that a revocation list fits one packet, and one more entry costs each node little."""
 
 SIGNING_KEY_FILE: Final = "authority.key"
-LEDGER_FILE: Final = "issued.db"
 HANDED_OVER: Final = (CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
 
 _PEM: Final = serialization.Encoding.PEM
-_LEDGER_VERSION: Final = 1
-_LEDGER: Final = f"""
-CREATE TABLE issued (
-    name TEXT NOT NULL, serial TEXT NOT NULL, public_key BLOB NOT NULL,
-    certificate BLOB NOT NULL, revoked_at REAL
-);
-CREATE INDEX by_name ON issued (name);
-CREATE INDEX by_key ON issued (public_key);
-PRAGMA user_version = {_LEDGER_VERSION};
-"""
-_IN_FORCE: Final = "name = ? AND revoked_at IS NULL"
 
 
 def new_key() -> bytes:
@@ -85,7 +69,7 @@ def new_key() -> bytes:
 
 def make_request(key: bytes, name: str) -> bytes:
     """A signing request: the name and the public key, with proof of holding the private one."""
-    builder = x509.CertificateSigningRequestBuilder().subject_name(_subject(name))
+    builder = x509.CertificateSigningRequestBuilder().subject_name(subject_of(name))
     return builder.sign(load_key(key), hashes.SHA256()).public_bytes(_PEM)
 
 
@@ -110,18 +94,32 @@ class Authority:
                 f"no usable authority in {folder}: {error.filename}: {error.strerror}"
             ) from error
         self.identity = read_identities(self.certificate)[0]
+        self.roots = {self.identity.name: x509.load_pem_x509_certificate(self.certificate)}
+        self._signer = Signer(self._key, self.identity)
+        self._for_phones = lru_cache(maxsize=1)(self._signer.for_phones)  # asked at each enrolment
 
     @classmethod
     def create(
-        cls, folder: Path, *, days: int = AUTHORITY_DAYS, clock: Callable[[], float] = time.time
+        cls,
+        folder: Path,
+        *,
+        days: int = AUTHORITY_DAYS,
+        clock: Callable[[], float] = time.time,
+        replaces: "Authority | None" = None,
     ) -> Self:
+        """One that `replaces` another starts from its list of hubs, so that no box changes seat."""
         refuse_existing(folder, SIGNING_KEY_FILE, AUTHORITY_FILE, REVOKED_FILE, LEDGER_FILE)
+        inherited = None
+        if replaces is not None:
+            with replaces._open() as ledger:
+                ledger.refuse_if_restored("hand its list of hubs on")
+                inherited = ledger.hubs
         pem = new_key()
         key = load_key(pem)
         # Certificates refer to their authority by name, so its successor needs another.
         name = f"hivewise-{secrets.token_hex(6)}"
         certificate = (
-            _draft(_subject(name), name, key.public_key(), clock(), clock() + _lifetime_s(days))
+            _draft(subject_of(name), name, key.public_key(), clock(), clock() + _lifetime_s(days))
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(_usage(authority=True), critical=True)
             .sign(key, hashes.SHA256())
@@ -129,11 +127,11 @@ class Authority:
         make_folder(folder)
         write_new(folder / SIGNING_KEY_FILE, pem, secret=True)
         write_new(folder / AUTHORITY_FILE, certificate.public_bytes(_PEM))
-        with closing(sqlite3.connect(folder / LEDGER_FILE)) as ledger:
-            ledger.executescript(_LEDGER)
+        create_ledger(folder)
         authority = cls(folder, clock)
-        with authority._ledger() as ledger:
-            authority._publish_revocations(ledger)
+        with authority._open() as ledger:
+            if inherited is not None:
+                ledger.inherit(inherited)
         return authority
 
     def enrol(
@@ -148,15 +146,14 @@ class Authority:
 
         A name belongs to one key until it is revoked, and a revoked key is never signed again.
         The role is the operator's choice alone: nothing in a request can ask for one.
+        A fog box joins the list of hubs, which `revocations()` then holds.
         """
-        with parsing("the signing request"):
-            parsed = x509.load_pem_x509_csr(request)
-            key = check_public_key(parsed.public_key())
-            name = common_name(parsed.subject) if name is None else name
-            if not parsed.is_signature_valid:
-                raise InvalidSignature
-        with self._ledger() as ledger:
-            return self._issue(ledger, check_name(name), key, days, role)
+        asked, key = _read_request(request)
+        name = check_name(asked if name is None else name)
+        with self._open() as ledger:
+            certificate = self._issue(ledger, name, key, days, role)
+            Seating(ledger).admit(name, role)
+            return certificate
 
     def hand_over(self, certificate: bytes, folder: Path) -> None:
         """Write the three public files that a device needs beside its key."""
@@ -177,38 +174,72 @@ class Authority:
 
         Its old one runs to its end.
         """
-        with self._ledger() as ledger:
-            key = check_public_key(serialization.load_der_public_key(_key_of(ledger, name)))
-            return self._issue(ledger, name, key, days, role or _role_of(ledger, name))
+        with self._open() as ledger:
+            key = check_public_key(serialization.load_der_public_key(ledger.key_of(name)))
+            held = ledger.role_of(name)
+            certificate = self._issue(ledger, name, key, days, role or held)
+            if role not in (None, held):
+                Seating(ledger).admit(name, role)
+            return certificate
 
-    def revoke(self, *names: str) -> bytes:
-        """Revoke all the certificates of these devices. Returns the new `revocations()`.
+    def revoke(
+        self, *names: str, keys: Iterable[bytes] = (), ban: bool = False, keep_seat: bool = False
+    ) -> bytes:
+        """Shut these devices out, and retire those that are hubs. Returns `revocations()`.
 
-        With no names it only signs the lists anew, without the certificates that have expired.
+        For a device that the ledger has lost, put its request or certificate in `keys`. With
+        neither to hand, `ban` shuts out the names themselves, for good and whatever their keys.
+        `keep_seat` is for a box that is about to be enrolled again, with a new key.
+        With no device at all it only signs anew, without what has expired.
         """
-        with self._ledger() as ledger:
+        found = [_read_key(pem) for pem in keys]
+        with self._open() as ledger:
             for name in names:
-                if not ledger.execute("SELECT 1 FROM issued WHERE name = ?", (name,)).fetchone():
-                    raise CertificateError(f"no device was enrolled as {name!r}")
-                ledger.execute(
-                    f"UPDATE issued SET revoked_at = ? WHERE {_IN_FORCE}", (self._clock(), name)
-                )
-        # The ledger commits first: a crash here is mended by revoking again.
-        with self._ledger() as ledger:
-            return self._publish_revocations(ledger)
+                ledger.revoke_name(check_name(name), ban=ban)
+            holders = [ledger.revoke_key(public_bytes(key), name) for name, key in found]
+            ledger.sign_anew()
+            if not keep_seat and not ledger.restored:  # `recover` will retire them
+                Seating(ledger).retire_revoked([*names, *filter(None, holders)])
+        return self.revocations()
 
     def revocations(self, role: Role = "fog") -> bytes:
-        """The signed lists, as kept in the folder's `revoked.pem`. A phone needs only the hubs'."""
+        """What a device of this role keeps as `revoked.pem`: see `bulletin`."""
         pem = (self.folder / REVOKED_FILE).read_bytes()
-        return _for_phones(pem) if role == "phone" else pem
+        return self._for_phones(pem) if role == "phone" else pem
+
+    def hubs(self) -> HubList:
+        with self._open() as ledger:
+            return HubList(ledger.hubs, ledger.signed_hubs)
+
+    def list_hubs(self, names: Iterable[str]) -> HubList:
+        """Seat many boxes at once, before they are enrolled. Each is then handed the whole list."""
+        with self._open() as ledger:
+            Seating(ledger).add([check_name(name) for name in names])
+        return self.hubs()
+
+    def retire(self, *names: str, switched_off: bool = False) -> HubList:
+        """Take boxes off the list. Say `switched_off` only of those that will never run again."""
+        with self._open() as ledger:
+            Seating(ledger).retire(names, switched_off)
+        return self.hubs()
+
+    def recover(self, *bulletins: Bulletin) -> None:
+        """After a restore: take up what hubs hold. With nothing, the folder was only moved."""
+        with self._open() as ledger:
+            ledger.recover(bulletins)
+            Seating(ledger).take_up([each.hubs for each in bulletins])
+
+    def warnings(self) -> list[str]:
+        """What the operator has yet to do."""
+        with self._open() as ledger:
+            return ledger.warnings() + Seating(ledger).warnings()
 
     def alias_keys(self) -> Iterator[tuple[bytes, str]]:
         """The key of each device's aliases, with its name. Revoked devices are among them."""
         last = 0
-        query = "SELECT rowid, name, public_key FROM issued WHERE rowid > ? ORDER BY rowid LIMIT ?"
         while True:
-            with self._ledger() as ledger:  # a piece at a time, so that enrolment can go on
-                rows = ledger.execute(query, (last, 20_000)).fetchall()
+            with self._open() as ledger:  # a piece at a time, so that enrolment can go on
+                rows = ledger.keys_after(last, 20_000)
             if not rows:
                 return
             last = rows[-1][0]
@@ -216,9 +247,8 @@ class Authority:
 
     def issued(self) -> list[tuple[Identity, bool]]:
         """Every certificate signed, oldest first, and whether it is revoked."""
-        with self._ledger() as ledger:
-            rows = ledger.execute("SELECT certificate, revoked_at FROM issued ORDER BY rowid")
-            return [(read_identities(pem)[0], revoked_at is not None) for pem, revoked_at in rows]
+        with self._open() as ledger:
+            return ledger.issued()
 
     def sign(
         self,
@@ -233,7 +263,7 @@ class Authority:
         now, last = self._clock(), self.identity.expires_at
         if now >= last:
             raise CertificateError(f"the authority expired {date_text(last)}; create a new one")
-        fields = [*_subject(name), x509.NameAttribute(ROLE_FIELD, role)]
+        fields = [*subject_of(name), x509.NameAttribute(ROLE_FIELD, role)]
         if first:
             fields.append(x509.NameAttribute(FIRST_FIELD, "first"))
         expires_at = min(now + _lifetime_s(days), last)
@@ -248,126 +278,46 @@ class Authority:
 
     def _issue(
         self,
-        ledger: sqlite3.Connection,
+        ledger: Ledger,
         name: str,
         key: ec.EllipticCurvePublicKey,
         days: int,
         role: Role,
     ) -> bytes:
         public = public_bytes(key)
-        _check_claim(ledger, name, public)
-        _check_role(ledger, name, role)
-        known = ledger.execute("SELECT 1 FROM issued WHERE name = ?", (name,)).fetchone()
+        ledger.check_claim(name, public, role)
+        known = ledger.knows(name)
         if not known and name.startswith(ALIAS_MARK):
             raise CertificateError(f"a name cannot start with {ALIAS_MARK}, which marks an alias")
-        certificate = self.sign(name, key, role, first=not known, days=days)
+        certificate = self.sign(name, key, role, first=not known and ledger.whole, days=days)
         pem = certificate.public_bytes(_PEM)
-        row = (name, str(certificate.serial_number), public, pem)
-        ledger.execute("INSERT INTO issued VALUES (?, ?, ?, ?, NULL)", row)
+        ledger.record(Identity.of(certificate), public, pem)
         return pem
-
-    def _publish_revocations(self, ledger: sqlite3.Connection) -> bytes:
-        """Entries keep their order, so that nodes need pass on only the end of each series."""
-        rows = ledger.execute(
-            "SELECT certificate, revoked_at FROM issued WHERE revoked_at IS NOT NULL "
-            "ORDER BY revoked_at, rowid"
-        )
-        now = self._clock()
-        series: dict[tuple[bool, float], list[x509.RevokedCertificate]] = defaultdict(list)
-        for pem, revoked_at in rows:
-            (device,) = read_identities(pem)
-            if (until := _listed_until(device)) >= now:
-                entry = x509.RevokedCertificateBuilder(device.serial, _date(revoked_at)).build()
-                series[device.role != "phone", until].append(entry)
-        lists = [
-            self._sign_list(until, entries[start : start + LIST_ENTRIES], of_hubs)
-            for (of_hubs, until), entries in series.items()
-            for start in range(0, len(entries), LIST_ENTRIES)
-        ]
-        closing = self._sign_list(max(now, self.identity.expires_at), [], of_hubs=None)
-        pem = b"".join([*lists, closing])
-        write_over(self.folder / REVOKED_FILE, pem)
-        return pem
-
-    def _sign_list(
-        self, until: float, entries: list[x509.RevokedCertificate], of_hubs: bool | None
-    ) -> bytes:
-        now = min(self._clock(), until)
-        builder = x509.CertificateRevocationListBuilder(
-            _subject(self.identity.name), _date(now), _date(until), revoked_certificates=entries
-        )
-        if of_hubs is not None:
-            part = x509.IssuingDistributionPoint(
-                [OF_HUBS if of_hubs else OF_PHONES], None, False, False, None, False, False
-            )
-            builder = builder.add_extension(part, critical=True)
-        return builder.sign(self._key, hashes.SHA256()).public_bytes(_PEM)
 
     @contextmanager
-    def _ledger(self) -> Iterator[sqlite3.Connection]:
-        """One transaction, which holds off all other users of the folder."""
-        path = (self.folder / LEDGER_FILE).absolute()
-        try:
-            ledger = sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, timeout=30)
-            with closing(ledger), ledger:
-                # A commit deletes the journal, and only EXTRA syncs the folder after that.
-                ledger.execute("PRAGMA synchronous = EXTRA")
-                ledger.execute("BEGIN IMMEDIATE")
-                (version,) = ledger.execute("PRAGMA user_version").fetchone()
-                if version != _LEDGER_VERSION:
-                    raise CertificateError(f"{path} has format {version}, not {_LEDGER_VERSION}")
-                yield ledger
-        except sqlite3.Error as error:
-            raise CertificateError(f"cannot use the ledger {path}: {error}") from error
+    def _open(self) -> Iterator[Ledger]:
+        with open_ledger(self.folder, self._signer, self._clock) as ledger:
+            if ledger.upgraded:
+                Seating(ledger).start()
+            yield ledger
 
 
-@lru_cache(maxsize=1)  # a backend asks at every enrolment
-def _for_phones(pem: bytes) -> bytes:
-    needed = (each for each in load_revocations(pem) if each.of_hubs or each.closing)
-    return b"".join(x509.load_der_x509_crl(each.der).public_bytes(_PEM) for each in needed)
+def _read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:
+    with parsing("the signing request"):
+        request = x509.load_pem_x509_csr(pem)
+        key = check_public_key(request.public_key())
+        if not request.is_signature_valid:
+            raise InvalidSignature
+        names = request.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+        return (str(names[0].value) if len(names) == 1 else ""), key
 
 
-def _listed_until(device: Identity) -> float:
-    """A day past its expiry, for slow clocks, and rounded up so that there are few series."""
-    days = int(device.expires_at - device.valid_from) // DAY_S
-    step_s = DAY_S << max(days.bit_length() - 4, 0)  # 32 days for a certificate of a year
-    return -(-(device.expires_at + BACKDATE_S) // step_s) * step_s
-
-
-def _key_of(ledger: sqlite3.Connection, name: str) -> bytes:
-    row = ledger.execute(f"SELECT public_key FROM issued WHERE {_IN_FORCE}", (name,)).fetchone()
-    if row is None:
-        raise CertificateError(f"{name!r} was never enrolled, or is revoked")
-    return bytes(row[0])
-
-
-def _check_claim(ledger: sqlite3.Connection, name: str, public_key: bytes) -> None:
-    query = "SELECT name, public_key, revoked_at FROM issued WHERE name = ? OR public_key = ?"
-    for holder, key, revoked_at in ledger.execute(query, (name, public_key)):
-        if key != public_key:
-            if revoked_at is None:
-                raise CertificateError(f"{name} is enrolled with another key; revoke it first")
-        elif revoked_at is not None:
-            raise CertificateError(f"this key was revoked, as {holder}; make a new one")
-        elif holder != name:
-            raise CertificateError(f"this key is enrolled already, as {holder}")
-
-
-def _role_of(ledger: sqlite3.Connection, name: str) -> Role:
-    query = f"SELECT certificate FROM issued WHERE {_IN_FORCE} ORDER BY rowid DESC"
-    row = ledger.execute(query, (name,)).fetchone()
-    return "phone" if row is None else read_identities(row[0])[0].role
-
-
-def _check_role(ledger: sqlite3.Connection, name: str, role: Role) -> None:
-    if role not in ROLES:
-        raise CertificateError(f"a role is one of {', '.join(ROLES)}, not {role!r}")
-    held = _role_of(ledger, name)
-    if ROLES.index(role) < ROLES.index(held):
-        raise CertificateError(
-            f"{name} has the role {held}, and a new certificate cannot take that away: "
-            "revoke it, and enrol it with a new key"
-        )
+def _read_key(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:
+    if b"CERTIFICATE REQUEST" in pem:
+        return _read_request(pem)
+    with parsing("the request or certificate"):
+        certificate = x509.load_pem_x509_certificate(pem)
+        return common_name(certificate.subject), check_public_key(certificate.public_key())
 
 
 def _lifetime_s(days: int) -> int:
@@ -376,25 +326,17 @@ def _lifetime_s(days: int) -> int:
     return days * DAY_S
 
 
-def _date(unix_s: float) -> datetime:
-    return datetime.fromtimestamp(unix_s, UTC)
-
-
-def _subject(name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, check_name(name))])
-
-
 def _draft(
     subject: x509.Name, issuer: str, key: ec.EllipticCurvePublicKey, now: float, expires_at: float
 ) -> x509.CertificateBuilder:
     return (
         x509.CertificateBuilder()
         .subject_name(subject)
-        .issuer_name(_subject(issuer))
+        .issuer_name(subject_of(issuer))
         .public_key(key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(_date(now - BACKDATE_S))
-        .not_valid_after(_date(expires_at))
+        .not_valid_before(date_of(now - BACKDATE_S))
+        .not_valid_after(date_of(expires_at))
     )
 
 

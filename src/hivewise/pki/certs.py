@@ -1,204 +1,47 @@
 """What a node shows its peers, and whom it believes."""
 
-import hashlib
-from collections.abc import Collection, Container, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
-from enum import IntEnum
 from pathlib import Path
-from typing import Final, NamedTuple, Self
+from typing import Final, Self
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from hivewise.pki.roles import ROLES, Role
-
-KEY_FILE: Final = "device.key"
-CERTIFICATE_FILE: Final = "device.pem"
-AUTHORITY_FILE: Final = "authority.pem"
-REVOKED_FILE: Final = "revoked.pem"
-
-MAX_NAME_BYTES: Final = 64
-MAX_CERTIFICATE_BYTES: Final = 700
-"""So that each flight of a handshake fits one packet."""
-DAY_S: Final = 86_400
-RENEW_WITHIN_S: Final = 30 * DAY_S
-ROLE_FIELD: Final = x509.NameOID.ORGANIZATIONAL_UNIT_NAME
-"""In a certificate's subject. Without it, the certificate is a phone's."""
-FIRST_FIELD: Final = x509.NameOID.GENERATION_QUALIFIER
-"""Only in the subject of the first certificate that an authority signs for a name."""
-OF_HUBS: Final = x509.UniformResourceIdentifier("hivewise:hubs")
-OF_PHONES: Final = x509.UniformResourceIdentifier("hivewise:phones")
-"""The distribution point of a revocation list says whose certificates it holds."""
-_CRL_END: Final = b"-----END X509 CRL-----"
-_UNREADABLE: Final = (
-    *(ValueError, TypeError, KeyError, UnsupportedAlgorithm),
-    *(x509.InvalidVersion, x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
+from hivewise.pki.bulletin import Bulletin, RevocationList
+from hivewise.pki.hublist import NO_HUBS, HubList
+from hivewise.pki.identity import (
+    AUTHORITY_FILE,
+    CERTIFICATE_FILE,
+    DAY_S,
+    FIRST_FIELD,
+    KEY_FILE,
+    MAX_CERTIFICATE_BYTES,
+    MAX_NAME_BYTES,
+    REVOKED_FILE,
+    CertificateError,
+    Fault,
+    Identity,
+    common_name,
+    date_text,
+    load_key,
+    parsing,
+    read_identities,
 )
 
+__all__ = [
+    "CERTIFICATE_FILE",
+    "MAX_NAME_BYTES",
+    "CertificateError",
+    "Credentials",
+    "Identity",
+    "date_text",
+    "read_identities",
+]
 
-class CertificateError(ValueError):
-    """A key, request, certificate or revocation list cannot be used; the message says why."""
-
-
-class Fault(IntEnum):
-    """Why a certificate gets no link. The numbers go on the wire."""
-
-    UNTRUSTED = 1
-    EXPIRED = 2
-    NOT_YET_VALID = 3
-    REVOKED = 4
-
-    @property
-    def text(self) -> str:
-        return self.name.lower().replace("_", " ")
-
-
-class Identity(NamedTuple):
-    """As much of a certificate as a session must keep. Times are Unix seconds."""
-
-    name: str
-    serial: int
-    issuer: str
-    valid_from: float
-    expires_at: float
-    role: Role = "phone"
-    alias_key: bytes = b""
-
-    @classmethod
-    def of(cls, certificate: x509.Certificate) -> Self:
-        return cls(
-            common_name(certificate.subject),
-            certificate.serial_number,
-            common_name(certificate.issuer),
-            certificate.not_valid_before_utc.timestamp(),
-            certificate.not_valid_after_utc.timestamp(),
-            _role(certificate.subject),
-            alias_key(public_bytes(check_public_key(certificate.public_key()))),
-        )
-
-    def untimely(self, unix_s: float) -> Fault | None:
-        if unix_s > self.expires_at:
-            return Fault.EXPIRED
-        return Fault.NOT_YET_VALID if unix_s < self.valid_from else None
-
-
-def _role(subject: x509.Name) -> Role:
-    written = [field.value for field in subject.get_attributes_for_oid(ROLE_FIELD)]
-    return next((role for role in ROLES if role in written), "phone")
-
-
-def public_bytes(key: ec.EllipticCurvePublicKey) -> bytes:
-    return key.public_bytes(
-        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
-    )
-
-
-def alias_key(public_key: bytes) -> bytes:
-    """Made from the device's key and not its certificate, so that a renewal changes no alias."""
-    return hashlib.sha256(public_key).digest()[:16]
-
-
-def read_identities(pem: bytes) -> list[Identity]:
-    with parsing("the certificate"):
-        return [Identity.of(each) for each in x509.load_pem_x509_certificates(pem)]
-
-
-def check_name(name: str) -> str:
-    if name.split() != [name] or any(c < " " or "\ud800" <= c <= "\udfff" for c in name):
-        raise CertificateError(f"a name is text without spaces or control characters: {name!r}")
-    if len(name.encode()) > MAX_NAME_BYTES:
-        raise CertificateError(f"the name {name!r} is longer than {MAX_NAME_BYTES} bytes")
-    return name
-
-
-def common_name(subject: x509.Name) -> str:
-    names = subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
-    if len(names) != 1:
-        raise CertificateError(f"{subject.rfc4514_string()!r} must hold exactly one common name")
-    return check_name(str(names[0].value))
-
-
-def date_text(unix_s: float) -> str:
-    return f"{datetime.fromtimestamp(unix_s, UTC):%Y-%m-%d %H:%M} UTC"
-
-
-@contextmanager
-def parsing(what: str) -> Iterator[None]:
-    """Turns the library's complaints about bad bytes into one that names the thing."""
-    try:
-        yield
-    except InvalidSignature as error:
-        raise CertificateError(f"cannot read {what}: its signature is wrong") from error
-    except _UNREADABLE as error:
-        raise CertificateError(f"cannot read {what}: {error}") from error
-
-
-def check_public_key(key: object) -> ec.EllipticCurvePublicKey:
-    if not isinstance(key, ec.EllipticCurvePublicKey) or key.curve.name != ec.SECP256R1.name:
-        raise CertificateError("keys must be ECDSA on the curve P-256")
-    return key
-
-
-def load_key(pem: bytes) -> ec.EllipticCurvePrivateKey:
-    with parsing("the private key"):
-        key = serialization.load_pem_private_key(pem, password=None)
-    check_public_key(key.public_key())
-    assert isinstance(key, ec.EllipticCurvePrivateKey)
-    return key
-
-
-class RevocationList(NamedTuple):
-    """One X.509 list. An authority's file is many short ones, and then a closing one."""
-
-    der: bytes
-    issuer: str
-    of_hubs: bool
-    closing: bool
-    until: float
-    """By when all of its certificates have expired."""
-    serials: tuple[int, ...]
-
-    @classmethod
-    def parse(cls, der: bytes) -> Self:
-        with parsing("the revocation list"):
-            listed = x509.load_der_x509_crl(der)
-            if listed.next_update_utc is None:
-                raise ValueError("it has no last date")
-            parts = [
-                name
-                for each in listed.extensions
-                if isinstance(each.value, x509.IssuingDistributionPoint)
-                for name in each.value.full_name or ()
-            ]
-            until = listed.next_update_utc.timestamp()
-            serials = tuple(entry.serial_number for entry in listed)
-            return cls(der, common_name(listed.issuer), OF_HUBS in parts, not parts, until, serials)
-
-    def verify(self, authorities: Mapping[str, x509.Certificate]) -> None:
-        root = authorities.get(self.issuer)
-        with parsing("the revocation list"):
-            listed = x509.load_der_x509_crl(self.der)
-            signed = root and listed.is_signature_valid(check_public_key(root.public_key()))
-        if not signed:
-            raise CertificateError(
-                f"the revocation list from {self.issuer} is not signed by a trusted authority"
-            )
-
-
-def load_revocations(pem: bytes) -> list[RevocationList]:
-    """Authorities' files, end to end. An empty or cut file is an error, not an empty list."""
-    *blocks, rest = pem.split(_CRL_END)
-    with parsing("the revocation list"):
-        parsed = [x509.load_pem_x509_crl(block + _CRL_END) for block in blocks]
-    lists = [RevocationList.parse(each.public_bytes(serialization.Encoding.DER)) for each in parsed]
-    last_lists = {each.issuer: each for each in lists}.values()
-    if not lists or rest.strip() or not all(each.closing for each in last_lists):
-        raise CertificateError("the revocation list is empty, cut short or something else")
-    return lists
+RENEW_WITHIN_S: Final = 30 * DAY_S
 
 
 @dataclass(frozen=True, slots=True)
@@ -210,8 +53,9 @@ class Credentials:
     identity: Identity
     authorities: dict[str, x509.Certificate]
     """By name. There are two while the authority is being replaced."""
-    lists: Collection[RevocationList]
+    lists: Sequence[RevocationList]
     """Empty only for credentials that were made in memory, with nothing to revoke."""
+    hubs: HubList = NO_HUBS
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -247,10 +91,8 @@ class Credentials:
                 f"the certificate of {identity.name} is not signed by a trusted authority: "
                 f"it names {identity.issuer}, and this node trusts {', '.join(authorities)}"
             ) from error
-        lists = [] if revoked is None else load_revocations(revoked)
-        for each in lists:
-            each.verify(authorities)
-        return cls(private, own, identity, authorities, lists)
+        bulletin = Bulletin() if revoked is None else Bulletin.read(revoked, authorities)
+        return cls(private, own, identity, authorities, *bulletin)
 
     @property
     def name(self) -> str:
@@ -258,8 +100,13 @@ class Credentials:
 
     @property
     def revoked(self) -> frozenset[int]:
-        """The serial numbers in the file. A running node may know of more."""
+        """The entries in the file. A running node may know of more."""
         return frozenset(serial for each in self.lists for serial in each.serials)
+
+    @property
+    def hubs_number(self) -> int:
+        """Of the list of hubs when `revoked.pem` was signed. A phone is told no more."""
+        return max((each.summary.hubs_number for each in self.lists), default=0)
 
     @property
     def first_of_name(self) -> bool:
@@ -275,7 +122,7 @@ class Credentials:
         """Judge a certificate whose signature has been checked already."""
         if identity.issuer not in self.authorities:
             return Fault.UNTRUSTED
-        if identity.serial in revoked:
+        if any(mark in revoked for mark in identity.marks):
             return Fault.REVOKED
         return self._within_authority(identity).untimely(unix_s)
 

@@ -32,14 +32,15 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     seats: Annotated[tuple[Entry | None, ...], Meta(max_length=MAX_SEATS)] = ()
 
     def adding(self, names: Iterable[str], number: int) -> "Contents":
-        """Each takes the lowest free seat. A name that is listed already keeps its own."""
+        """Each takes the lowest free seat. A name that has one keeps it, even if it was retired."""
         seats = list(self.seats)
-        listed = {entry.name for entry in seats if entry and not entry.removed}
+        held = {entry.name: (seat, entry) for seat, entry in enumerate(seats) if entry}
         free = [seat for seat, entry in enumerate(seats) if entry is None][::-1]
         for name in dict.fromkeys(names):
-            if name in listed:
-                continue
-            if free:
+            if name in held:
+                seat, entry = held[name]
+                seats[seat] = Entry(name, entry.added)
+            elif free:
                 seats[free.pop()] = Entry(name, number)
             else:
                 seats.append(Entry(name, number))

@@ -1,8 +1,11 @@
 """The revocations that a node knows of, and how two nodes find out what the other lacks.
 
 The authority signs them in small lists. Lists of one authority, one audience and one last date
-make up a *series*, which only ever grows at its end and is forgotten whole after that date. So a
-count and a checksum for each series say what a node has (journal/revocation.md).
+make up a *series*, which only ever grows at its end and is forgotten whole. So a count and a
+checksum for each series say what a node has (journal/revocation.md).
+
+No one clock can undo a revocation. A node forgets a series only when its own clock and the
+authority's both say that it is over, and admits nobody while its clock says that one is not.
 """
 
 import zlib
@@ -16,7 +19,18 @@ from typing import Final
 
 import msgspec
 
-from hivewise.pki.certs import REVOKED_FILE, CertificateError, Credentials, RevocationList
+from hivewise.pki.bulletin import RevocationList
+from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import (
+    BACKDATE_S,
+    REVOKED_FILE,
+    CertificateError,
+    Fault,
+    Identity,
+    date_text,
+    key_mark,
+    name_mark,
+)
 
 _SERIES: Final = Struct("!III")
 """In a digest: a series' id, how many serial numbers it has, and their checksum."""
@@ -61,14 +75,15 @@ class KnownRevocations:
         self.on_unsaved: Callable[[], None] = lambda: None
         self._clock = clock
         self._series: dict[tuple[str, bool, float], _Series] = {}
-        self._closing: dict[str, bytes] = {}
+        self._closing: dict[str, RevocationList] = {}
         """For each authority whose whole file this node has seen, the list that ended it."""
         self._credentials = credentials
-        self._take(credentials.lists)
         with suppress(msgspec.DecodeError):
             for item in msgspec.msgpack.decode(saved, type=list[bytes]):
                 if signed := self._verified(item, closing_counts=True):
                     self._take([signed])
+        self._take(credentials.lists)
+        self.prune()
 
     def __contains__(self, serial: object) -> bool:
         return any(serial in series.lists for series in self._series.values())
@@ -76,22 +91,43 @@ class KnownRevocations:
     def __len__(self) -> int:
         return sum(len(series.lists) for series in self._series.values())
 
-    def has_list_of(self, issuer: str) -> bool:
-        """If not, that authority's devices are refused: any of them may be revoked."""
-        return issuer in self._closing or not self._credentials.lists
+    def bars(self, alias_key: bytes, name: str) -> bool:
+        return key_mark(alias_key) in self or name_mark(name) in self
+
+    def fault(self, identity: Identity) -> Fault | None:
+        """Why a peer with this certificate, whose signature has been checked, gets no link."""
+        closing = self._closing.get(identity.issuer)
+        if closing is None and self._credentials.lists:
+            return Fault.UNTRUSTED  # any of that authority's devices may be revoked
+        fault = self._credentials.fault(identity, self._clock(), self)
+        return fault or (Fault.NOT_YET_VALID if closing and self._is_early(closing) else None)
 
     def warnings(self) -> list[str]:
         """What the operator should know about this node's own credentials."""
         own = self._credentials.warning(self._clock(), self)
-        return ([own] if own else []) + [
-            f"{REVOKED_FILE} has no list from {issuer}, so its devices are refused; add that list"
-            for issuer in self._credentials.authorities
-            if not self.has_list_of(issuer)
-        ]
+        found = [own] if own else []
+        for issuer in self._credentials.authorities if self._credentials.lists else ():
+            if (closing := self._closing.get(issuer)) is None:
+                found.append(
+                    f"{REVOKED_FILE} has no list from {issuer}, so its devices are refused; "
+                    "add that list"
+                )
+            elif self._is_early(closing):
+                found.append(
+                    f"{REVOKED_FILE} was signed after {date_text(closing.summary.dropped_until)} "
+                    "by the authority's clock, so new links are refused; correct this machine's "
+                    "clock, or else the authority's and load what `hivewise ca publish` writes"
+                )
+        return found
 
-    def proof(self, serial: int) -> bytes:
+    def proof(self, identity: Identity) -> bytes:
         """The shortest signed list that revokes this certificate, or nothing."""
-        found = (each.lists[serial] for each in self._series.values() if serial in each.lists)
+        found = (
+            series.lists[mark]
+            for mark in identity.marks
+            for series in self._series.values()
+            if mark in series.lists
+        )
         return min(found, key=len, default=b"")
 
     def digest(self) -> bytes:
@@ -129,22 +165,36 @@ class KnownRevocations:
 
     def prune(self) -> None:
         """Forget series whose certificates have all expired, or whose authority is dropped."""
-        now = self._clock()
         for key, series in list(self._series.items()):
-            if now > series.until or series.issuer not in self._credentials.authorities:
+            if (
+                self._is_over(series.issuer, series.until)
+                or series.issuer not in self._credentials.authorities
+            ):
                 del self._series[key]
                 self.on_unsaved()
 
     def save(self) -> bytes:
         items = (item for series in self._series.values() for item in series.lists.values())
-        return msgspec.msgpack.encode(list(dict.fromkeys([*items, *self._closing.values()])))
+        closing = (each.der for each in self._closing.values())
+        return msgspec.msgpack.encode(list(dict.fromkeys([*items, *closing])))
+
+    def _is_over(self, issuer: str, until: float) -> bool:
+        closing = self._closing.get(issuer)
+        return closing is not None and until <= min(closing.summary.dropped_until, self._clock())
+
+    def _is_early(self, closing: RevocationList) -> bool:
+        """Whether its file leaves out certificates that are still in date by this clock."""
+        return self._clock() < closing.summary.dropped_until - BACKDATE_S
 
     def _take(self, lists: Iterable[RevocationList]) -> None:
-        for signed in lists:
+        """The closing lists come first, since they say which series are over."""
+        for signed in sorted(lists, key=lambda each: not each.closing):
+            if signed.closing and (
+                signed.issuer not in self._closing or not self._is_early(signed)
+            ):
+                self._closing[signed.issuer] = signed
             if self._is_news(signed):
                 self._add(signed)
-            if signed.closing:
-                self._closing[signed.issuer] = signed.der
 
     def _add(self, signed: RevocationList) -> None:
         if (key := _key(signed)) not in self._series:
@@ -154,7 +204,8 @@ class KnownRevocations:
     def _is_news(self, signed: RevocationList) -> bool:
         series = self._series.get(_key(signed))
         known = {} if series is None else series.lists
-        return self._clock() <= signed.until and any(each not in known for each in signed.serials)
+        news = any(each not in known for each in signed.serials)
+        return news and not self._is_over(signed.issuer, signed.until)
 
     def _verified(self, item: bytes, *, closing_counts: bool) -> RevocationList | None:
         """The signature is checked last, since most lists that arrive are known already."""

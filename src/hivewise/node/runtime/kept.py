@@ -6,15 +6,21 @@ import logging
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import Final
 
-from hivewise.pki.authority import BACKDATE_S
-from hivewise.pki.certs import DAY_S, Credentials
+import msgspec
+
+from hivewise.pki.bulletin import Bulletin, RevocationList, verify_hubs
+from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import sync_folder, write_new, write_over
+from hivewise.pki.identity import BACKDATE_S, DAY_S, CertificateError, Roots
 
 WRITE_EVERY_S: Final = 0.5
 HAS_RUN_FILE: Final = "has-run"
+HUBS_FILE: Final = "hubs"
+REVOCATIONS_FILE: Final = "revocations"
 _DIGEST_BYTES: Final = 8
 
 _log = logging.getLogger(__name__)
@@ -42,6 +48,14 @@ class KeptFile:
                 self._checksum = checksum
                 return content
         return b""
+
+    @property
+    def age_s(self) -> float:
+        """Since it was written, by the wall clock. Infinite if that makes no sense."""
+        with suppress(OSError):
+            if (age_s := time.time() - self._path.stat().st_mtime) >= 0:
+                return age_s
+        return inf
 
     def save(self, content: Callable[[], bytes]) -> None:
         """Returns at once. `content` is called when its turn comes, unless a later one has."""
@@ -80,6 +94,24 @@ class KeptFile:
 
 def _digest(content: bytes) -> bytes:
     return hashlib.sha256(content).digest()[:_DIGEST_BYTES]
+
+
+def read_bulletin(source: Path, authority: Roots) -> Bulletin:
+    """What a hub's data folder, or a `revoked.pem`, holds of this authority's."""
+    if not source.is_dir():
+        return Bulletin.read(source.read_bytes(), authority)
+    hubs = verify_hubs(authority, KeptFile(source / HUBS_FILE).load())
+    saved = KeptFile(source / REVOCATIONS_FILE).load()
+    if hubs is None or not saved:
+        raise CertificateError(
+            f"{source} is no data folder of this authority's hubs: "
+            f"it must have sound files named {HUBS_FILE} and {REVOCATIONS_FILE}"
+        )
+    lists = map(RevocationList.parse, msgspec.msgpack.decode(saved, type=list[bytes]))
+    own = [each for each in lists if each.issuer in authority]
+    for each in own:
+        each.verify(authority)
+    return Bulletin(own, hubs)
 
 
 async def claim_first_run(folder: Path, credentials: Credentials) -> bool:

@@ -21,10 +21,12 @@ from hivewise.node.config import Config, ConfigError
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
-from hivewise.node.runtime.kept import KeptFile, claim_first_run
+from hivewise.node.runtime.kept import HUBS_FILE, REVOCATIONS_FILE, KeptFile, claim_first_run
 from hivewise.node.runtime.reactor import clock
 from hivewise.node.store.archive import Archive
-from hivewise.pki.certs import CertificateError, Credentials, date_text
+from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import CertificateError, date_text
+from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.routing import interface as routing
 
@@ -68,9 +70,12 @@ class Peering:
         self._tickets_file = KeptFile(config.data / "tickets")
         self._tickets = Tickets(credentials.identity, time.time, self._tickets_file.load())
         self._tickets.on_unsaved = partial(self._tickets_file.save, self._tickets.save)
-        self._lists_file = KeptFile(config.data / "revocations", stale_is_useful=True)
+        self._lists_file = KeptFile(config.data / REVOCATIONS_FILE, stale_is_useful=True)
         self._revocations = KnownRevocations(credentials, time.time, self._lists_file.load())
         self._revocations.on_unsaved = partial(self._lists_file.save, self._revocations.save)
+        self._hubs_file = KeptFile(config.data / HUBS_FILE, stale_is_useful=True)
+        self._hubs = KnownHubs(credentials, self._hubs_file.load())
+        self._hubs.on_unsaved = partial(self._hubs_file.save, lambda: self._hubs.current.signed)
 
     async def load(self) -> None:
         name, role = self.credentials.name, self.credentials.identity.role
@@ -83,8 +88,10 @@ class Peering:
             _log.warning("running as a plain phone: %s", self._why_not_relay())
         first_run = await claim_first_run(self._config.credentials, self.credentials)
         self._newcomer = first_run and not self._memory
-        if self._revocations or len(self.credentials.authorities) > 1:
-            self._revocations.on_unsaved()  # so that a later, shorter file readmits nobody
+        # So that an older file in the credentials, later on, undoes nothing.
+        self._hubs.on_unsaved()
+        if self.may_relay or self._revocations or len(self.credentials.authorities) > 1:
+            self._revocations.on_unsaved()
 
     @property
     def address(self) -> Address | None:
@@ -104,7 +111,7 @@ class Peering:
 
     def warnings(self) -> list[str]:
         """What is wrong now, or was in the last few minutes."""
-        found = self._revocations.warnings()
+        found = self._revocations.warnings() + self._hubs.warnings()
         if self._config.relay and not self.may_relay:
             found.append(self._why_not_relay())
         if self.wire is not None:
@@ -154,9 +161,11 @@ class Peering:
         if self.wire is None:
             self._tickets.belong_to(new)
             self._revocations.reload(credentials)
+            self._hubs.reload(credentials)
         else:
             with self._driver:
                 self.wire.reload(credentials)
+                self._hubs.reload(credentials)
         self.on_reload()
         _log.info("reloaded: the certificate lasts until %s", date_text(credentials.expires_at))
 
@@ -205,6 +214,8 @@ class Peering:
             self._memory,
             observer,
             self._remember,
+            self._hubs,
+            self._memory_file.age_s,
         )
         router = self._desk.router = self._make_router(host)
         self._joined = settings
@@ -242,9 +253,9 @@ class Peering:
             await asyncio.sleep(GOODBYE_S)
             self._driver.detach()
             self.wire = None
-            self._revocations.on_change = lambda: None
+            self._revocations.on_change = self._hubs.on_change = lambda: None
         self._names.stop()
-        for file in (self._memory_file, self._tickets_file, self._lists_file):
+        for file in (self._memory_file, self._tickets_file, self._lists_file, self._hubs_file):
             await file.flush()
 
     def _remember(self, memory: bytes) -> None:

@@ -1,0 +1,172 @@
+"""Keys, names and certificates."""
+
+import hashlib
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from enum import IntEnum
+from typing import Final, NamedTuple, Self, TypeAlias
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from hivewise.pki.roles import ROLES, Role
+
+KEY_FILE: Final = "device.key"
+CERTIFICATE_FILE: Final = "device.pem"
+AUTHORITY_FILE: Final = "authority.pem"
+REVOKED_FILE: Final = "revoked.pem"
+
+MAX_NAME_BYTES: Final = 64
+MAX_CERTIFICATE_BYTES: Final = 700
+"""So that each flight of a handshake fits one packet."""
+DAY_S: Final = 86_400
+BACKDATE_S: Final = DAY_S
+"""A device whose clock is slow, or set to the wrong zone, must still accept a new certificate."""
+ROLE_FIELD: Final = x509.NameOID.ORGANIZATIONAL_UNIT_NAME
+"""In a certificate's subject. Without it, the certificate is a phone's."""
+FIRST_FIELD: Final = x509.NameOID.GENERATION_QUALIFIER
+"""Only in the subject of the first certificate that an authority signs for a name."""
+_UNREADABLE: Final = (
+    *(ValueError, TypeError, KeyError, UnsupportedAlgorithm),
+    *(x509.InvalidVersion, x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
+)
+
+
+Roots: TypeAlias = Mapping[str, x509.Certificate]
+"""The trusted authorities, by name."""
+
+
+class CertificateError(ValueError):
+    """A key, request, certificate or revocation list cannot be used; the message says why."""
+
+
+class Fault(IntEnum):
+    """Why a certificate gets no link. The numbers go on the wire."""
+
+    UNTRUSTED = 1
+    EXPIRED = 2
+    NOT_YET_VALID = 3
+    REVOKED = 4
+
+    @property
+    def text(self) -> str:
+        return self.name.lower().replace("_", " ")
+
+
+class Identity(NamedTuple):
+    """As much of a certificate as a session must keep. Times are Unix seconds."""
+
+    name: str
+    serial: int
+    issuer: str
+    valid_from: float
+    expires_at: float
+    role: Role = "phone"
+    alias_key: bytes = b""
+
+    @classmethod
+    def of(cls, certificate: x509.Certificate) -> Self:
+        return cls(
+            common_name(certificate.subject),
+            certificate.serial_number,
+            common_name(certificate.issuer),
+            certificate.not_valid_before_utc.timestamp(),
+            certificate.not_valid_after_utc.timestamp(),
+            _role(certificate.subject),
+            alias_key(public_bytes(check_public_key(certificate.public_key()))),
+        )
+
+    @property
+    def marks(self) -> tuple[int, int, int]:
+        """The entries of a revocation list that would shut it out."""
+        return self.serial, key_mark(self.alias_key), name_mark(self.name)
+
+    def untimely(self, unix_s: float) -> Fault | None:
+        if unix_s > self.expires_at:
+            return Fault.EXPIRED
+        return Fault.NOT_YET_VALID if unix_s < self.valid_from else None
+
+
+def _role(subject: x509.Name) -> Role:
+    written = [field.value for field in subject.get_attributes_for_oid(ROLE_FIELD)]
+    return next((role for role in ROLES if role in written), "phone")
+
+
+def public_bytes(key: ec.EllipticCurvePublicKey) -> bytes:
+    return key.public_bytes(
+        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+
+
+def alias_key(public_key: bytes) -> bytes:
+    """Made from the device's key and not its certificate, so that a renewal changes no alias."""
+    return hashlib.sha256(public_key).digest()[:16]
+
+
+def key_mark(alias_key: bytes) -> int:
+    """Stands for a key in a revocation list. It is a hash, so the list gives away no aliases."""
+    return int.from_bytes(hashlib.sha256(b"key " + alias_key).digest()[:16])
+
+
+def name_mark(name: str) -> int:
+    return int.from_bytes(hashlib.sha256(b"name " + name.encode()).digest()[:16])
+
+
+def read_identities(pem: bytes) -> list[Identity]:
+    with parsing("the certificate"):
+        return [Identity.of(each) for each in x509.load_pem_x509_certificates(pem)]
+
+
+def check_name(name: str) -> str:
+    if name.split() != [name] or any(c < " " or "\ud800" <= c <= "\udfff" for c in name):
+        raise CertificateError(f"a name is text without spaces or control characters: {name!r}")
+    if len(name.encode()) > MAX_NAME_BYTES:
+        raise CertificateError(f"the name {name!r} is longer than {MAX_NAME_BYTES} bytes")
+    return name
+
+
+def subject_of(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, check_name(name))])
+
+
+def common_name(subject: x509.Name) -> str:
+    names = subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    if len(names) != 1:
+        raise CertificateError(f"{subject.rfc4514_string()!r} must hold exactly one common name")
+    return check_name(str(names[0].value))
+
+
+def date_of(unix_s: float) -> datetime:
+    return datetime.fromtimestamp(unix_s, UTC)
+
+
+def date_text(unix_s: float) -> str:
+    return f"{date_of(unix_s):%Y-%m-%d %H:%M} UTC"
+
+
+@contextmanager
+def parsing(what: str) -> Iterator[None]:
+    """Turns the library's complaints about bad bytes into one that names the thing."""
+    try:
+        yield
+    except InvalidSignature as error:
+        raise CertificateError(f"cannot read {what}: its signature is wrong") from error
+    except _UNREADABLE as error:
+        raise CertificateError(f"cannot read {what}: {error}") from error
+
+
+def check_public_key(key: object) -> ec.EllipticCurvePublicKey:
+    if not isinstance(key, ec.EllipticCurvePublicKey) or key.curve.name != ec.SECP256R1.name:
+        raise CertificateError("keys must be ECDSA on the curve P-256")
+    return key
+
+
+def load_key(pem: bytes) -> ec.EllipticCurvePrivateKey:
+    with parsing("the private key"):
+        key = serialization.load_pem_private_key(pem, password=None)
+    check_public_key(key.public_key())
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key

@@ -1,0 +1,45 @@
+"""A node's list of hubs, which comes from its credentials, its disk and other hubs."""
+
+from hivewise.pki.bulletin import verify_hubs
+from hivewise.pki.certs import Credentials
+from hivewise.pki.hublist import NO_HUBS, HubList, KnownList
+from hivewise.pki.identity import REVOKED_FILE
+
+
+class KnownHubs(KnownList):
+    def __init__(self, credentials: Credentials, saved: bytes = b"") -> None:
+        """`saved` is the `current.signed` of an earlier run."""
+        super().__init__(verify=self._verify)
+        self._credentials = credentials
+        self.accept(saved)
+        self.reload(credentials)
+
+    def reload(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        own, given = credentials.identity, credentials.hubs
+        self.at_enrolment = credentials.hubs_number
+        held = self.current is not NO_HUBS
+        if held and self._verify(self.current.signed) is None:
+            # Its authority is trusted no longer, so its number counts for nothing.
+            self.current = given
+            self.on_unsaved()
+            self.on_change()
+        elif held or own.role == "fog" or own.name in given.seat_of:
+            self.accept(given.signed)
+
+    def warnings(self) -> list[str]:
+        own = self._credentials.identity
+        if own.role != "fog" or own.name in self.current.seat_of:
+            return []
+        if self.current is NO_HUBS:
+            return [
+                "this box has no list of hubs, so it is no hub; run `hivewise ca publish`, and "
+                f"copy the authority's {REVOKED_FILE} into the credentials of any one box"
+            ]
+        return [
+            f"this box is not on the list of hubs (number {self.current.number}); unless it was "
+            f"retired, enrol its request again and copy the new {REVOKED_FILE} here"
+        ]
+
+    def _verify(self, signed: bytes) -> HubList | None:
+        return verify_hubs(self._credentials.authorities, signed) if signed else None

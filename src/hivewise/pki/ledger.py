@@ -1,0 +1,334 @@
+"""The authority's record of all that it has signed, from which `revoked.pem` is written.
+
+A ledger that comes back from a backup lacks what was signed since. It shows itself, because
+`revoked.pem` is then no longer the very file that the ledger last wrote.
+"""
+
+import sqlite3
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from hivewise.pki.bulletin import Bulletin, Signer, unpack_hubs
+from hivewise.pki.disk import write_over
+from hivewise.pki.hublist import Contents
+from hivewise.pki.identity import (
+    BACKDATE_S,
+    DAY_S,
+    REVOKED_FILE,
+    CertificateError,
+    Identity,
+    alias_key,
+    key_mark,
+    name_mark,
+    read_identities,
+)
+from hivewise.pki.roles import ROLES, Role
+
+LEDGER_FILE: Final = "issued.db"
+
+_FORMAT_1: Final = """
+CREATE TABLE issued (
+    name TEXT NOT NULL, serial TEXT NOT NULL, public_key BLOB NOT NULL,
+    certificate BLOB NOT NULL, revoked_at REAL
+);
+CREATE INDEX by_name ON issued (name);
+CREATE INDEX by_key ON issued (public_key);
+PRAGMA user_version = 1;
+"""
+_TO_FORMAT_2: Final = (
+    "ALTER TABLE issued ADD COLUMN role TEXT",
+    "UPDATE issued SET role = role_in(certificate)",
+    "CREATE INDEX by_role ON issued (role)",
+    "CREATE TABLE revoked (mark TEXT, of_hubs, until, revoked_at, UNIQUE (mark, of_hubs, until))",
+    "CREATE TABLE lists (number INTEGER PRIMARY KEY, signed_at REAL NOT NULL)",
+    "CREATE TABLE state (key TEXT PRIMARY KEY, value)",
+    "PRAGMA user_version = 2",
+)
+_IN_FORCE: Final = "name = ? AND revoked_at IS NULL"
+_RESTORED: Final = (
+    "this authority's folder is a copy, so it may lack boxes and revocations. Give it a hub's "
+    "data folder, or a copy, with `hivewise ca recover CA DATA`; if the authority was only "
+    "moved, run `hivewise ca recover CA --nothing-lost`"
+)
+
+
+def create_ledger(folder: Path) -> None:
+    """In the first format, so that there is one way to the present one."""
+    with closing(sqlite3.connect(folder / LEDGER_FILE)) as db:
+        db.executescript(_FORMAT_1)
+
+
+@contextmanager
+def open_ledger(folder: Path, signer: Signer, clock: Callable[[], float]) -> Iterator["Ledger"]:
+    """One transaction, which holds off all other users of the folder."""
+    path = (folder / LEDGER_FILE).absolute()
+    try:
+        with closing(sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, timeout=120)) as db:
+            # A commit deletes the journal, and only EXTRA syncs the folder after that.
+            db.execute("PRAGMA synchronous = EXTRA")
+            with db:
+                ledger = Ledger(db, folder, signer, clock)
+                yield ledger
+                unwritten = ledger.unwritten
+            # The ledger commits first. After a crash here, the next command writes the file.
+            if unwritten:
+                with db:
+                    Ledger(db, folder, signer, clock).write_bulletin()
+    except sqlite3.Error as error:
+        raise CertificateError(f"cannot use the ledger {path}: {error}") from error
+
+
+class Ledger:
+    def __init__(
+        self, db: sqlite3.Connection, folder: Path, signer: Signer, clock: Callable[[], float]
+    ) -> None:
+        self._db, self._file, self._signer = db, folder / REVOKED_FILE, signer
+        db.execute("BEGIN IMMEDIATE")
+        self.now = clock()
+        version = self._one("PRAGMA user_version")
+        self.upgraded = version == 1
+        if self.upgraded:
+            self._upgrade()
+        elif version != 2:
+            raise CertificateError(f"{folder / LEDGER_FILE} has format {version}, not 1 or 2")
+        self.restored = self._get("stamp") != self._stamp()
+        self.hubs_number: int = self._get("number") or 0
+
+    # Certificates
+
+    @property
+    def whole(self) -> bool:
+        """Whether it is certain to have every certificate that this authority has signed."""
+        return not self.restored and not self._get("has_gap")
+
+    @property
+    def has_phones(self) -> bool:
+        """Whether any device but a fog box may ever have been enrolled."""
+        enrolled = self._one("SELECT 1 FROM issued WHERE role IN ('phone', 'relay')")
+        return bool(enrolled or self._get("inherited") or not self.whole)
+
+    def knows(self, name: str) -> bool:
+        return bool(self._one("SELECT 1 FROM issued WHERE name = ?", name))
+
+    def key_of(self, name: str) -> bytes:
+        if (key := self._one(f"SELECT public_key FROM issued WHERE {_IN_FORCE}", name)) is None:
+            raise CertificateError(f"{name!r} was never enrolled, or is revoked")
+        return bytes(key)
+
+    def role_of(self, name: str) -> Role:
+        query = f"SELECT role FROM issued WHERE {_IN_FORCE} ORDER BY rowid DESC"
+        return self._one(query, name) or "phone"
+
+    def in_force(self, role: Role) -> list[str]:
+        query = "SELECT name FROM issued WHERE role = ? AND revoked_at IS NULL ORDER BY rowid"
+        return list(dict.fromkeys(name for (name,) in self._db.execute(query, (role,))))
+
+    def keys_after(self, rowid: int, count: int) -> list[tuple[int, str, bytes]]:
+        query = "SELECT rowid, name, public_key FROM issued WHERE rowid > ? ORDER BY rowid LIMIT ?"
+        return self._db.execute(query, (rowid, count)).fetchall()
+
+    def issued(self) -> list[tuple[Identity, bool]]:
+        rows = self._db.execute("SELECT certificate, revoked_at FROM issued ORDER BY rowid")
+        return [(read_identities(pem)[0], revoked_at is not None) for pem, revoked_at in rows]
+
+    def check_claim(self, name: str, public_key: bytes, role: Role) -> None:
+        if role not in ROLES:
+            raise CertificateError(f"a role is one of {', '.join(ROLES)}, not {role!r}")
+        query = "SELECT name, public_key, revoked_at FROM issued WHERE name = ? OR public_key = ?"
+        for holder, key, revoked_at in self._db.execute(query, (name, public_key)).fetchall():
+            if key != public_key:
+                if revoked_at is None:
+                    raise CertificateError(f"{name} is enrolled with another key; revoke it first")
+            elif revoked_at is not None:
+                raise CertificateError(f"this key was revoked, as {holder}; make a new one")
+            elif holder != name:
+                raise CertificateError(f"this key is enrolled already, as {holder}")
+            else:
+                self.refuse_if_restored(f"tell whether {name} has been revoked")
+        if self._has(key_mark(alias_key(public_key))):
+            raise CertificateError("this key was revoked; make a new one")
+        if self._has(name_mark(name)):
+            raise CertificateError(f"the name {name} is banned; choose another")
+        if ROLES.index(role) < ROLES.index(held := self.role_of(name)):
+            raise CertificateError(
+                f"{name} has the role {held}, and a new certificate cannot take that away: "
+                "revoke it, and enrol it with a new key"
+            )
+
+    def record(self, device: Identity, public_key: bytes, pem: bytes) -> None:
+        row = (device.name, str(device.serial), public_key, pem, device.role)
+        self._db.execute("INSERT INTO issued VALUES (?, ?, ?, ?, NULL, ?)", row)
+
+    # Revocations
+
+    def revoke_name(self, name: str, *, ban: bool) -> None:
+        if ban:
+            self._add_mark(name_mark(name), True, self._signer.authority.expires_at, self.now)
+        elif not self.knows(name):
+            raise CertificateError(
+                f"no device was enrolled as {name!r}. If the ledger has lost it, give its "
+                "request or certificate with --key, or shut out the name itself with --ban"
+            )
+        self._revoke(name, self.now)
+
+    def revoke_key(self, public_key: bytes, claimed_name: str) -> str | None:
+        """Returns the name that is left without a key in force, if any."""
+        query = "SELECT name, revoked_at FROM issued WHERE public_key = ?"
+        row = self._db.execute(query, (public_key,)).fetchone()
+        if row is None:  # its role and its dates are unknown, so all are told, for good
+            mark = key_mark(alias_key(public_key))
+            self._add_mark(mark, True, self._signer.authority.expires_at, self.now)
+            return None if self.knows(claimed_name) else claimed_name
+        if row[1] is not None:
+            return None
+        self._revoke(row[0], self.now)
+        return str(row[0])
+
+    def is_shut_out(self, name: str) -> bool:
+        in_force = self._one(f"SELECT 1 FROM issued WHERE {_IN_FORCE}", name)
+        return self._has(name_mark(name)) or (self.knows(name) and not in_force)
+
+    def sign_anew(self) -> None:
+        """Entries keep their order, so that nodes need pass on only the end of each series."""
+        series: dict[tuple[bool, float], list[tuple[int, float]]] = defaultdict(list)
+        dropped_until = 0.0
+        rows = self._db.execute("SELECT * FROM revoked ORDER BY rowid")
+        for mark, of_hubs, until, revoked_at in rows:
+            if until >= self.now:
+                series[of_hubs, until].append((int(mark), revoked_at))
+            else:
+                dropped_until = max(dropped_until, until)
+        lists = [der for key, each in series.items() for der in self._signer.series(*key, each)]
+        self._set(lists=msgspec.msgpack.encode(lists), dropped_until=dropped_until, unwritten=1)
+
+    def _revoke(self, name: str, at: float) -> None:
+        rows = self._db.execute(f"SELECT certificate FROM issued WHERE {_IN_FORCE}", (name,))
+        self._list([read_identities(pem)[0] for (pem,) in rows], at)
+        self._db.execute(f"UPDATE issued SET revoked_at = ? WHERE {_IN_FORCE}", (at, name))
+
+    def _list(self, certificates: list[Identity], at: float) -> None:
+        """The key is listed too, since a restored ledger may sign it again, or once have."""
+        for each in certificates:
+            self._add_mark(each.serial, each.role != "phone", _listed_until(each), at)
+        if certificates:
+            until = max(map(_listed_until, certificates))
+            until = until if self.whole else self._signer.authority.expires_at
+            of_hubs = any(each.role != "phone" for each in certificates)
+            self._add_mark(key_mark(certificates[0].alias_key), of_hubs, until, at)
+
+    def _add_mark(self, mark: int, of_hubs: bool, until: float, at: float) -> None:
+        row = (str(mark), of_hubs, until, at)
+        self._db.execute("INSERT OR IGNORE INTO revoked VALUES (?, ?, ?, ?)", row)
+
+    def _has(self, mark: int) -> bool:
+        return bool(self._one("SELECT 1 FROM revoked WHERE mark = ?", str(mark)))
+
+    # The list of hubs
+
+    @cached_property
+    def hubs(self) -> Contents:
+        return unpack_hubs(self.signed_hubs) if self.hubs_number else Contents()
+
+    @property
+    def signed_hubs(self) -> bytes:
+        return self._get("hubs") or b""
+
+    def keep_hubs(self, contents: Contents) -> None:
+        self.hubs, self.hubs_number = contents, contents.number
+        # A clock that has fallen back must not make a list look old once it is put right.
+        earlier = self._one("SELECT signed_at FROM lists ORDER BY number DESC")
+        signed_at = max(self.now, earlier or self._signer.authority.valid_from)
+        self._db.execute("INSERT OR IGNORE INTO lists VALUES (?, ?)", (contents.number, signed_at))
+        self._set(hubs=self._signer.hubs(contents), number=contents.number, unwritten=1)
+
+    def inherit(self, hubs: Contents) -> None:
+        self._set(inherited=1)
+        if hubs.number:
+            self.keep_hubs(hubs)
+
+    def has_signed(self, number: int) -> bool:
+        return bool(self._one("SELECT 1 FROM lists WHERE number = ?", number))
+
+    def newest_by(self, unix_s: float) -> int:
+        """The number of the last list that was signed by then."""
+        return self._one("SELECT max(number) FROM lists WHERE signed_at <= ?", unix_s) or 0
+
+    # Restores
+
+    def refuse_if_restored(self, action: str) -> None:
+        if self.restored:
+            raise CertificateError(f"cannot {action}: {_RESTORED}")
+
+    def warnings(self) -> list[str]:
+        return [_RESTORED] * self.restored
+
+    def recover(self, bulletins: Sequence[Bulletin]) -> None:
+        self.restored = False
+        self._set(stamp=self._stamp())
+        if bulletins:
+            self._set(has_gap=1)
+        marks = set()
+        for listed in (each for bulletin in bulletins for each in bulletin.lists):
+            for mark in listed.serials:
+                self._add_mark(mark, listed.of_hubs, listed.until, self.now)
+                marks.add(mark)
+        query = "SELECT name, serial, public_key FROM issued WHERE revoked_at IS NULL"
+        for name, serial, key in self._db.execute(query).fetchall() if marks else ():
+            if marks.intersection((int(serial), key_mark(alias_key(key)), name_mark(name))):
+                self._revoke(name, self.now)
+        self.sign_anew()
+
+    @property
+    def unwritten(self) -> bool:
+        return bool(self._get("unwritten"))
+
+    def write_bulletin(self) -> None:
+        lists = msgspec.msgpack.decode(self._get("lists"), type=list[bytes])
+        pem = self._signer.bulletin(
+            lists, self.signed_hubs, self.hubs_number, self._get("dropped_until")
+        )
+        write_over(self._file, pem)
+        self._set(unwritten=0, stamp="restored" if self.restored else self._stamp())
+
+    def _stamp(self) -> str:
+        with suppress(FileNotFoundError):
+            found = self._file.stat()
+            return f"{found.st_ino} {found.st_ctime_ns}"
+        return ""
+
+    def _upgrade(self) -> None:
+        self._db.create_function("role_in", 1, lambda pem: read_identities(pem)[0].role)
+        for statement in _TO_FORMAT_2:
+            self._db.execute(statement)
+        self.restored = False
+        self._set(stamp=self._stamp())
+        revoked: dict[tuple[float, bytes], list[Identity]] = defaultdict(list)
+        query = "SELECT revoked_at, public_key, certificate FROM issued WHERE revoked_at NOT NULL"
+        for at, key, pem in self._db.execute(f"{query} ORDER BY revoked_at, rowid"):
+            revoked[at, key] += read_identities(pem)
+        for (at, _), certificates in revoked.items():
+            self._list(certificates, at)
+        self.sign_anew()
+
+    def _one(self, query: str, *values: object) -> Any:
+        row = self._db.execute(query, values).fetchone()
+        return row and row[0]
+
+    def _get(self, key: str) -> Any:
+        return self._one("SELECT value FROM state WHERE key = ?", key)
+
+    def _set(self, **values: object) -> None:
+        self._db.executemany("INSERT OR REPLACE INTO state VALUES (?, ?)", values.items())
+
+
+def _listed_until(device: Identity) -> float:
+    """A day past its expiry, for slow clocks, and rounded up so that there are few series."""
+    days = int(device.expires_at - device.valid_from) // DAY_S
+    step_s = DAY_S << max(days.bit_length() - 4, 0)  # 32 days for a certificate of a year
+    return -(-(device.expires_at + BACKDATE_S) // step_s) * step_s
