@@ -61,6 +61,7 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
             "late_offer": late_offers,
             "late_ready": late_starts,
             "unrecorded_visit": journeys.unrecorded(),
+            "unexplained_ask": journeys.unexplained_asks(),
             "clocks_apart": clocks_apart,
         },
         "offering": offering,

@@ -5,8 +5,11 @@ that ended in the last 2 minutes, the offer stood and its node was running and r
 *witness*. The witnesses are (a) the node that vouched and each relay, whatever state they were in,
 and (b) the asker, while it was running and had asked in the 30 s before. The asker is one under
 (a) too, unless the node that vouched received this query or the one whose answer is repeated.
+
+Restarts, wipes and restored files excuse no witness. `small_groups` has the one exception.
 """
 
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -18,6 +21,7 @@ from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
 from hivewise.lab.check.scoring import Scores, highest_near
+from hivewise.lab.check.small_groups import SmallGroups
 from hivewise.lab.world import Ints
 
 GRACE_S: Final = 10.0
@@ -49,9 +53,13 @@ class Labels:
         )
         askers, due_s = scores.asking
         theirs = np.isin(askers, scores.asked.asker[self._suspects])
-        self._active = Spans.covering(askers[theirs], due_s[theirs], ACTIVE_S)
+        self._active = Spans.union([(askers[theirs], due_s[theirs], due_s[theirs] + ACTIVE_S)])
+        self.small_groups = SmallGroups(run, journeys.links)
 
-    def missing(self, grace_s: float = GRACE_S, idle_askers: bool = False) -> Finding:
+    def missing(
+        self, grace_s: float = GRACE_S, idle_askers: bool = False, exception: bool = True
+    ) -> Finding:
+        reach = self.small_groups.spans if exception else self._run.timeline.reach.spans
         scores, suspects, names = self._scores, self._suspects, self._run.names
         answer, witness, as_asker = (column.to_numpy() for column in self._witnesses)
         first, end = np.searchsorted(answer, [suspects, suspects + 1])
@@ -60,7 +68,7 @@ class Labels:
         def is_known(places: Ints, offered: Ints) -> Bools:
             pairs, rows = ranges(first[places], end[places])
             claims = _Claims(answer[rows], offered[pairs], witness[rows], as_asker[rows])
-            upheld = self._upheld(claims, grace_s, idle_askers)
+            upheld = self._upheld(claims, reach, grace_s, idle_askers)
             knew[places[pairs[upheld]]] = claims.witness[upheld]
             return knew[places] >= 0
 
@@ -78,14 +86,20 @@ class Labels:
 
         return found(better.device >= 0, describe)
 
-    def _upheld(self, claims: _Claims, grace_s: float, idle_askers: bool) -> Ints:
+    def _upheld(
+        self,
+        claims: _Claims,
+        reach: Callable[[Ints, Ints], Spans],
+        grace_s: float,
+        idle_askers: bool,
+    ) -> Ints:
         """Cuts each claim's past down to when each condition held, and sees what is left."""
         timeline, size = self._run.timeline, len(self._run.names)
         due_s, expert = self._scores.asked.due_s[claims.answer], self._offers.device[claims.offer]
         pairs, pair = np.unique(claims.witness * size + expert, return_inverse=True)
         conditions = [
             (timeline.running, expert, False),
-            (timeline.reach.spans(*np.divmod(pairs, size)), pair, False),
+            (reach(*np.divmod(pairs, size)), pair, False),
             (timeline.running, claims.witness, True),
             *([] if idle_askers else [(self._active, claims.witness, True)]),
         ]
@@ -154,18 +168,19 @@ class _Witnesses:
         """Whoever received the query is taken to have relayed it, unless asked as an expert.
 
         The files do not say which. A device with an offer for the context was asked for that,
-        unless it comes before the voucher on the path, or is a fog box that has a successor there.
+        unless it comes before the voucher on the path, or is a hub that has a successor there.
         """
         steps = answers.select(
-            *("answer", "asker", "context", "voucher"),
+            *("answer", "asker", "context", "voucher", "due_s", "replied_s"),
             name=pl.col("path").str.split(" "),
             steps_left=pl.int_ranges(pl.col("path").str.count_matches(" ").cast(int), -1, -1),
         ).explode("name", "steps_left")
         steps = steps.with_columns(device=self._run.devices(steps["name"]))
         left = pl.col("steps_left")
         at_voucher = left.filter(pl.col("device") == pl.col("voucher")).max().over("answer")
-        is_fog = pl.Series(self._run.is_fog[steps["device"].to_numpy()])
-        steps = steps.with_columns(passed_on=(left > at_voucher) | (left > 0) & is_fog)
+        when = (column.to_numpy() for column in steps.select("device", "due_s", "replied_s"))
+        is_hub = pl.Series(self._journeys.links.hubs.meets(*when))
+        steps = steps.with_columns(passed_on=(left > at_voucher) | (left > 0) & is_hub)
         columns = "answer", "asker", "context", "device"
         received = pl.concat(
             [steps.select(*columns, "passed_on"), visits.select(*columns, passed_on=False)]

@@ -1,8 +1,10 @@
 """Array helpers that the checks share."""
 
+from collections.abc import Iterable
 from typing import Any, Final, Literal, SupportsFloat, TypeAlias
 
 import numpy as np
+import polars as pl
 from numpy.typing import NDArray
 
 from hivewise.lab.world import Floats, Ints
@@ -10,6 +12,8 @@ from hivewise.lab.world import Floats, Ints
 Bools: TypeAlias = NDArray[np.bool_]
 Section: TypeAlias = dict[str, Any]
 """A part of the report, fit for JSON."""
+Parts: TypeAlias = tuple[Ints, Floats, Floats]
+"""Stretches of time: each one's key or row, its start and its end."""
 
 _LONG: Final = 100_000
 
@@ -63,20 +67,32 @@ class Spans:
         self._ends = History(self._keys, self._to_s)
 
     @classmethod
-    def covering(cls, keys: Ints, at_s: Floats, length_s: float) -> "Spans":
-        """The time within `length_s` after any of a key's moments."""
-        order = np.lexsort((at_s, keys))
-        keys, at_s = keys[order], at_s[order]
-        first = ~continues(keys) | (at_s - np.roll(at_s, 1) > length_s)
-        return cls(keys[first], at_s[first], at_s[np.roll(first, -1)] + length_s)
+    def union(cls, parts: Iterable[Parts]) -> "Spans":
+        """Joins those of a key that overlap or touch."""
+        keys, from_s, to_s = joined_parts(parts)
+        order = np.lexsort((from_s, keys))
+        keys, from_s = keys[order], from_s[order]
+        ends = pl.DataFrame({"key": keys, "to_s": to_s[order]})
+        to_s = ends.select(pl.col("to_s").cum_max().over("key")).to_series().to_numpy()
+        first = ~continues(keys) | (from_s > np.roll(to_s, 1))
+        return cls(keys[first], from_s[first], to_s[np.roll(first, -1)])
 
-    def within(self, keys: Ints, from_s: Floats, to_s: Floats) -> tuple[Ints, Floats, Floats]:
+    def meets(self, keys: Ints, from_s: Floats, to_s: Floats) -> Bools:
+        """Whether any part of each window lies in its key's spans."""
+        return self._starts.count(keys, to_s) > self._ends.count(keys, from_s)
+
+    def within(self, keys: Ints, from_s: Floats, to_s: Floats) -> Parts:
         """The parts of some windows that lie in their keys' spans: each one's row and its ends."""
         before = search(self._keys, keys)
         first = before + self._ends.count(keys, from_s)
         rows, spans = ranges(first, np.maximum(first, before + self._starts.count(keys, to_s)))
         starts_s = np.maximum(from_s[rows], self._from_s[spans])
         return rows, starts_s, np.minimum(to_s[rows], self._to_s[spans])
+
+
+def joined_parts(parts: Iterable[Parts]) -> Parts:
+    keys, from_s, to_s = zip(*parts, strict=True)
+    return np.concatenate(keys), np.concatenate(from_s), np.concatenate(to_s)
 
 
 def ranges(first: Ints, end: Ints) -> tuple[Ints, Ints]:

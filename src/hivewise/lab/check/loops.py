@@ -1,22 +1,33 @@
-"""Promise 2: no node twice and no more than the hop limit, by the nodes' own records."""
+"""Promise 2: no node twice and no more than the hop limit, by the nodes' own records.
+
+An ask that a query starts and waits for is part of it, whatever its id. So that none is hidden,
+a fresh answer must come from a node that recorded the query, by links between nodes that did.
+"""
 
 from functools import cached_property
+from typing import Final
 
 import numpy as np
 import polars as pl
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
-from hivewise.lab.check.findings import EXAMPLES, Finding, Findings
-from hivewise.lab.check.lookup import Section, mean, percentile
-from hivewise.lab.check.run import HOP_LIMIT, Run
+from hivewise.lab.check.findings import EXAMPLES, Finding, Findings, found
+from hivewise.lab.check.links import Links
+from hivewise.lab.check.lookup import Bools, History, Section, mean, percentile
+from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, HOP_LIMIT, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.model.aliases import ALIAS_MARK
+
+_DRAINING_S: Final = 1.0
+"""A link that has been closed may still deliver for a moment."""
 
 
 class Journeys:
     """Where each query went. Ids are compared by their 64-bit hashes, which is far faster."""
 
     def __init__(self, run: Run, scores: Scores) -> None:
-        self._run = run
+        self._run, self._scores, self.links = run, scores, Links(run)
         visits = run.read("visits.csv", {"id": str, "device": str})
         self._ids = pl.concat([visits["id"], scores.replies["id"]])
         self.visits = pl.DataFrame(
@@ -67,11 +78,71 @@ class Journeys:
         return totals.with_columns(hops=pl.col("arrivals") - pl.col("at_home").cast(pl.Int64))
 
     def check(self) -> Findings:
+        scores = self._scores
+        fresh = self._from_afar & (scores.age_s == 0)
         return {
             "revisit": self._finding(self._hops.filter(pl.col("most") > 1)),
             "over_hop_limit": self._finding(self._hops.filter(pl.col("hops") > HOP_LIMIT)),
             "unknown_alias": self._finding(self._strangers),
+            "hidden_ask": found(fresh & ~self._node_recorded, scores.describe),
+            "hidden_hop": found(self._unlinked(fresh & self._node_recorded), scores.describe),
         }
+
+    @cached_property
+    def _from_afar(self) -> Bools:
+        scores = self._scores
+        afar: Bools = scores.answered & (scores.node >= 0) & (scores.node != scores.asked.asker)
+        return afar
+
+    @cached_property
+    def _node_recorded(self) -> Bools:
+        """Whether the answering node recorded the query. If it lost records, the path will do."""
+        scores, size = self._scores, len(self._scores.node)
+        answers = pl.DataFrame({"query": scores.replies["id"].hash(), "device": scores.node})
+        its = answers.with_row_index("row").join(self._tally, on=["query", "device"])
+        its = its.filter((pl.col("visits") > 0) | self._run.lost_records[its["device"].to_numpy()])
+        return np.bincount(its["row"].to_numpy(), minlength=size) > 0
+
+    def _unlinked(self, among: Bools) -> Bools:
+        """Answers whose node no chain of links joins to the asker through the query's own nodes."""
+        scores, rows = self._scores, np.flatnonzero(among)
+        if not len(self.links.opened.device):
+            return np.zeros(len(among), bool)
+        answers = pl.DataFrame({"row": rows, "query": scores.replies["id"].hash()[rows]})
+        nodes = answers.join(self._tally, on="query").select("row", "device").with_row_index("node")
+        pairs = nodes.join(nodes, on="row").filter(pl.col("node") < pl.col("node_right"))
+        node, row, one, other_node, other = (column.to_numpy() for column in pairs)
+        window = scores.asked.due_s[row] - _DRAINING_S, scores.column("replied_s")[row]
+        lost = self._run.lost_records
+        linked = self.links.joined(one, other, window[0], window[1] + CLOCK_ERROR_S)
+        linked |= lost[one] & lost[other]
+        edges = np.ones(linked.sum(), bool), (node[linked], other_node[linked])
+        _, part = connected_components(coo_array(edges, shape=(len(nodes),) * 2), directed=False)
+        row, device = nodes["row"].to_numpy(), nodes["device"].to_numpy()
+        parts = np.full((2, len(among)), -1)
+        for of_end, end in zip(parts, (scores.asked.asker, scores.node), strict=True):
+            is_end = device == end[row]
+            of_end[row[is_end]] = part[is_end]
+        unlinked: Bools = parts[0] != parts[1]
+        return unlinked
+
+    def unexplained_asks(self) -> Finding:
+        """Repeats that seem to have started their own ask, under no id or another.
+
+        Their expert may have been asked after they were due, when no other question about the zone
+        was open. Only a keeper that asks unprompted does so lawfully, so this is no proof.
+        """
+        scores = self._scores
+        young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
+        unexplained = self._from_afar & young & ~self._node_recorded
+        (due_s, _, contexts), rows = scores.asked, np.flatnonzero(unexplained)
+        zones = self._run.zones(contexts)
+        questions, age_s = History(zones, due_s), scores.age_s[rows]
+        from_s = due_s[rows] - age_s - DEADLINE_S - CLOCK_ERROR_S
+        to_s = scores.column("replied_s")[rows] - age_s + CLOCK_ERROR_S
+        others = questions.count(zones[rows], to_s) - questions.count(zones[rows], from_s) - 1
+        unexplained[rows] = others == 0
+        return found(unexplained, scores.describe)
 
     def unrecorded(self) -> Finding:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""

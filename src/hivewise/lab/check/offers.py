@@ -1,6 +1,7 @@
 """What each node offered, and when: the truth that answers are judged against."""
 
 from collections.abc import Callable, Mapping
+from functools import cached_property
 from math import inf
 from typing import Final, NamedTuple
 
@@ -76,6 +77,21 @@ class Offers:
         self._versions = np.unique(self.version)
         self._models = History(self.models(self.device, self.version), self._turn)
         self._rank()
+
+    @cached_property
+    def changed_s(self) -> Floats:
+        """When each row's figures ended. A restart writes the same row again, and ends none."""
+        same = self.replaces & (np.roll(self.until_s, 1) == self.at_s)
+        for figures in self.figures.values():
+            same &= continues(np.nan_to_num(figures))
+        ends_s: Floats = self.until_s[np.roll(~same, -1)][np.cumsum(~same) - 1]
+        return ends_s
+
+    def present(self, devices: Ints, contexts: Ints, at_s: Floats) -> Floats:
+        """Each device's offer at a moment, whether or not it was running."""
+        turn = search(np.sort(self.at_s), at_s, side="right") - 1
+        rows = self._by_turn.latest(self._run.holdings(devices, contexts, at_s), turn)
+        return take(self.confidence, rows, 0)
 
     def _rank(self) -> None:
         """Stretches each row over all the time that its device offered at least as much.

@@ -20,6 +20,7 @@ _OWN_VERDICT_ANSWERS: Final = 100
 def check(run: Run, offers: Offers, scores: Scores, journeys: Journeys) -> tuple[Findings, Section]:
     judge = Labels(run, offers, scores, journeys)
     missing, ungraced = judge.missing(), judge.missing(grace_s=0)["count"]
+    unexcepted = judge.missing(exception=False) if judge.small_groups.matter else missing
     needless = int((scores.labelled & scores.good).sum())
     stable, poor = _stable_periods(run, scores)
     labels = {
@@ -28,6 +29,7 @@ def check(run: Run, offers: Offers, scores: Scores, journeys: Journeys) -> tuple
         "missing_without_grace": ungraced,
         "missing_without_grace_share": share(ungraced, scores.answered.sum()),
         "missing_with_idle_askers": judge.missing(idle_askers=True)["count"],
+        "missing_without_exception": unexcepted["count"],
         "needless": needless,
         "needless_share": share(needless, scores.good.sum()),
     }

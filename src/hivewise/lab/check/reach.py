@@ -4,54 +4,115 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import groupby
 from math import inf
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.sparse.csgraph import connected_components
 
-from hivewise.lab.check.lookup import Bools, Spans
-from hivewise.lab.world import BLOCKS, Event, Floats, Ints
+from hivewise.lab.check.lookup import Bools, Parts, Spans
+from hivewise.lab.world import BLOCKS, CUTS, Event, Floats, Ints
 from hivewise.lab.world.blocks import Block, blocks_after
 
+Joining: TypeAlias = Callable[[int, Ints, Ints], tuple[Bools, Parts]]
+"""For a period's number and some pairs: which are joined throughout it, and when others are."""
 
-class _State:
+
+class _Groups(NamedTuple):
+    """The running fog boxes, in groups that chains of pairs join."""
+
+    of: NDArray[np.int32]
+    """Each device's group, or -1 unless it is a running box."""
+    row: NDArray[np.int32]
+    """Each device's row of `touches`. Devices that the cuts treat alike share one."""
+    touches: NDArray[np.uint8]
+    """A bit for each group: whether the device is in it, or pairs with one of its boxes."""
+
+
+class State:
     """The network between two changes."""
 
     def __init__(
         self, cuts: Sequence[Bools], blocks: Sequence[tuple[Bools, Bools]], is_fog: Bools, up: Ints
     ) -> None:
         """`up` lists the running fog boxes."""
-        self.cuts, self._blocks, self._is_fog, self._up = cuts, blocks, is_fog, up
+        self.cuts, self.blocks, self._is_fog, self._up = cuts, blocks, is_fog, up
         self.is_whole = not cuts and not blocks
 
     def joins(self, one: Ints, other: Ints) -> Bools:
-        if not self._blocks:
+        if not self.blocks:
             return self._paired(one, other)
-        direct = self._paired(one, other) & (self._is_fog[one] | self._is_fog[other])
-        joined: Bools = (one == other) | direct | (self._touches[one] & self._touches[other]).any(1)
+        joined: Bools = (one == other) | self.directly(one, other) | self._shared(one, other).any(1)
         return joined
+
+    def directly(self, one: Ints, other: Ints) -> Bools:
+        direct: Bools = self._paired(one, other) & (self._is_fog[one] | self._is_fog[other])
+        return direct
+
+    @property
+    def group_of(self) -> Ints:
+        return self._groups.of.astype(np.int64)
+
+    def group_sizes(self) -> tuple[Ints, Bools]:
+        """How many boxes each group has, and whether its side of the partitions has another."""
+        _, first, sizes = np.unique(self.group_of[self._up], return_index=True, return_counts=True)
+        side, _ = _alike([inside[self._up[first]] for inside in self.cuts], len(sizes))
+        return sizes, np.bincount(side)[side] > 1
+
+    def touches(self, devices: Ints, groups: Bools) -> Bools:
+        """Whether each device reaches any of the chosen groups."""
+        _, row, touches = self._groups
+        reaches: Bools = (touches[row[devices]] & np.packbits(groups)).sum(1) > 0
+        return reaches
+
+    def shared_groups(self, one: Ints, other: Ints) -> tuple[Ints, Ints]:
+        """A pair's row and a group, for each group that joins it."""
+        shared = self._shared(one, other)
+        rows, octets = np.nonzero(shared)
+        places, bits = np.nonzero(np.unpackbits(shared[rows, octets, None], axis=1))
+        return rows[places], 8 * octets[places] + bits
+
+    def _shared(self, one: Ints, other: Ints) -> NDArray[np.uint8]:
+        _, row, touches = self._groups
+        return touches[row[one]] & touches[row[other]]
 
     def _paired(self, one: Ints, other: Ints) -> Bools:
         """On one side of every partition, and unblocked both ways."""
         parted = np.zeros(np.broadcast_shapes(one.shape, other.shape), bool)
         for inside in self.cuts:
             parted |= inside[one] != inside[other]
-        for sends, receives in self._blocks:
+        for sends, receives in self.blocks:
             parted |= sends[one] & receives[other] | sends[other] & receives[one]
-        paired: Bools = ~parted | (one == other)
-        return paired
+        return ~parted
 
     @cached_property
-    def _touches(self) -> Bools:
-        """For each device, a bit for each group of joined fog boxes: whether it pairs with one."""
-        up, everyone = self._up, np.arange(len(self._is_fog))
-        groups, group_of = connected_components(self._paired(up[:, None], up), directed=False)
-        touches = np.zeros((len(everyone), groups), bool)
-        for group in range(groups):
-            untouched = everyone
-            for box in up[group_of == group]:
-                untouched = untouched[~self._paired(untouched, np.array([box]))]
-            touches[:, group] = ~np.isin(everyone, untouched)
-        return np.packbits(touches, axis=1)  # type: ignore[return-value]
+    def _groups(self) -> _Groups:
+        """Works on kinds of devices that the cuts treat alike: a city has few, but many boxes."""
+        up, size = self._up, len(self._is_fog)
+        kind, examples = _alike([*self.cuts, *(m for block in self.blocks for m in block)], size)
+        box_kinds, kind_of_box = np.unique(kind[up], return_inverse=True)
+        paired = self._paired(examples[:, None], examples[box_kinds])
+        count, joined = connected_components(paired[box_kinds], directed=False)
+        # Boxes of a kind that pairs with no kind, not even its own, are each a group.
+        alone = paired[box_kinds].sum(1)[kind_of_box] == 0
+        labels = np.where(alone, count + np.arange(len(up)), joined[kind_of_box])
+        found, group = np.unique(labels, return_inverse=True)
+        members = np.zeros((len(box_kinds), len(found)), np.float32)
+        members[kind_of_box, group] = 1
+        touches = np.vstack([paired @ members > 0, np.eye(len(found), dtype=bool)])
+        of, row = np.full(size, -1, np.int32), kind.astype(np.int32)
+        of[up], row[up] = group, len(examples) + group
+        return _Groups(of, row, np.packbits(touches, axis=1))
+
+
+def _alike(masks: Sequence[Bools], size: int) -> tuple[Ints, Ints]:
+    """Numbers the rows so that those on which all masks agree share a number, with one of each."""
+    kind, examples = np.zeros(size, np.int64), np.zeros(min(size, 1), np.int64)
+    for first in range(0, len(masks), 32):
+        for mask in masks[first : first + 32]:
+            kind = 2 * kind + mask
+        _, examples, kind = np.unique(kind, return_index=True, return_inverse=True)
+    return kind, examples
 
 
 class Reach:
@@ -72,16 +133,19 @@ class Reach:
             return masks[names]
 
         boxes = np.flatnonzero(is_fog)
-        starts_s, self._states = [-inf], [_State([], [], is_fog, boxes)]
-        before: object = ([], [], [])
-        for at_s, cuts, blocks in _standing(events):
+        starts_s, self._states = [-inf], [State([], [], is_fog, boxes)]
+        before: object = ([], [], b"")
+        box_names = {name for name, index in index_of.items() if is_fog[index]}
+        telling = [e for e in events if e.action in CUTS or not box_names.isdisjoint(e.devices)]
+        for at_s, cuts, blocks in _standing(telling):
             up = boxes[runs(boxes, at_s)] if blocks else boxes[:0]
-            if (now := (cuts, blocks, up.tolist())) != before:
+            if (now := (cuts, blocks, up.tobytes())) != before:
                 masked = [(mask(senders), mask(receivers)) for senders, receivers in blocks]
-                self._states.append(_State(list(map(mask, cuts)), masked, is_fog, up))
+                self._states.append(State(list(map(mask, cuts)), masked, is_fog, up))
                 starts_s.append(at_s)
                 before = now
         self._from_s, self._to_s = np.array(starts_s), np.array([*starts_s[1:], inf])
+        self.periods = list(zip(self._states, starts_s, self._to_s.tolist(), strict=True))
 
     def throughout(self, one: Ints, other: Ints, from_s: Floats, to_s: Floats) -> Bools:
         joined = np.ones(len(one), bool)
@@ -99,23 +163,27 @@ class Reach:
             parted |= (gaps[last + 1] == gaps[first]) & (inside[one] != inside[other])
         return parted
 
-    def spans(self, one: Ints, other: Ints) -> Spans:
+    def spans(self, one: Ints, other: Ints, joining: Joining | None = None) -> Spans:
         """When each pair could reach each other. A pair's key is its row."""
         rows, since_s = np.arange(len(one)), np.full(len(one), -inf)
-        ended: list[tuple[Ints, Floats, Floats]] = []
-        for state, at_s in zip(self._states, self._from_s, strict=True):
-            joined = state.joins(one, other)
+        ended: list[Parts] = []
+        for period, (state, at_s, _) in enumerate(self.periods):
+            if joining is None:
+                joined = state.joins(one, other)
+            else:
+                joined, partly = joining(period, one, other)
+                ended.append(partly)
             parts = rows[~joined & (since_s < inf)]
             ended.append((parts, since_s[parts], np.full(len(parts), at_s)))
             since_s = np.where(joined, np.minimum(since_s, at_s), inf)
         lasting = rows[since_s < inf]
         ended.append((lasting, since_s[lasting], np.full(len(lasting), inf)))
-        return Spans(*map(np.concatenate, zip(*ended, strict=True)))
+        return Spans.union(ended)
 
     def _state_at(self, at_s: Floats) -> Ints:
         return np.searchsorted(self._from_s, at_s, side="right") - 1
 
-    def _during(self, from_s: Floats, to_s: Floats) -> Iterator[tuple[_State, Ints]]:
+    def _during(self, from_s: Floats, to_s: Floats) -> Iterator[tuple[State, Ints]]:
         """Each state with a cut in it, and the windows that overlap it."""
         if all(state.is_whole for state in self._states) or not len(from_s):
             return

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import position
+from hivewise.lab.check.lookup import Bools, position
 from hivewise.lab.check.timeline import Timeline
 from hivewise.lab.records import FORMAT, RunInfo
 from hivewise.lab.world import Event, Floats, Ints, World, read_world
@@ -146,6 +146,12 @@ class Run:
             raise CheckError(f"{path}: {name} is not a device of the world") from None
         except ValueError as error:
             raise CheckError(f"{path}: {error}") from None
+
+    @cached_property
+    def lost_records(self) -> Bools:
+        """Which devices were on a machine that was lost, perhaps with some of their records."""
+        names = [name for outage in self.info.outages for name in outage.devices]
+        return np.isin(np.arange(len(self.names)), self.devices(pl.Series(names, dtype=pl.String)))
 
     @cached_property
     def end_s(self) -> float:

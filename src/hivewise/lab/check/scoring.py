@@ -64,8 +64,20 @@ class Scores:
         due_s, askers, _ = self.asked
         asker_runs = run.timeline.running_since(askers, due_s, due_s + DEADLINE_S) < inf
         self.answerable = asker_runs & (self.best.confidence > 0)
-        self.low = self.answered & ~near(self.confidence, self.best.confidence)
-        self.good = self.answerable & self.answered & self.in_time & ~self.low
+        self.node = run.devices(self.replies["node"])
+        self.age_s = np.nan_to_num(self.column("age_ms")) / 1000
+        self.stale = self.answered & self.says("reason", "stale")
+        self.disputed = self.answered & self.says("reason", "disputed")
+        self.low = self.answered & ~near(self._counted(offers), self.best.confidence)
+        self.near_best = self.answerable & self.answered & self.in_time & ~self.low
+        self.good = self.near_best & ~self.stale
+
+    def _counted(self, offers: Offers) -> Floats:
+        """A stale answer counts at the lower of its tag and its node's present offer."""
+        counted, rows = self.confidence.copy(), np.flatnonzero(self.stale & (self.node >= 0))
+        where = self.node[rows], self.asked.context[rows], self.column("replied_s")[rows]
+        counted[rows] = np.minimum(counted[rows], offers.present(*where))
+        return counted
 
     def column(self, name: str) -> Floats:
         return self.replies[name].to_numpy()

@@ -8,8 +8,10 @@ import polars as pl
 from numpy.typing import NDArray
 
 from hivewise.lab.check.lookup import Bools, History, Section, mean, percentile, share, take
+from hivewise.lab.check.repeats import stale_answers
 from hivewise.lab.check.run import Run
 from hivewise.lab.check.scoring import Scores
+from hivewise.lab.check.stalls import late_replies
 from hivewise.lab.world import Floats, Ints
 
 RECOVERED_SHARE: Final = 0.98
@@ -46,10 +48,12 @@ class Service:
             "good_share_worst_5s": None if worst is None else round(float(windows[worst]), 6),
             "worst_5s_from_s": None if worst is None else round(float(starts_s[worst]), 1),
             "good_share_by_context": mean(by_context),
+            "near_best_share": share(scores.near_best.sum(), scores.answerable.sum()),
             "answered_share": mean(scores.answered),
             "vouched_share": mean(scores.answered & ~scores.labelled),
-            "oldest_repeat_ms": percentile(np.nan_to_num(scores.column("age_ms")), 100),
-            "repeated_share": mean(scores.column("age_ms")[scores.answered] > 0),
+            "oldest_repeat_ms": percentile(scores.age_s[~scores.stale] * 1000, 100),
+            "repeated_share": mean(((scores.age_s > 0) & ~scores.stale)[scores.answered]),
+            **self.apart(),
             "p50_ms": self._wait_ms(slice(None), 50),
             "p99_ms": self._wait_ms(slice(None), 99),
             "max_ms": self._wait_ms(slice(None), 100),
@@ -59,6 +63,17 @@ class Service:
                 self._causes.value_counts().sort("count", "cause", descending=True).rows()
             ),
         }
+
+    def apart(self) -> dict[str, Section]:
+        """The kinds of reply that are reported apart."""
+        scores = self._scores
+        disputed = {
+            "answers": int(scores.disputed.sum()),
+            "share": mean(scores.disputed[scores.answered]),
+            "misses": int((scores.disputed & self._missed).sum()),
+        }
+        late = late_replies(self._run, scores)
+        return {"disputed": disputed, "stale": stale_answers(scores), "late": late}
 
     def per_second(self) -> Section:
         scores = self._scores
@@ -194,6 +209,8 @@ def _causes(scores: Scores, missed: Bools) -> pl.Series:
         .then(pl.lit("no reply"))
         .when(pl.Series(~scores.in_time[missed]))
         .then(pl.lit("late"))
+        .when(pl.Series(scores.near_best[missed]))
+        .then(pl.lit("stale"))
         .when(pl.col("outcome") == "answer")
         .then("low answer, " + reason)
         .otherwise("refused, " + reason)

@@ -12,14 +12,23 @@ _MEASURES: Final = {
     " {good_share_worst_5s:.2%}; contexts weighted equally {good_share_by_context:.2%}",
     "Answered": "{answered_share:.2%} of {asked:,} asked, and {vouched_share:.2%} vouched for;"
     " {repeated_share:.1%} of answers are repeats",
+    "Disputed": "{disputed[share]:.2%} of answers; {disputed[misses]:,} of these"
+    " {disputed[answers]:,} are misses",
+    "Stale": "{stale[share]:.2%} of answers, aged {stale[age_p50_ms]:,.0f} ms at p50 and"
+    " {stale[age_p99_ms]:,.0f} ms at p99; {stale[near_best]:,} of these {stale[answers]:,} are near"
+    " the best",
     "After waking": "{waking[first_question_good_share]:.1%} of {waking[wakings]:,} first questions"
     " were good; a good answer after {waking[first_good_p50_s]:.2f} s at p50,"
     " {waking[first_good_p99_s]:.2f} s at p99"
     " ({waking[from_first_question_p99_s]:.2f} s from the first question)",
     "Wait": "p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms, longest {max_ms:.0f} ms",
+    "Late": "{late[replies]:,} replies, by up to {late[latest_by_ms]:.0f} ms;"
+    " {late[not_stalled]:,} not explained by the apps' {late[stalls]:,} stalls,"
+    " the longest of {late[longest_stall_ms]:.0f} ms",
     "Hops": "mean {hops[mean]:.2f}, p99 {hops[p99]:.0f}",
     "Labels": "{labels[missing]:,} missing ({labels[missing_without_grace]:,} with no grace,"
-    " {labels[missing_with_idle_askers]:,} if idle askers counted);"
+    " {labels[missing_with_idle_askers]:,} if idle askers counted,"
+    " {labels[missing_without_exception]:,} without the 100-box exception);"
     " {labels[needless_share]:.2%} of good answers have a needless one",
     "When stable": "{stable[near_best_share]:.2%} of {stable[answers]:,} answers near the best",
     "Error": "mean {accuracy[mean_error]:.1%}; 80% intervals cover {accuracy[coverage_80]:.1%}",

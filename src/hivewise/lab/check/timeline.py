@@ -82,6 +82,16 @@ class Timeline:
         since_s[rows] = np.where(lasts, take(self._from_s, span, inf), inf)
         return since_s
 
+    def end_of_life(self, devices: Ints, at_s: Floats) -> tuple[Floats, Floats]:
+        """When each device next stopped, and when it started again after that."""
+        stop_s = self._next(("leave", "kill", "wipe"), devices, at_s)
+        return stop_s, self._next(("start", "wipe"), devices, np.nextafter(stop_s, -inf))
+
+    def _next(self, actions: Sequence[str], devices: Ints, after_s: Floats) -> Floats:
+        rows = [(d, e.at_s) for e in self.events if e.action in actions for d in e.devices]
+        device, at_s = np.array(rows, float).reshape(-1, 2).T
+        return take(at_s, History(device.astype(np.int64), at_s).following(devices, after_s), inf)
+
     def disk(self, devices: Ints, at_s: Floats) -> Ints:
         """How many times each device had been wiped before that moment."""
         return self._wipes.count(devices, np.nextafter(at_s, -inf))

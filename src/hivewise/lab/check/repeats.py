@@ -1,0 +1,86 @@
+"""How old an answer may be: a second under a lease, and 3 minutes as a `stale` last resort."""
+
+from math import inf
+from typing import Final
+
+import numpy as np
+
+from hivewise.lab.check.lookup import Bools, Section, mean, percentile, take
+from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.reach import Reach
+from hivewise.lab.check.run import DEADLINE_S, TICK_S, Run
+from hivewise.lab.check.scoring import Scores
+from hivewise.lab.check.timeline import STABLE_AFTER_S
+from hivewise.lab.world import CUTS
+
+LEASE_S: Final = 1.0
+STALE_S: Final = 180.0
+LAST_QUARTER_S: Final = 0.75 * DEADLINE_S
+NEWS_S: Final = 10.0
+_TELLING_S: Final = 1.0
+"""What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
+_LEVELS: Final = {"p50": 50, "p99": 99, "max": 100}
+
+
+def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
+    limit_s = np.where(scores.stale & scores.labelled, STALE_S, LEASE_S)
+    return {
+        "too_old": scores.answered & (scores.age_s > limit_s),
+        "false_age": scores.answered & (scores.age_s < 0) | _could_not_be_asked(run, scores),
+        "early_stale": scores.stale & (scores.wait_s < LAST_QUARTER_S - TICK_S),
+        "outdated_stale": _outdated(run, offers, scores),
+    }
+
+
+def stale_answers(scores: Scores) -> Section:
+    ages_ms = scores.age_s[scores.stale] * 1000
+    return {
+        "answers": len(ages_ms),
+        "share": mean(scores.stale[scores.answered]),
+        "near_best": int((scores.stale & scores.near_best).sum()),
+        **{f"age_{name}_ms": percentile(ages_ms, at) for name, at in _LEVELS.items()},
+    }
+
+
+def _could_not_be_asked(run: Run, scores: Scores) -> Bools:
+    """Answers whose expert was down or cut off from when they say that it was asked.
+
+    A query that is merged with an earlier one may get what was fetched up to a deadline before.
+    """
+    rows = np.flatnonzero(scores.answered & (scores.node >= 0))
+    asked_s = scores.asked.due_s - scores.age_s - DEADLINE_S
+    window = asked_s[rows], scores.column("replied_s")[rows]
+    false = np.zeros(len(asked_s), bool)
+    false[rows] = ~run.timeline.could_answer(scores.node[rows], *window)
+    # Only the world's own partitions are sure to be tight: one reported from outside may leak.
+    planned = Reach(run.world.events, run.world.index_of, run.is_fog, lambda boxes, _: boxes >= 0)
+    ends = scores.asked.asker[rows], scores.node[rows], *window
+    false[rows] |= run.timeline.reach.cut_throughout(*ends) & planned.cut_throughout(*ends)
+    return false
+
+
+def _outdated(run: Run, offers: Offers, scores: Scores) -> Bools:
+    """Stale answers that their expert had replaced, and a hub had known of that for over 10 s.
+
+    No record says when a hub learned of it. One must have if the expert was running, and no fog box
+    and no cut had an event from 15 s before the change until the question.
+    """
+    timeline, rows = run.timeline, np.flatnonzero(scores.stale & (scores.node >= 0))
+    (due_s, askers, contexts), nodes = scores.asked.only(rows), scores.node[rows]
+    said = offers.named_by(nodes, contexts, scores.replies[rows])
+    changed_s = np.minimum(take(offers.changed_s, said, inf), due_s)
+    upsets_s = [
+        event.at_s
+        for event in timeline.disturbances
+        if event.action in CUTS or run.is_fog[list(event.devices)].any()
+    ]
+    first, end = np.searchsorted(upsets_s, [changed_s - STABLE_AFTER_S, due_s])
+    told_s = changed_s + _TELLING_S
+    outdated = np.zeros(len(scores.stale), bool)
+    outdated[rows] = (
+        (first == end)
+        & (due_s > told_s + NEWS_S)
+        & (timeline.running_since(nodes, changed_s, told_s) < inf)
+        & timeline.reach.throughout(askers, nodes, changed_s, due_s)
+    )
+    return outdated
