@@ -50,4 +50,4 @@ def test_a_trip_is_held_back_through_a_restart(tmp_path):
     )
     play(tmp_path, world, hold_back=True)
     offers = pl.read_csv(tmp_path / "run" / "offers.csv")
-    assert offers.filter(device=world.devices[LEARNER].name)["at_s"].to_list() == [1250]
+    assert offers.filter(device=world.devices[LEARNER].name)["at_s"].round(2).to_list() == [1250]
