@@ -1,5 +1,6 @@
 """Small runs, written row by row with the real recorders."""
 
+from itertools import pairwise
 from random import Random
 from types import SimpleNamespace
 
@@ -33,14 +34,16 @@ def context(road=0):
 class Script:
     """Says what happened, then has it checked. Roads are indices into SEGMENTS."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, devices=DEVICES):
         self.folder, self.now = folder, 0.0
+        self.devices, self.names = devices, [device.name for device in devices]
         self.log, self.replies = RunLog(folder), ReplyLog(folder)
-        self.tapes = {name: Tapes.blank() for name in NAMES}
+        self.tapes = {name: Tapes.blank() for name in self.names}
         self.questions, self.observations, self.held, self.events = [], [], [], []
         self.version = 0
         self._recorders = {
-            name: Recorder.in_memory(self.tapes[name], name, lambda: self.now) for name in NAMES
+            name: Recorder.in_memory(self.tapes[name], name, lambda: self.now)
+            for name in self.names
         }
 
     def node(self, name, at_s):
@@ -51,10 +54,15 @@ class Script:
         self.log.event(at_s, action, names.split())
         self.events.append(Event(at_s, action, tuple(names.split())))
 
+    def link(self, name, peer, from_s, to_s=None):
+        self.node(name, from_s).linked(peer, True)
+        if to_s is not None:
+            self.node(name, to_s).linked(peer, False)
+
     def observe(self, name, count, at_s=HISTORY, road=0, kept=True, lag_s=0.0):
         for _ in range(count):
             id_ = str(len(self.observations))
-            self.observations.append((at_s, NAMES.index(name), SEGMENTS[road]))
+            self.observations.append((at_s, self.names.index(name), SEGMENTS[road]))
             if at_s is not HISTORY:
                 self.node(name, at_s + lag_s).acknowledged([(id_, context(road))])
                 self.held += [(name, id_)] * kept
@@ -74,13 +82,18 @@ class Script:
         return self.publish(name, confidence, road=road, **figures)
 
     def ask(self, at_s, answer=None, reason=None, *, asker="a", road=0, waits=(0.1,), **options):
-        row, path = len(self.questions), options.get("path", asker).split()
-        self.questions.append((at_s, NAMES.index(asker), SEGMENTS[road]))
+        """By default a fresh answer's node is asked directly, over a link that lasts no time."""
+        fresh = answer and answer.node in self.names and not options.get("age_ms")
+        usual = dict.fromkeys([asker, answer.node] if fresh else [asker])
+        row, path = len(self.questions), options.get("path", " ".join(usual)).split()
+        for name, peer in pairwise(options.get("links", " ".join(path)).split()):
+            self.link(name, peer, at_s, at_s)
+        self.questions.append((at_s, self.names.index(asker), SEGMENTS[road]))
         for name in options.get("visits", " ".join(path)).split():
             self.node(name, at_s).visited(1000 + row, None if name == asker else True)
 
         def shown(name):
-            is_hidden = name != asker and name in NAMES and "fog" not in name
+            is_hidden = name != asker and name in self.names and "fog" not in name
             return alias(name.encode(), zone_at(0, 0)) if is_hidden else name
 
         answer = answer and replace(answer, node=shown(answer.node))
@@ -102,8 +115,8 @@ class Script:
         minute = np.full(asked, 8 * 60 + 59, np.int16)
         questions = Questions(*_columns(self.questions), minute, np.full(asked, 50.0))
         events = sorted((e for e in self.events if e.action != "ready"), key=lambda e: e.at_s)
-        world = World(roads, DEVICES, observations, questions, events)
-        names = Names({name: [name.encode()] for name in NAMES})
+        world = World(roads, self.devices, observations, questions, events)
+        names = Names({name: [name.encode()] for name in self.names})
         merge(self.folder, 0.0, self.tapes, world=world, names=names)
         return world
 

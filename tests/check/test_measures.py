@@ -31,6 +31,45 @@ def test_good_share_counts_refusals_and_late_replies_against_it(run):
     assert json.loads((run.folder / "report.json").read_text()) == report
 
 
+def test_disputed_and_stale_answers_are_counted_apart(run):
+    best, agreed = run.offer("b", 0.8), run.offer("c", 0.5)
+    for answer in (best, agreed):
+        run.ask(1, answer, "disputed")
+        run.ask(2, answer, "stale", age_ms=9000 if answer is best else 2000, waits=[0.35])
+    run.ask(3, best, age_ms=700)
+    report = run.check()
+    assert (report["good_share"], report["near_best_share"]) == (0.4, 0.6)
+    assert report["misses"] == {"low answer, disputed": 1, "low answer, stale": 1, "stale": 1}
+    assert report["disputed"] == {"answers": 2, "share": 0.4, "misses": 1}
+    ages = {"age_p50_ms": 2000, "age_p99_ms": 9000, "age_max_ms": 9000}
+    assert report["stale"] == {"answers": 2, "share": 0.4, "near_best": 1, **ages}
+    assert (report["oldest_repeat_ms"], report["repeated_share"]) == (700, 0.2)
+    assert report["labels"]["needless"] == 1
+    assert "40.00% of answers, aged 2,000 ms" in render(report)
+
+
+def test_a_stall_explains_only_a_late_reply_that_it_held_up_and_excuses_none(run):
+    answer = run.offer("b", 0.8)
+    for at_s, asker in ((1, "a"), (1, "c"), (2, "a"), (3, "a")):
+        run.ask(at_s, answer, asker=asker, waits=[0.5])
+    world = run.finish()
+    (run.folder / "apps.csv").write_text("device,process\na,0\nc,1\n")
+    stalls = "process,from_s,to_s\n0,1.3,1.5\n0,2,2.3\n0,3.45,3.5\n"
+    (run.folder / "stalls.csv").write_text(stalls)
+    report = check_run(run.folder, world)
+    late = {"replies": 4, "stalled": 1, "not_stalled": 3, "latest_by_ms": 100}
+    assert report["late"] == late | {"stalls": 3, "longest_stall_ms": 300}
+    assert report["violations"]["one_reply"] == 4
+    assert "3 not explained by the apps' 3 stalls" in render(report)
+
+
+def test_an_ask_with_no_query_is_load_but_no_visit(run):
+    for _ in range(3):
+        run.node("b", 1).visited(-1, True)
+    report = run.check()
+    assert (report["max_load_ratio"], broken(report)) == (1.5, [])
+
+
 def test_hardness_and_error_are_compared_with_the_other_devices(run):
     best = run.offer("b", 0.8, seconds=55)
     run.offer("fog", 0.5, seconds=100)

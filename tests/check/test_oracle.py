@@ -212,7 +212,7 @@ def played(tmp_path_factory):
         (labels._Witnesses, "_repeats", lambda _, answers: answers[:0]),
         (labels._Witnesses, "_relays", lambda _, answers, visits: visits[:0]),
         (Offers, "ever_offered", lambda _, devices, contexts: devices < 0),
-        (reach._State, "joins", reach._State._paired),
+        (reach.State, "joins", reach.State._paired),
         (reach, "connected_components", lambda pairs, directed: (1, np.zeros(len(pairs)))),
     ],
 )

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import broken, check_run
+from hivewise.lab.recorder import Recorder
 from hivewise.lab.run.cluster.replay import replay
 from hivewise.lab.run.options import Options
 from hivewise.lab.sim import app
@@ -78,6 +79,21 @@ def play(tmp_path):
     return play
 
 
+def tampering(change):
+    """A router that changes answers for its app alone. Sent to a peer, they would break privacy."""
+
+    class Tamperer(Peer):
+        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False):
+            def changed(outcome):
+                if outcome.answer:
+                    change(outcome)
+                done(outcome)
+
+            super().ask(query_id, context, deadline_s, hop_limit, changed, explain)
+
+    return Tamperer
+
+
 def test_with_no_bug_the_same_town_keeps_every_promise(play):
     report = play(CUT, PAUSE)
     assert broken(report) == [] and report["labels"]["degraded"] > 0
@@ -90,18 +106,10 @@ def test_one_reply_a_client_timer_with_no_margin_is_caught(play, monkeypatch):
 
 
 def test_one_reply_a_node_that_signs_answers_as_its_own_is_caught(play):
-    class Forger(Peer):
-        """Only its app is misled. A forgery sent to a peer would break privacy as well."""
+    def sign(outcome):
+        outcome.answer = msgspec.structs.replace(outcome.answer, node=outcome.path[0])
 
-        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False):
-            def sign(outcome):
-                if outcome.answer:
-                    outcome.answer = msgspec.structs.replace(outcome.answer, node=outcome.path[0])
-                done(outcome)
-
-            super().ask(query_id, context, deadline_s, hop_limit, sign, explain)
-
-    report = play(router=Forger)
+    report = play(router=tampering(sign))
     assert broken(report) == ["one_reply"] and "false_tags" in faults(report)
 
 
@@ -109,6 +117,38 @@ def test_no_loops_a_node_that_serves_a_resent_query_again_is_caught(play, monkey
     monkeypatch.setattr(Serving, "_send", lambda serving, link, reply: link.cast(reply))
     report = play()
     assert broken(report) == ["loops"] and "revisit" in faults(report)
+
+
+def test_no_loops_an_expert_that_is_asked_under_another_id_is_caught(play, monkeypatch):
+    visited = Recorder.visited
+
+    def anonymously(recorder, query_id, served):
+        visited(recorder, -1 if recorder._device == "expert" else query_id, served)
+
+    monkeypatch.setattr(Recorder, "visited", anonymously)
+    report = play()
+    assert faults(report)["hidden_ask"] > report["answered"] / 2
+
+
+def test_no_loops_a_hub_that_hides_its_hop_is_caught(play, monkeypatch):
+    visited = Recorder.visited
+
+    def unless_a_box(recorder, query_id, served):
+        visited(recorder, -1 if recorder._device.startswith("fog") else query_id, served)
+
+    def leave_out_boxes(outcome):
+        outcome.path = [name for name in outcome.path if not name.startswith("fog")]
+
+    monkeypatch.setattr(Recorder, "visited", unless_a_box)
+    assert "hidden_hop" in faults(play(router=tampering(leave_out_boxes)))
+
+
+def test_one_reply_a_stale_answer_that_is_no_last_resort_is_caught(play):
+    def call_stale(outcome):
+        outcome.reason = "stale"
+
+    report = play(router=tampering(call_stale))
+    assert "early_stale" in faults(report) and report["good"] == 0
 
 
 def test_privacy_publishing_after_two_observations_is_caught(play, monkeypatch):
@@ -141,7 +181,7 @@ def test_one_reply_a_lease_that_outlasts_a_second_is_caught(play):
     def lenient(host):
         return Peer(replace(host, settings=replace(host.settings, lease_s=3.0)))
 
-    assert "stale" in faults(play(router=lenient))
+    assert "too_old" in faults(play(router=lenient))
 
 
 def test_privacy_a_new_kind_of_message_is_caught(play):

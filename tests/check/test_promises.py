@@ -76,7 +76,7 @@ def test_a_repeat_is_at_most_a_second_old_and_its_expert_could_be_asked_then(run
     for answer in (dead, parted):
         run.ask(5.9, answer, age_ms=950)
         run.ask(5.9, answer, age_ms=100)
-    assert faults(run.check()) == {"stale": 3}
+    assert faults(run.check()) == {"too_old": 1, "false_age": 2}
 
 
 def test_a_version_may_not_return_after_a_wipe(run):
@@ -100,6 +100,104 @@ def test_a_version_may_not_return_after_a_wipe(run):
 )
 def test_loops_are_judged_by_visits_and_path_together(run, path, visits, expected):
     run.ask(1, None, "unknown", path=path, visits=visits)
+    assert faults(run.check()) == expected
+
+
+@pytest.mark.parametrize(
+    ("said", "expected"),
+    [
+        ({"path": "a fog fog2 b"}, {}),
+        ({"path": "a b fog"}, {}),  # it filled its answer in on the way back
+        ({"path": "a fog", "age_ms": 1}, {}),
+        ({"path": "a fog"}, {"hidden_ask": 1}),
+        ({"path": "a fog b", "visits": "a fog"}, {"hidden_ask": 1}),
+        ({"path": "a fog b", "links": "a fog fog2 b"}, {"hidden_hop": 1}),
+        ({"path": "a fog fog3 b", "links": "a fog fog2 fog3 b"}, {"hidden_hop": 1}),
+        ({"path": "fog b", "visits": "a fog b", "links": "a fog b"}, {"malformed": 1}),
+    ],
+)
+def test_a_fresh_answer_comes_through_nodes_that_recorded_its_query(run, said, expected):
+    run.ask(1, run.offer("b", 0.8), **said)
+    run.ask(1, run.offer("a", 0.8, road=1), road=1, path="a fog")
+    assert faults(run.check()) == expected
+
+
+@pytest.mark.parametrize(("closed_s", "expected"), [(None, {}), (5, {"hidden_hop": 1})])
+def test_a_link_counts_while_either_end_has_it(run, closed_s, expected):
+    run.link("b", "a", -5, closed_s)
+    run.ask(10, run.offer("b", 0.8), links="")
+    assert faults(run.check()) == expected
+
+
+def test_the_path_speaks_for_a_node_whose_records_were_lost(run):
+    answer = run.offer("b", 0.8)
+    run.ask(1, answer, path="a fog b", visits="a", links="a fog")
+    run.ask(2, answer, path="a fog", visits="a")
+    assert faults(run.check(outages=[Outage(["fog", "b"], 4, 10)])) == {"hidden_ask": 1}
+
+
+def test_a_young_repeat_in_a_quiet_zone_is_warned_of(run):
+    answer = run.offer("b", 0.8)
+    run.ask(1, answer, path="a fog", age_ms=40)
+    run.ask(5, answer, path="a fog", age_ms=150)  # asked before it was due
+    run.ask(9, answer, path="c fog b", asker="c")
+    run.ask(9.01, answer, path="a fog", age_ms=40)  # merged
+    report = run.check()
+    assert broken(report) == [] and report["warnings"]["unexplained_ask"]["count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("reason", "age_ms", "wait_s", "expected"),
+    [
+        ("stale", 180_000, 0.3, {}),
+        ("stale", 180_001, 0.3, {"too_old": 1}),
+        ("stale", 5000, 0.299, {"early_stale": 1}),
+        ("timeout", 5000, 0.3, {"too_old": 1}),
+    ],
+)
+def test_only_a_stale_last_resort_outlasts_a_lease(run, reason, age_ms, wait_s, expected):
+    run.ask(200, run.offer("b", 0.8), reason, age_ms=age_ms, waits=[wait_s])
+    assert faults(run.check()) == expected
+
+
+def test_a_stale_answer_tells_its_true_age_and_tags(run):
+    answer = run.offer("b", 0.8)
+    lowered = replace(answer, estimate=replace(answer.estimate, confidence=0.75))
+    run.event(10, "pause", "b")
+    for said, age_ms in ((answer, 41_000), (answer, 30_000), (lowered, 41_000)):
+        run.ask(50, said, "stale", age_ms=age_ms, waits=[0.35])
+    assert faults(run.check()) == {"false_age": 1, "false_tags": 1}
+
+
+@pytest.mark.parametrize(
+    ("asked_s", "seconds", "event", "expected"),
+    [
+        (30.9, 70, None, {}),
+        (31.1, 70, None, {"outdated_stale": 1}),
+        (31.1, 60, None, {}),  # the same figures again
+        (31.1, 70, (21.5, "pause", "b"), {"outdated_stale": 1}),
+        (31.1, 70, (20.5, "pause", "b"), {}),
+        (31.1, 70, (19, "kill", "fog"), {}),
+        (31.1, 70, (1, "partition", "c"), {"outdated_stale": 1}),
+    ],
+)
+def test_a_change_reaches_stale_answers_in_10_s(run, asked_s, seconds, event, expected):
+    old = run.offer("b", 0.8)
+    run.observe("b", 3, at_s=20)
+    run.publish("b", 0.8, at_s=20, count=6, seconds=seconds)
+    if event:
+        run.event(*event)
+    run.ask(asked_s, old, "stale", age_ms=15_000, waits=[0.35])
+    assert faults(run.check()) == expected
+
+
+@pytest.mark.parametrize(("present", "expected"), [(0.75, {}), (0.7, {"poor_stable_period": 1})])
+def test_a_stale_answer_counts_at_no_more_than_its_nodes_present_offer(run, present, expected):
+    old = run.offer("b", 0.8)
+    run.offer("c", 0.8)
+    run.observe("b", 3, at_s=5)
+    run.publish("b", present, at_s=5, count=6)
+    run.ask(6, old, "stale", age_ms=3000, waits=[0.35])
     assert faults(run.check()) == expected
 
 
@@ -225,6 +323,34 @@ def test_whose_reach_counts_for_a_label(run, path, vouched_by, missing):
     run.ask(210, worse, path=path, vouched_by=vouched_by)
     labels = run.check()["labels"]
     assert (labels["missing"], labels["missing_with_idle_askers"]) == (missing, 1)
+
+
+@pytest.mark.parametrize(("is_hub", "missing"), [(True, 1), (False, 0)])
+def test_a_volunteer_that_carries_an_ask_is_a_witness_though_it_has_an_offer(run, is_hub, missing):
+    run.offer("b", 0.9)
+    run.offer("d", 0.1)
+    worse = run.offer("c", 0.5)
+    run.node("d", -5).volunteered(True)
+    run.node("d", 100).volunteered(is_hub)
+    run.event(1, "partition", "b d")
+    run.event(200, "partition", "b")
+    run.event(200, "heal", "b d")
+    run.ask(210, worse, path="a fog d c", vouched_by="fog")
+    assert run.check()["labels"]["missing"] == missing
+
+
+@pytest.mark.parametrize("actions", ["kill start ready", "wipe ready"])
+def test_an_asker_stays_a_witness_when_it_restarts_with_any_files(run, actions):
+    run.offer("b", 0.9)
+    worse = run.offer("c", 0.5)
+    run.event(1, "partition", "a b")
+    run.ask(180, None, "busy")
+    run.event(200, "partition", "b")
+    run.event(200, "heal", "a b")
+    for at_s, action in enumerate(actions.split(), 201):
+        run.event(at_s, action, "a")
+    run.ask(210, worse, path="a fog c", vouched_by="fog")
+    assert run.check()["labels"]["missing"] == 1
 
 
 @pytest.mark.parametrize(("asked_s", "missing"), [(179, 0), (181, 1)])

@@ -106,7 +106,7 @@ class Journeys:
     def _unlinked(self, among: Bools) -> Bools:
         """Answers whose node no chain of links joins to the asker through the query's own nodes."""
         scores, rows = self._scores, np.flatnonzero(among)
-        if not len(self.links.opened.device):
+        if not len(rows) or not len(self.links.opened.device):
             return np.zeros(len(among), bool)
         answers = pl.DataFrame({"row": rows, "query": scores.replies["id"].hash()[rows]})
         nodes = answers.join(self._tally, on="query").select("row", "device").with_row_index("node")
