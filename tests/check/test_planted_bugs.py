@@ -140,6 +140,8 @@ def test_no_loops_a_hub_that_hides_its_hop_is_caught(play, monkeypatch):
         outcome.path = [name for name in outcome.path if not name.startswith("fog")]
 
     monkeypatch.setattr(Recorder, "visited", unless_a_box)
+    behind_nats = [device._replace(dialable=device.kind == "fog") for device in DEVICES]
+    monkeypatch.setitem(globals(), "DEVICES", behind_nats)  # or the rider could ask the expert
     assert "hidden_hop" in faults(play(router=tampering(leave_out_boxes)))
 
 

@@ -60,8 +60,7 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
         "warnings": {
             "late_offer": late_offers,
             "late_ready": late_starts,
-            "unrecorded_visit": journeys.unrecorded(),
-            "unexplained_ask": journeys.unexplained_asks(),
+            **journeys.warnings(),
             "clocks_apart": clocks_apart,
         },
         "offering": offering,

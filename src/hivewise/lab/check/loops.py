@@ -126,7 +126,10 @@ class Journeys:
         unlinked: Bools = parts[0] != parts[1]
         return unlinked
 
-    def unexplained_asks(self) -> Finding:
+    def warnings(self) -> Findings:
+        return {"unrecorded_visit": self._unrecorded(), "unexplained_ask": self._unexplained_asks()}
+
+    def _unexplained_asks(self) -> Finding:
         """Repeats that seem to have started their own ask, under no id or another.
 
         Their expert may have been asked after they were due, when no other question about the zone
@@ -144,7 +147,7 @@ class Journeys:
         unexplained[rows] = others == 0
         return found(unexplained, scores.describe)
 
-    def unrecorded(self) -> Finding:
+    def _unrecorded(self) -> Finding:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""
         return self._finding(self._tally.filter(pl.col("answered") & (pl.col("visits") == 0)))
 

@@ -61,6 +61,7 @@ class Score(msgspec.Struct):
     counts: dict[str, int | float]
     tenths: dict[str, list[int]]
     """Questions by the tenth of a second in which they were due."""
+    apart: dict[str, Section]
     waits: list[tuple[int, int, int]]
     """A second, a wait in whole milliseconds, and how many."""
     hops: list[int]
@@ -127,7 +128,7 @@ def write_score(folder: Path, world: World, machine: Machine, slices: int, out: 
         "one_reply": one_reply.check(run, offers, scores),
         "loops": journeys.check(),
         "quality": quality_findings,
-        "warnings": {"unrecorded_visit": journeys.unrecorded()},
+        "warnings": journeys.warnings(),
     }
     if machine.index == 0:  # every slice has every event
         findings["warnings"]["late_ready"] = durability.start_delays(run)[1]
@@ -154,13 +155,15 @@ def write_score(folder: Path, world: World, machine: Machine, slices: int, out: 
             "context_shares": float(by_context.sum()),
             "errors": len(errors),
             "error_sum": float(errors.sum()),
-            "repeated": int((scores.column("age_ms") > 0).sum()),
+            "repeated": int(((scores.age_s > 0) & ~scores.stale).sum()),
+            "near_best": int(scores.near_best.sum()),
         },
         {
             "asked": tally(due_s >= 0),
             **{key: tally(getattr(scores, key)) for key in ("answerable", "answered", "good")},
             "degraded": tally(scores.labelled),
         },
+        service.apart(),
         waits.group_by("second", "ms").len().rows(),
         journeys.hops()["counts"],
         service.per_second()["misses"],
@@ -209,6 +212,11 @@ def add_scores(run: Path) -> Section:
         **whole,
         "good_share_by_context": share(counts["context_shares"], counts["contexts"]),
         "repeated_share": share(counts["repeated"], whole["answered"]),
+        "near_best_share": share(counts["near_best"], whole["answerable"]),
+        **{
+            key: _added([s.apart[key] for s in scores], whole["answered"])
+            for key in scores[0].apart
+        },
         "accuracy": {"mean_error": share(counts["error_sum"], counts["errors"])},
         "labels": {key: counts[key] for key in scores[0].counts if key not in _SUMS}
         | {"needless_share": share(counts["needless"], whole["good"])},
@@ -243,7 +251,16 @@ def render(report: Section) -> str:
 
 
 _PROMISES: Final = ("one_reply", "loops", "privacy", "durability", "quality")
-_SUMS: Final = ("contexts", "context_shares", "errors", "error_sum", "repeated")
+_SUMS: Final = ("contexts", "context_shares", "errors", "error_sum", "repeated", "near_best")
+
+
+def _added(parts: Sequence[Section], answered: int) -> Section:
+    """Counts add up. A time is that of the worst slice, and every slice has all the stalls."""
+    added: Section = {}
+    for key in parts[0]:
+        known = [part[key] for part in parts if part[key] is not None]
+        added[key] = max(known, default=None) if key.endswith(("_ms", "stalls")) else sum(known)
+    return added | ({"share": share(added["answers"], answered)} if "share" in added else {})
 
 
 def _lenient(section: Section) -> Section:
