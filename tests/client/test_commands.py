@@ -62,11 +62,11 @@ async def test_explain_shows_each_nodes_choice(town, box):
 
 async def test_observe_names_bad_rows_stores_the_rest_and_counts_nothing_twice(town, box, local):
     rows = [f"{60 + n};RAIN;2027-01-04T07:1{n}:00Z;7\n" for n in range(4)]
-    text = "Seconds;Weather;Time;Segment\n" + "".join(rows) + "5;rain;2027-01-04T07:00;999\n"
+    text = "Seconds;Weather;Time;Segment\n" + "".join(rows) + "5;rain;2027-01-04T07:00;9x9\n"
     (town.folder / "trips.csv.gz").write_bytes(gzip.compress(text.encode()))
     first = await hivewise_command("observe trips.csv.gz missing.csv")
     assert first.exit_code == 1
-    assert "line 6: segment 999" in first.stderr
+    assert "line 6: segment '9x9'" in first.stderr
     assert "missing.csv: No such file" in first.stderr
     assert "4 stored, 0 already there, 1 bad" in first.stdout
     assert "0 stored, 4 already there" in (await hivewise_command("observe trips.csv.gz")).stdout

@@ -109,7 +109,6 @@ def test_only_the_option_settles_a_decimal_mark(read, delimiter, cell, unsettled
 @pytest.mark.parametrize(
     ("row", "cause"),
     [
-        ("77,2027-01-04T08:10,rain,60", "segment 77 is not among the 2 on this device's map"),
         ("#N/A,2027-01-04T08:10,rain,60", "segment '#N/A' is not a whole number"),
         ("8.000,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),
         ("9.0072E+15,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),

@@ -72,7 +72,7 @@ def check_not_rounded(segments: Sequence[int], city: CityMap) -> None:
             )
 
 
-@lru_cache(maxsize=2)
+@lru_cache(maxsize=1)
 def _long_ids(city: CityMap) -> dict[float, list[int]]:
     rounded: dict[float, list[int]] = {}
     for segment in city.segments:

@@ -1,7 +1,7 @@
 """`hivewise observe`."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,14 +22,16 @@ from hivewise.cli.connect import (
 )
 from hivewise.files.maps import read_map
 from hivewise.files.numbers import DecimalMark
-from hivewise.files.observations import Row, read_rows, toward_time_order
+from hivewise.files.observations import Row, not_on_map, read_rows, toward_time_order
 from hivewise.files.table import FileError
+from hivewise.model.citymap import CityMap
 from hivewise.node.config import local_path, path_text
 
 if TYPE_CHECKING:
     from hivewise.blocking import BlockingClient
 
 BATCH: Final = 5000
+LONGEST_BATCH: Final = 10 * BATCH
 IN_FLIGHT: Final = 2
 """So that one batch is on its way while the node stores the other."""
 ERRORS_SHOWN: Final = 20
@@ -45,6 +47,8 @@ class Tally:
     """The first few bad rows."""
     stopped: str | None = None
     """Why the rest of the file was not read."""
+    unknown_segments: list[int] = field(default_factory=list)
+    """Those that the map lacks. Their trips are kept, and count once a map has them."""
 
     def reject(self, error: FileError) -> None:
         self.bad_rows += 1
@@ -54,6 +58,8 @@ class Tally:
     def count(self, receipt: Stored, conflicting: list[Row]) -> None:
         self.stored += receipt.stored
         self.duplicates += receipt.duplicates
+        if receipt.unknown_segments:
+            self.unknown_segments = sorted({*self.unknown_segments, *receipt.unknown_segments})
         for line, observation in conflicting:
             cause = (
                 f"id {observation.id!r} already names a different trip; correct the id, erase that"
@@ -90,7 +96,7 @@ def observe(
         for path in files:
             tallies.append(tally := Tally(path_text(path)))
             rows = read_rows(path, city, zone, tally.reject, decimal=decimal, source=source)
-            _import(client, toward_time_order(rows), tally)
+            _import(client, _batches(toward_time_order(rows), city, tally), tally)
             if not as_json:
                 _report(tally, source)
     if as_json:
@@ -99,9 +105,36 @@ def observe(
         raise typer.Exit(1)
 
 
-def _import(client: "BlockingClient", rows: Iterable[Row], tally: Tally) -> None:
-    sending: deque[Future[tuple[Stored, list[Row]]]] = deque()
+def _batches(rows: Iterable[Row], city: CityMap, tally: Tally) -> Iterator[list[Row]]:
+    """New roads come among old ones. Rows among which no segment is known have the wrong ids.
+
+    The node judges each call so, and therefore each batch after the first begins with a known one.
+    """
     batch: list[Row] = []
+    some_known = False
+
+    def finished() -> list[list[Row]]:
+        if some_known:
+            return [batch]
+        for line, o in batch:
+            tally.reject(FileError(Path(tally.file), line, not_on_map(o.segment, city)))
+        return []
+
+    try:
+        for row in rows:
+            known = row[1].segment in city.segments
+            if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
+                yield from finished()
+                batch, some_known = [], False
+            batch.append(row)
+            some_known |= known
+    except FileError as error:
+        tally.stopped = str(error)
+    yield from finished()
+
+
+def _import(client: "BlockingClient", batches: Iterable[list[Row]], tally: Tally) -> None:
+    sending: deque[Future[tuple[Stored, list[Row]]]] = deque()
 
     def settle(keep: int) -> None:
         while len(sending) > keep:
@@ -111,19 +144,11 @@ def _import(client: "BlockingClient", rows: Iterable[Row], tally: Tally) -> None
                 tally.stopped = f"{tally.file}: {error}"
 
     with ThreadPoolExecutor(IN_FLIGHT) as sender:
-        try:
-            for row in rows:
-                batch.append(row)
-                if len(batch) == BATCH:
-                    sending.append(sender.submit(_send, client, batch))
-                    batch = []
-                    settle(keep=IN_FLIGHT)
-                    if tally.stopped:
-                        break
-        except FileError as error:
-            tally.stopped = str(error)
-        if batch:
+        for batch in batches:
             sending.append(sender.submit(_send, client, batch))
+            settle(keep=IN_FLIGHT)
+            if tally.stopped:
+                break
         settle(keep=0)
 
 
@@ -152,6 +177,13 @@ def _report(tally: Tally, source: str | None) -> None:
         f"{tally.bad_rows:,} bad rows left out"
         f"{'; stopped early, and it is safe to import the file again' if tally.stopped else ''}"
     )
+    if unknown := tally.unknown_segments:
+        typer.echo(
+            f"{tally.file}: the map lacks {len(unknown):,} of its segments. Their trips are kept,"
+            f" and count once it has them: {' '.join(map(str, unknown[:ERRORS_SHOWN]))}"
+            f"{' ...' if len(unknown) > ERRORS_SHOWN else ''}",
+            err=True,
+        )
     if tally.duplicates and not source:
         typer.echo(
             "A row equal to a stored trip is taken to be that trip. If the files are separate logs,"

@@ -25,7 +25,7 @@ def read_map(path: Path | str, decimal: DecimalMark | None = None) -> CityMap:
     return _read(path.resolve(), decimal, stat.st_mtime_ns, stat.st_size)
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=1)  # any more would keep the maps that a node has left behind
 def _read(path: Path, decimal: DecimalMark | None, mtime_ns: int, size: int) -> CityMap:
     columns = _columns(path)
     # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.

@@ -11,7 +11,7 @@ from typing import Any, Final, TypeAlias
 import msgspec
 
 from hivewise.files.numbers import MAX_EXACT, DecimalMark, integer, number, with_decimal_point
-from hivewise.files.table import FileError, column_name, open_text, read_table, stop
+from hivewise.files.table import FileError, column_name, open_lines, read_table, stop
 from hivewise.files.times import city_time
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS, Weather
@@ -26,7 +26,6 @@ Row: TypeAlias = tuple[int, Observation]
 _KEYS: Final = (*COLUMNS, "id")
 _WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
-_MAX_LINE_CHARS: Final = 1 << 20
 _OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)  # keeps a long id exact
 
 
@@ -57,7 +56,8 @@ def read_rows(
 
     A row with no id is numbered among the file's equal rows. So a longer export of the same log
     adds only what is new, and a true repeat is another trip. A `source` goes into every id, which
-    keeps its trips apart from equal ones of other sources.
+    keeps its trips apart from equal ones of other sources. A road that `city` lacks may be a new
+    one, so its rows are good.
     """
     if path.name.lower().removesuffix(".gz").endswith(_JSON_SUFFIXES):
         rows = _json_rows(path, on_error, decimal)
@@ -67,8 +67,8 @@ def read_rows(
     for line, cells in rows:
         try:
             segment, time, weather, seconds = _trip(cells, zone)
-            if city is not None:
-                _check_on_map(segment, seconds, city)
+            if city is not None and (road := city.segments.get(segment)) is not None:
+                check_possible(road, seconds)
             id, repeat = cells[4] or None, 0
             if id is None:
                 trip = f"{time.isoformat()}/{segment}/{weather}/{seconds}"
@@ -82,12 +82,6 @@ def read_rows(
             on_error(FileError(path, line, str(error)))
         else:
             yield line, observation
-
-
-def _check_on_map(segment: int, seconds: float, city: CityMap) -> None:
-    if (road := city.segments.get(segment)) is None:
-        raise ValueError(not_on_map(segment, city))
-    check_possible(road, seconds)
 
 
 def not_on_map(segment: int, city: CityMap) -> str:
@@ -173,9 +167,9 @@ def _json_rows(
     path: Path, on_error: Callable[[FileError], None], decimal: DecimalMark | None
 ) -> Iterator[tuple[int, list[str]]]:
     line = 0
-    with open_text(path) as text:
-        for line, content in enumerate(iter(lambda: text.readline(_MAX_LINE_CHARS), ""), 1):
-            if content.lstrip().startswith("[") or len(content) == _MAX_LINE_CHARS:
+    with open_lines(path) as lines:
+        for line, content in enumerate(lines, 1):
+            if content.lstrip().startswith("["):
                 raise FileError(path, line, "JSON Lines has one object on each line, and no array")
             try:
                 if content.strip():

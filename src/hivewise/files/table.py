@@ -7,7 +7,7 @@ import re
 import zlib
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import islice
 from pathlib import Path
 from typing import Final, NoReturn, TextIO
@@ -16,6 +16,7 @@ from hivewise.files.numbers import DecimalMark, with_decimal_point
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
+_MAX_LINE_CHARS: Final = 1 << 20
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -36,12 +37,12 @@ def stop(error: FileError) -> NoReturn:
 
 
 @contextmanager
-def open_text(path: Path) -> Iterator[TextIO]:
+def open_lines(path: Path) -> Iterator[Iterator[str]]:
     """UTF-8, gzipped if the name says so. A failure to open or read it is a `FileError`."""
     opener = gzip.open if path.suffix.lower() == ".gz" else open
     try:
         with opener(path, "rt", encoding="utf-8-sig", newline="") as text:
-            yield text
+            yield _lines(path, text)
     except UnicodeDecodeError:
         raise FileError(path, None, "not UTF-8 text; save it as UTF-8") from None
     except (EOFError, zlib.error, gzip.BadGzipFile) as error:
@@ -50,8 +51,17 @@ def open_text(path: Path) -> Iterator[TextIO]:
         raise FileError(path, None, error.strerror or str(error)) from None
 
 
+def _lines(path: Path, text: TextIO) -> Iterator[str]:
+    """A file with no line breaks, such as the zeros that a power cut leaves, is not read whole."""
+    for line, content in enumerate(iter(partial(text.readline, _MAX_LINE_CHARS + 1), ""), 1):
+        if len(content) > _MAX_LINE_CHARS:
+            cause = f"a line may have at most {_MAX_LINE_CHARS:,} characters; put one row on each"
+            raise FileError(path, line, cause)
+        yield content
+
+
 def read_header(path: Path, required: Sequence[str]) -> list[str]:
-    with open_text(path) as text:
+    with open_lines(path) as text:
         return _find_header(path, text, required)[2]
 
 
@@ -69,7 +79,7 @@ def read_table(
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     """
-    with open_text(path) as text:
+    with open_lines(path) as text:
         above, delimiter, header = _find_header(path, text, required)
         names, width = [*required, *optional], len(header)
         if twice := [name for name in names if header.count(name) > 1]:
@@ -106,7 +116,7 @@ def _is_comment(row: list[str], needed: int, first_is_required: bool) -> bool:
 
 
 def _records(
-    path: Path, text: TextIO, delimiter: str, above: int
+    path: Path, text: Iterator[str], delimiter: str, above: int
 ) -> Iterator[tuple[int, list[str]]]:
     """The rows that are not empty, each with the line on which it begins."""
     # Unless it is strict, a quote left open silently swallows every row after it.
@@ -124,7 +134,7 @@ def _records(
         raise FileError(path, line, f"{error}; is a quote misplaced or left open?") from None
 
 
-def _find_header(path: Path, text: TextIO, required: Sequence[str]) -> tuple[int, str, list[str]]:
+def _find_header(path: Path, text: Iterator[str], required: Sequence[str]) -> tuple[int, str, list[str]]:
     """The first line that names every required column decides the delimiter."""
     line, nearest, missing = 0, None, list(required)
     for line, content in enumerate(islice(text, _MAX_TITLE_LINES), 1):

@@ -1,11 +1,14 @@
 """A node's data folder: its lock, and the small files that lie beside the store."""
 
 import os
+import re
 import secrets
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, Final
 
 from hivewise.api.errors import Unavailable
+
+_URL: Final = re.compile(rb"https?://[!-~]+:\d+")
 
 
 class Folder:
@@ -32,10 +35,25 @@ class Folder:
         stat = self.path.stat()
         return f"{stat.st_dev:x}-{stat.st_ino:x}"
 
+    def url(self) -> str:
+        """Where the node last listened. Raises OSError if it has never run."""
+        url = self.api_url.read_bytes().strip()
+        if not _URL.fullmatch(url):
+            raise Unavailable(f"{self.api_url} is damaged; restart the node, which writes it anew")
+        return url.decode()
+
     def token(self, name: str = "token") -> str:
-        """Made on first use. `token` allows everything; `ask-token` allows only questions."""
+        """Made on first use. `token` allows everything; `ask-token` allows only questions.
+
+        A damaged one is not replaced unasked, since apps elsewhere may hold a copy of it.
+        """
         path = self.path / name
-        if path.exists() and (token := path.read_text().strip()):
+        if path.exists() and (token := path.read_bytes().strip().decode("latin-1")):
+            if not (token.isascii() and token.isprintable()):
+                raise Unavailable(
+                    f"{path} is damaged: a token is one line of ASCII. Restore it, or remove it"
+                    " and start the node to get a new one"
+                )
             return token
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         token = secrets.token_hex(24)
@@ -45,7 +63,7 @@ class Folder:
 
 def replace(path: Path, text: str) -> None:
     """A reader finds the old text or the new, and only this user may read either."""
-    if path.exists() and path.read_text() == text:
+    if path.exists() and path.read_bytes() == text.encode():
         return
     draft = path.with_name(f"{path.name}.{os.getpid()}")
     try:
