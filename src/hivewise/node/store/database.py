@@ -226,7 +226,11 @@ def _connect(path: Path, locking: str) -> sqlite3.Connection:
     if not path.stat().st_size:  # SQLite would take it for a new database, and delete the log
         raise StoreDamaged(path, "it is empty")
     connection = sqlite3.connect(
-        path, _READER_WAIT_S, isolation_level=None, check_same_thread=False, cached_statements=16
+        path,
+        timeout=_READER_WAIT_S,
+        isolation_level=None,
+        check_same_thread=False,
+        cached_statements=16,
     )
     try:
         connection.execute(f"PRAGMA locking_mode = {locking}")
