@@ -134,7 +134,9 @@ def _records(
         raise FileError(path, line, f"{error}; is a quote misplaced or left open?") from None
 
 
-def _find_header(path: Path, text: Iterator[str], required: Sequence[str]) -> tuple[int, str, list[str]]:
+def _find_header(
+    path: Path, text: Iterator[str], required: Sequence[str]
+) -> tuple[int, str, list[str]]:
     """The first line that names every required column decides the delimiter."""
     line, nearest, missing = 0, None, list(required)
     for line, content in enumerate(islice(text, _MAX_TITLE_LINES), 1):
