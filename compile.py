@@ -19,7 +19,6 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 BUILD = runpy.run_path(str(ROOT / "src/hivewise/_build.py"))
-GROUP = "hivewise._hot"
 COMPILER = (os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc").split()
 FLAGS = ["-O2", "-fPIC", "-fwrapv", "-DNDEBUG", "-w", "-I", sysconfig.get_path("include")]
 SHARED = ["-bundle", "-undefined", "dynamic_lookup"] if sys.platform == "darwin" else ["-shared"]
@@ -48,7 +47,7 @@ def translate() -> dict[str, tuple[list[str], list[str]]]:
     from mypyc.build import mypycify
 
     options = ["--config-file=", "--ignore-missing-imports", "--follow-imports=silent"]
-    extensions = mypycify([*options, *hot_modules()], multi_file=True, group_name=GROUP)
+    extensions = mypycify([*options, *hot_modules()], multi_file=True, group_name=BUILD["GROUP"])
     return {
         e.name: (e.sources, [f"-I{folder}" for folder in (*e.include_dirs, "build/hivewise")])
         for e in extensions

@@ -18,6 +18,8 @@ PACKAGE: Final = Path(__file__).parent
 FOLDER: Final = PACKAGE / "_compiled"
 SUFFIX: Final = EXTENSION_SUFFIXES[0]
 STAMP: Final = FOLDER / f"digest{SUFFIX}.txt"
+GROUP: Final = "hivewise._hot"
+"""Names the one library that holds the code of all the compiled modules."""
 NATIVE: Final = "hivewise._packets"
 
 
@@ -48,10 +50,24 @@ class _Finder:
         return spec_from_file_location(name, self.files[name]) if name in self.files else None
 
 
-compiled: Final = os.environ.get("HIVEWISE_BUILD") != "source" and is_fresh()
-native: Any = None
-"""The module made from `_packets.c`, where there is one."""
-if compiled:
-    sys.meta_path.insert(0, _finder := _Finder())
-    if NATIVE in _finder.files:
-        native = import_module(NATIVE)
+def _load(name: str) -> Any:
+    """None if it was not built, or needs a library that the building machine had and this lacks."""
+    try:
+        return import_module(name)
+    except ImportError:
+        return None
+
+
+def _use_compiled() -> bool:
+    if os.environ.get("HIVEWISE_BUILD") == "source" or not is_fresh():
+        return False
+    sys.meta_path.insert(0, finder := _Finder())
+    if _load(f"{GROUP}__mypyc") is None:
+        sys.meta_path.remove(finder)
+        return False
+    return True
+
+
+compiled: Final = _use_compiled()
+native: Final[Any] = _load(NATIVE) if compiled else None
+"""The module made from `_packets.c`, where there is one that loads."""

@@ -1,7 +1,8 @@
 /* The packet path on Linux: batches of datagrams, and AES-GCM by OpenSSL.
  *
- * node/datagrams.py, node/syscalls.py and links/cipher.py hold the portable equivalents, and
- * describe the calls. The GIL guards the static buffers: only `wait` releases it.
+ * node/runtime/datagrams.py, node/runtime/syscalls.py and links/cipher.py hold the portable
+ * equivalents, and describe the calls. Each thread has its own buffers. The GIL cannot guard them,
+ * since making an object may run the collector, and a finalizer may let another thread in.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -23,16 +24,18 @@ typedef union {
 } Peer;
 
 /* All of one datagram's parts lie together, so that a lone one touches few cache lines. */
-static struct {
+typedef struct {
     struct iovec vector;
     Peer peer;
     _Alignas(struct cmsghdr) char notes[CMSG_SPACE(sizeof(struct timeval)) +
                                         CMSG_SPACE(sizeof(struct in6_pktinfo))];
     char data[DATAGRAM];
-} slots[SLOTS], outgoing[SLOTS];
-static struct mmsghdr inbox[SLOTS], outbox[SLOTS];
+} Slot;
+static _Thread_local Slot slots[SLOTS], outgoing[SLOTS];
+static _Thread_local struct mmsghdr inbox[SLOTS], outbox[SLOTS];
 
-/* A peer's address is made once. Python then keeps its text's hash too. */
+/* A peer's address is made once. Python then keeps its text's hash too. Threads share this table,
+ * which is safe because no object is made between the writes to an entry and the read of it. */
 static struct {
     Peer peer;
     PyObject *address;
@@ -90,6 +93,8 @@ static PyObject *receive(PyObject *self, PyObject *const *args, Py_ssize_t count
     if (count != 2) return PyErr_Format(PyExc_TypeError, "receive(descriptor, limit)");
     long descriptor = PyLong_AsLong(args[0]), left = PyLong_AsLong(args[1]);
     PyObject *datagrams = PyErr_Occurred() ? NULL : PyList_New(0);
+    if (!inbox[0].msg_hdr.msg_iov) /* this thread's first call */
+        for (int n = 0; n < SLOTS; n++) clear_slot(n);
     for (int got = SLOTS; datagrams && got == SLOTS && left > 0; left -= got) {
         got = recvmmsg(descriptor, inbox, left < SLOTS ? left : SLOTS, MSG_DONTWAIT, NULL);
         if (got < 0 && errno != EAGAIN && errno != EINTR && !PyList_GET_SIZE(datagrams)) {
@@ -148,21 +153,22 @@ static int datagram_out(int n, PyObject *datagram) {
 static PyObject *send_all(PyObject *self, PyObject *const *args, Py_ssize_t count) {
     if (count != 2 || !PyList_Check(args[1]))
         return PyErr_Format(PyExc_TypeError, "send(descriptor, list of datagrams)");
-    long descriptor = PyLong_AsLong(args[0]), failed = 0;
-    if (PyErr_Occurred()) return NULL;
-    for (Py_ssize_t next = 0; next < PyList_GET_SIZE(args[1]);) {
+    long descriptor = PyLong_AsLong(args[0]);
+    PyObject *batch[SLOTS], *failed = PyErr_Occurred() ? NULL : PyList_New(0);
+    for (Py_ssize_t next = 0; failed && next < PyList_GET_SIZE(args[1]);) {
         int filled = 0;
-        for (; filled < SLOTS && next < PyList_GET_SIZE(args[1]); next++) {
-            if (datagram_out(filled, PyList_GET_ITEM(args[1], next))) filled++;
-            else failed++;
+        for (; failed && filled < SLOTS && next < PyList_GET_SIZE(args[1]); next++) {
+            batch[filled] = PyList_GET_ITEM(args[1], next);
+            if (datagram_out(filled, batch[filled])) filled++;
+            else if (PyList_Append(failed, batch[filled])) Py_CLEAR(failed);
         }
-        for (int done = 0; done < filled;) {
+        for (int done = 0; failed && done < filled;) {
             int sent = sendmmsg(descriptor, outbox + done, filled - done, MSG_DONTWAIT);
             if (sent > 0) done += sent;
-            else done++, failed++; /* only the first one failed */
+            else if (PyList_Append(failed, batch[done++])) Py_CLEAR(failed); /* only the first failed */
         }
     }
-    return PyLong_FromLong(failed);
+    return failed;
 }
 
 static PyObject *wait_for(PyObject *self, PyObject *const *args, Py_ssize_t count) {
@@ -186,7 +192,7 @@ static PyObject *wait_for(PyObject *self, PyObject *const *args, Py_ssize_t coun
 }
 
 static PyObject *read_stream(PyObject *self, PyObject *number) {
-    static char buffer[1 << 16];
+    static _Thread_local char buffer[1 << 16];
     long descriptor = PyLong_AsLong(number);
     if (descriptor == -1 && PyErr_Occurred()) return NULL;
     ssize_t size = recv(descriptor, buffer, sizeof buffer, MSG_DONTWAIT);
@@ -305,7 +311,6 @@ static PyModuleDef definition = {
 };
 
 PyMODINIT_FUNC PyInit__packets(void) {
-    for (int n = 0; n < SLOTS; n++) clear_slot(n);
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddType(module, &CipherType)) Py_CLEAR(module);
     return module;

@@ -14,6 +14,7 @@ from hivewise.model.context import describe_slot, split
 from hivewise.node.config import Config, load_config
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import desk, loop
+from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
 from tests.client.town import Town, answered, eventually, trips
@@ -55,7 +56,7 @@ async def test_no_number_in_a_frame_affects_the_node_or_its_other_clients(box):
         writer.write(frame(msgspec.structs.replace(GOOD, **change), GOOD))
         assert [r.reason == "invalid" for r in await replies(reader, 2)] == [True, False], change
     lag_s = node.device.driver.lag.mean_s
-    asks = desk.AskStream(node.device.desk)
+    asks = AskStream(node.device.desk)
     asks.connection_made(writer.transport)
     for sent in (-1e300, 0.0, 1e300):
         asks.data_received(frame(msgspec.structs.replace(GOOD, sent=sent)))

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from hivewise.api import lag
-from hivewise.api.lag import HALF_LIFE_S, LONGEST_S, Lag
+from hivewise.api.lag import LONGEST_S, Lag
 from hivewise.api.questions import Question
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
@@ -47,12 +47,6 @@ async def first(items):
     return (await eventually(check))[0]
 
 
-def test_the_worst_wait_is_remembered_up_to_a_limit_and_fades():
-    late = Lag()
-    assert (late.saw(100, 5.0), late.saw(100, 0.004)) == (True, False)
-    assert (late.worst_s(100), late.worst_s(100 + HALF_LIFE_S)) == (LONGEST_S, LONGEST_S / 2)
-
-
 async def test_a_node_that_speaks_but_is_too_slow_is_not_called_unavailable(box, stuck):
     _, client = box
     await client.connect()
@@ -76,15 +70,18 @@ async def test_an_http_deadline_counts_from_when_the_request_reached_the_machine
         assert await first(given) < 5 - 2 * STALL_S - 0.08  # the margin, less the kernel's tick
 
 
-async def test_a_node_notices_a_timer_that_fires_late(monkeypatch):
-    monkeypatch.setattr(lag, "HALF_LIFE_S", 1e6)
-    driver, fired = Driver(open_socket(("127.0.0.1", 0)), Hooks()), asyncio.Event()
-    with driver:
-        driver.agenda.at(driver.agenda.now, fired.set)
-    time.sleep(STALL_S)
-    await fired.wait()
+async def test_a_node_notices_timers_that_keep_firing_late(monkeypatch):
+    now, worst_s = [100.0], []
+    monkeypatch.setattr("hivewise.node.runtime.driver.clock", lambda: now[0])
+    driver = Driver(open_socket(("127.0.0.1", 0)), Hooks())
+    for _ in range(2):
+        with driver:
+            driver.agenda.at(driver.agenda.now, (fired := asyncio.Event()).set)
+        now[0] += STALL_S
+        await fired.wait()
+        worst_s.append(driver.lag.worst_s(now[0]))
     driver.close()
-    assert driver.lag.worst_s(clock()) == pytest.approx(LONGEST_S, rel=0.01)
+    assert worst_s == [0, LONGEST_S]
 
 
 @pytest.mark.parametrize(("waited_s", "margin_s"), [(0, 0.1), (STALL_S, 0.4)])
@@ -93,7 +90,8 @@ async def test_the_margin_over_http_is_wide_and_grows_with_the_nodes_waits(
 ):
     node, given = stuck
     monkeypatch.setattr(lag, "HALF_LIFE_S", 1e6)
-    node.device.driver.lag.saw(clock(), waited_s)
+    for turn in range(3):
+        node.device.driver.lag.saw(clock() + turn * waited_s, waited_s)
     question = Question(2, "08:10", "rain", deadline_ms=5000)
     asking = asyncio.ensure_future(node.device.desk.answer(question, time.monotonic()))
     assert await first(given) < 5 - margin_s

@@ -8,6 +8,7 @@ import pytest
 
 from hivewise import BadRequest, NotAllowed, Unavailable
 from hivewise.api import stream
+from hivewise.api.asker import MAX_UNHEARD
 from tests.client.town import answered, eventually, trips
 
 
@@ -26,7 +27,8 @@ async def test_a_paused_dead_or_restarted_node_gives_each_question_one_reply(tow
     with pytest.raises(Unavailable):
         await client.trip([1, 2], "08:10", "rain")
     shed = []
-    client.submit(1, "08:10", "rain", shed.append)
+    for _ in range(MAX_UNHEARD + 1):
+        client.submit(1, "08:10", "rain", shed.append)
     assert [reply.reason for reply in shed] == ["busy"]  # at once, and with nothing sent
 
     process.send_signal(signal.SIGCONT)
@@ -54,18 +56,19 @@ async def test_a_question_that_is_already_late_is_refused_unsent(box):
     assert not node.device.desk.replies
 
 
-async def test_a_node_refuses_what_has_waited_most_of_its_time(box):
-    node, _ = box
+@pytest.mark.parametrize(("lag_s", "second"), [(0.0, "answer"), (0.05, "busy")])
+async def test_a_node_that_is_behind_refuses_what_has_waited_most_of_its_time(box, lag_s, second):
+    node, client = box
+    await answered(client)
     desk, replies = node.device.desk, []
     context = desk.context(1, 8, "rain", None)
     with desk.driver:
-        desk.ask(1, context, 0.4, 0, False, replies.append, waited_s=0.3)
-        desk.ask(2, context, 0.4, 0, False, replies.append, waited_s=0.01)
-    assert [(reply.outcome, reply.path) for reply in replies] == [
-        ("refusal", ["box"]),
-        ("answer", ["box"]),
-    ]
-    assert replies[0].reason == "busy"
+        desk.driver.agenda.lag_s = lag_s
+        for number, waited_s in enumerate([0.01, 0.3, 0.5]):
+            desk.ask(number, context, 0.4, 0, False, replies.append, waited_s)
+    ends = [reply.reason if reply.outcome == "refusal" else "answer" for reply in replies]
+    assert ends == ["answer", second, "timeout"]
+    assert [reply.path for reply in replies] == [["box"]] * 3
 
 
 async def test_a_burst_gets_its_replies_even_if_one_callback_fails(box):

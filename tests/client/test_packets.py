@@ -1,11 +1,13 @@
 """The packet path, in whichever build runs, and the choice between the builds."""
 
 import errno
+import gc
 import select
 import shutil
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from random import Random
@@ -119,3 +121,62 @@ def test_compiled_modules_are_used_only_while_the_source_is_what_they_were_made_
     with (copy / "links/wire.py").open("a") as uncompiled:
         uncompiled.write("MAX_PAYLOAD = 1000\n")
     assert not runs_compiled()
+
+
+@pytest.mark.parametrize("library", [_build.NATIVE, f"{_build.GROUP}__mypyc"])
+def test_a_build_that_cannot_be_loaded_on_this_machine_gives_way_to_the_source(tmp_path, library):
+    copy = shutil.copytree(_build.PACKAGE, tmp_path / "hivewise")
+    (folder := copy / _build.FOLDER.name).mkdir(exist_ok=True)
+    (folder / _build.STAMP.name).write_text(_build.source_digest())
+    (folder / f"{library}{_build.SUFFIX}").write_bytes(b"for another machine")
+    program = (
+        "from hivewise import _build, embed; from hivewise.links.cipher import make_cipher;"
+        "print(_build.PACKAGE.parent, make_cipher.__name__)"
+    )
+    said = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, env={}, text=True)
+    assert said == f"{tmp_path} PortableCipher\n"
+
+
+def test_a_thread_that_gets_in_while_another_reads_takes_none_of_its_datagrams():
+    """On Python 3.11, making any tuple can run the collector, which can let another thread in."""
+    got = {b"ours": [], b"theirs": []}
+
+    def exchange(sock, tag):
+        batches = Datagrams(sock, Counter())
+        for _ in range(32):
+            batches.queue(tag, sock.getsockname())
+        batches.flush()
+        select.select([sock], [], [], 30)
+        got[tag] += batches.receive(32)
+
+    def let_in(phase, _):
+        if phase == "start" and threading.current_thread() is threading.main_thread():
+            (thread := threading.Thread(target=exchange, args=(other, b"theirs"))).start()
+            thread.join()
+
+    threshold = gc.get_threshold()
+    with open_socket(("127.0.0.1", 0)) as one, open_socket(("127.0.0.1", 0)) as other:
+        gc.callbacks.append(let_in)
+        gc.set_threshold(20)
+        try:
+            for _ in range(100):  # enough to use up the spare tuples, which start no collection
+                exchange(one, b"ours")
+        finally:
+            gc.set_threshold(*threshold)
+            gc.callbacks.remove(let_in)
+    assert [{datagram[0] for datagram in got[tag]} for tag in got] == [{tag} for tag in got]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has many loopback addresses")
+def test_a_node_goes_on_replying_once_the_address_that_was_called_has_left_the_machine():
+    counters = Counter()
+    with open_socket(("0.0.0.0", 0)) as box, open_socket(("127.0.0.1", 0)) as phone:
+        port, batches = box.getsockname()[1], Datagrams(box, counters)
+        gone = socket.inet_aton("192.0.2.1")  # kept for documentation, so no machine has it
+        batches._note_source(phone.getsockname(), bytes(4) + gone + gone)
+        for data in (b"first", b"second"):
+            batches.queue(data, phone.getsockname())
+            batches.flush()
+            reply = receive(phone, Datagrams(phone, Counter()), 1)[0]
+            assert reply[:2] == (data, ("127.0.0.1", port))
+    assert counters["send_errors"] == 0

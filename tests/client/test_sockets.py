@@ -162,9 +162,8 @@ async def test_waiting_packets_are_taken_in_bounded_batches_and_their_lag_is_tol
     driver.close()
     names, waits_s = zip(*spy.calls[: BATCH + 3], strict=True)
     assert names == ("cork", *["packet"] * BATCH, "uncork", "cork")
-    assert set(waits_s[1:-1]) == {waits_s[1]}
-    assert waits_s[1] >= 0.05
-    assert waits_s[-1] == 0
+    assert min(waits_s[1:-2]) >= 0.05
+    assert waits_s[-2:] == (0, 0)
 
 
 def test_a_flood_of_one_message_writes_a_few_lines_and_then_its_count():

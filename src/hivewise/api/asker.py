@@ -16,16 +16,16 @@ import msgspec
 from hivewise.api import endings, stream
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.frames import Frames
-from hivewise.api.lag import Lag
-from hivewise.api.questions import MARGIN_S, inside
+from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
 from hivewise.api.throttle import SLOW_S, Throttle
 from hivewise.model.context import Weather
 
 RETURN_S: Final = 0.008
 """The node gives up this long before the client does, so that its best answer so far counts."""
-STALLED_S: Final = 0.1
-"""A node that owes a reply for this long is sent nothing more until it speaks."""
+MAX_UNHEARD: Final = 256
+"""Questions for a node that has let a deadline pass in silence, until it speaks. It may have just
+woken, so some must go. More would be a backlog for it to wake to."""
 CONNECT_S: Final = 5.0
 RECONNECT_S: Final = 0.05
 MAX_PENDING: Final = 50_000
@@ -91,13 +91,14 @@ class Asker:
         self._unsent: list[stream.Ask] = []
         self._pending: dict[int, endings.Ending] = {}
         self._throttle = Throttle()
-        self._nodes_lag = Lag()
         self._loop: Any = None
         self._endings = endings.Endings()
         """That of the loop on which it was last asked."""
         self._heard_at = -inf
         self._owed_at = inf
         """When the node must next have spoken, given what was asked since it last did."""
+        self._unheard = 0
+        """Questions asked since that time passed."""
 
     def submit(
         self,
@@ -114,6 +115,9 @@ class Asker:
         now = time.monotonic()
         query_id = self._random.getrandbits(_ID_BITS)
         due = now if due is None else due
+        if self._connection is not None and now > self._owed_at + CONNECT_S:
+            self._connection.transport.abort()  # the far machine may be gone for good
+            self._give_up()
         if self._connection is None:
             self._loop, self._endings = asyncio.get_running_loop(), endings.of_this_loop()
         ends = self._endings.when(now, due, deadline_ms, self._margin_s)
@@ -152,10 +156,10 @@ class Asker:
             return "timeout"
         if now < self._reconnect_at:
             return "unavailable"
-        if now > self._owed_at + STALLED_S:
-            if now > self._owed_at + CONNECT_S and self._connection is not None:
-                self._connection.transport.abort()  # the far machine may be gone for good
-            return "busy"
+        if now > self._owed_at:
+            self._unheard += 1
+            if self._unheard > MAX_UNHEARD:
+                return "busy"
         return None if len(self._pending) < MAX_PENDING and self._throttle.admits(now) else "busy"
 
     def _flush(self) -> None:
@@ -212,13 +216,13 @@ class Asker:
     def _give_up(self) -> None:
         """A question is never sent twice: the node may have passed the first copy on."""
         self._connection = None
-        self._owed_at = inf
+        self._owed_at, self._unheard = inf, 0
         self._unsent = []
         for query_id in list(self._pending):
             self._end(Reply(query_id, "refusal", [], "unavailable"), time.monotonic())
 
     def _replied(self, items: list[Reply | float]) -> None:
-        self._owed_at = inf
+        self._owed_at, self._unheard = inf, 0
         now = self._heard_at = time.monotonic()
         lag_s = 0.0
         for item in items:
@@ -226,10 +230,9 @@ class Asker:
                 self._end(item, now)
             elif item > 0:
                 lag_s = item
-        self._throttle.heard(now, lag_s)
-        self._nodes_lag.saw(now, lag_s)
-        if self._nodes_lag.mean_s > MARGIN_S:
-            self._endings.beware(now, self._nodes_lag.mean_s)
+        if lag_s:
+            self._throttle.node_is_behind(now, lag_s)
+            self._endings.beware(now, lag_s)
         self._endings.catch_up(now)
 
     def _end(self, reply: Reply, now: float) -> None:

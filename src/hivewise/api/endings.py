@@ -1,12 +1,12 @@
 """The last timer. All the clients on an event loop share it, since what delays one delays all."""
 
 import asyncio
+import threading
 import time
 from collections.abc import Callable
 from heapq import heapify, heappop, heappush
 from math import inf
-from typing import Final
-from weakref import WeakKeyDictionary
+from typing import Any, Final
 
 from hivewise.api.lag import LONGEST_S, Lag
 from hivewise.api.questions import MARGIN_S, inside
@@ -42,7 +42,8 @@ class Ending:
 
 class Endings:
     def __init__(self) -> None:
-        self._lag = Lag()
+        # An app's stalls come in runs, and the first is often the only warning of the next.
+        self._lag = Lag(lone_s=LONGEST_S)
         self._heap: list[tuple[float, int, Ending]] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = inf
@@ -60,7 +61,7 @@ class Endings:
 
     def beware(self, now: float, lag_s: float) -> None:
         """A node beside this app waits this long for the processor. The app's turn may be next."""
-        self._allow_for(now, (MARGIN_S + lag_s) / WORST_WAITS)
+        self._allow_for(now, (MARGIN_S + min(lag_s, LONGEST_S)) / WORST_WAITS)
 
     def catch_up(self, now: float) -> None:
         """Timers wait for the end of a loop's round, which is long when many sockets are ready."""
@@ -109,14 +110,12 @@ class Endings:
         return heap[0][2] if heap else None
 
 
-_by_loop: Final[WeakKeyDictionary[asyncio.AbstractEventLoop, Endings]] = WeakKeyDictionary()
+_of_thread: Final[Any] = threading.local()
 
 
 def of_this_loop() -> Endings:
     loop = asyncio.get_running_loop()
-    endings = _by_loop.get(loop)
-    if endings is None:
-        for closed in [other for other in _by_loop if other.is_closed()]:
-            del _by_loop[closed]  # a timer that was left behind would keep its loop for ever
-        endings = _by_loop[loop] = Endings()
+    if getattr(_of_thread, "loop", None) is not loop:
+        _of_thread.loop, _of_thread.endings = loop, Endings()
+    endings: Endings = _of_thread.endings
     return endings

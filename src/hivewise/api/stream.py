@@ -1,8 +1,8 @@
 """The stream of questions and replies between a client and its node.
 
 `GET /v1/stream` upgrades an API connection. From then on each side sends frames: four bytes of
-length, then a MessagePack array of `Ask` one way and of `Reply` the other. A node that is starved
-of processor time puts a number among its replies: the seconds that its input has just waited.
+length, then a MessagePack array of `Ask` one way and of `Reply` the other. A node that is behind
+puts a number among its replies: its lag, in seconds.
 """
 
 import datetime as dt

@@ -1,8 +1,8 @@
-"""Holds questions back in the client while its node is starved of processor time.
+"""Holds questions back in the client while its node is behind.
 
 Waking a node to refuse a question costs about as much as routing it, so only the client can shed
-load cheaply. The node reports each long wait of its input. If replies have also begun to come too
-slowly, the client reacts as TCP does. It limits its rate, by as much as the wait is too long, and
+load cheaply. A node that is behind reports its lag. If many replies have also begun to come too
+slowly, the client reacts as TCP does. It limits its rate, by as much as the lag is too long, and
 then lets the limit grow, slowly at first and ever faster.
 
 Either sign alone holds nothing back. A brief shortage passes before it costs any replies, and after
@@ -11,17 +11,16 @@ a network fault the next question may go another way.
 journal/client.md has the other rules that were tried.
 """
 
-from math import exp
+from math import exp, inf
 from typing import Final
 
-STARVED_S: Final = 0.004
-"""A node reports its input's wait when that is longer than this."""
-TOLERATED_S: Final = 0.03
-"""A question waits at up to three phones. With longer waits, the unlucky ones run out of time."""
+from hivewise.api.lag import BEHIND_S
+
 SLOW_S: Final = 0.3
 """A reply is slow if it takes longer, or says that time ran out."""
-PAUSED_S: Final = 1.0
-"""A longer wait is no queue: the node was stopped, and now runs again."""
+TOO_SLOW: Final = 0.25
+"""A few slow replies are usual at any load. This share of the latest twenty or so is overload."""
+_REPLIES: Final = 20
 LIMITED_S: Final = 2.5
 """A limit ends this long after it was last cut."""
 _GROWTH: Final = 0.5
@@ -34,7 +33,8 @@ _BURST: Final = 2.0
 
 class Throttle:
     def __init__(self) -> None:
-        self._slow_at = -LIMITED_S
+        self._slow_share = 0.0
+        self._replied_at = -inf
         self._cut_at = -LIMITED_S
         self._limit = 0.0
         """Questions a second, as of the cut."""
@@ -44,16 +44,13 @@ class Throttle:
         self._asked_at = 0.0
 
     def replied(self, now: float, slow: bool) -> None:
-        if slow:
-            self._slow_at = now
+        share = self._slow_share if now < self._replied_at + LIMITED_S else 0.0
+        self._slow_share, self._replied_at = share + (float(slow) - share) / _REPLIES, now
 
-    def heard(self, now: float, wait_s: float) -> None:
-        if not TOLERATED_S < wait_s < PAUSED_S or now < self._cut_at + _CUT_EVERY_S:
-            return
-        limited = now < self._cut_at + LIMITED_S
-        if now < self._slow_at + (LIMITED_S if limited else _CUT_EVERY_S):
-            rate = self._limit_at(now) if limited else self._rate
-            cut = max(TOLERATED_S / wait_s, _DEEPEST_CUT)
+    def node_is_behind(self, now: float, lag_s: float) -> None:
+        if self._slow_share > TOO_SLOW and now >= self._cut_at + _CUT_EVERY_S:
+            rate = self._limit_at(now) if now < self._cut_at + LIMITED_S else self._rate
+            cut = max(BEHIND_S / lag_s, _DEEPEST_CUT)
             self._limit = max(min(rate, 1.5 * self._rate) * cut, _LEAST_PER_S)
             self._cut_at, self._tokens = now, min(self._tokens, 1.0)
 

@@ -6,7 +6,6 @@ import resource
 import socket
 import ssl
 import time
-from asyncio import sslproto
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -18,12 +17,15 @@ STRANGER_S: Final = 10.0
 IDLE_S: Final = 75.0
 """How long it may rest between calls. Clients and proxies usually give up first, within 60 s."""
 MAX_CONNECTIONS: Final = 8192
+MAX_TLS_CONNECTIONS: Final = 2048
+"""asyncio gives each a buffer of 256 KiB."""
 MAX_STRANGERS: Final = 1024
-"""So that callers with no token can tie up only so much memory."""
+"""So that callers with no token can tie up only so much memory. With TLS, half as many."""
 _PER_TURN: Final = 16
 """Connections accepted or closed between two looks at the questions."""
 _HANDSHAKE_GAP_S: Final = 0.001
 _RETRY_S: Final = 0.1
+_FROZEN_S: Final = 1.0
 
 _log = logging.getLogger(__name__)
 
@@ -123,7 +125,9 @@ class Listener:
         self.busy: _Pool = OrderedDict()
         # A third for each of two listeners leaves a third of the process's files for the store.
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._limit = MAX_CONNECTIONS if files < 0 else min(MAX_CONNECTIONS, files // 3)
+        most = MAX_CONNECTIONS if tls is None else min(MAX_CONNECTIONS, MAX_TLS_CONNECTIONS)
+        self._limit = most if files < 0 else min(most, files // 3)
+        self._most_strangers = MAX_STRANGERS if tls is None else MAX_STRANGERS // 2
         self.make_parser = make_parser
         self.loop = asyncio.get_running_loop()
         self._unopened: deque[Connection] = deque()
@@ -183,23 +187,26 @@ class Listener:
                 self.loop.call_later(_RETRY_S, self._listen)
                 return
             total = len(self.strangers) + len(self.idle) + len(self.busy)
-            if total >= self._limit or len(self.strangers) >= MAX_STRANGERS:
+            if total >= self._limit or len(self.strangers) >= self._most_strangers:
                 self._make_room()
             self.move(Connection(self, sock), self.strangers)
 
     def _make_room(self) -> None:
         """A quarter of the places are for callers yet to show a token, or each would go at once."""
-        crowded = len(self.strangers) >= min(self._limit // 4, MAX_STRANGERS)
+        crowded = len(self.strangers) >= min(self._limit // 4, self._most_strangers)
         pool = self.strangers if crowded else self.idle or self.busy or self.strangers
         if pool:
             next(iter(pool)).abort()
 
     def _close_overdue(self) -> None:
-        now, self._sweep = time.monotonic(), None
+        assert self._sweep is not None
+        now, late_s, self._sweep = time.monotonic(), self.loop.time() - self._sweep.when(), None
+        # After a freeze, a connection that looks idle may hold a call that is not yet read.
+        most = 0 if late_s > _FROZEN_S else _PER_TURN
         overdue = [
             connection
             for pool, allowed_s in ((self.strangers, STRANGER_S), (self.idle, IDLE_S))
-            for connection, since in islice(pool.items(), _PER_TURN)
+            for connection, since in islice(pool.items(), most)
             if now - since >= allowed_s
         ]
         for connection in overdue:
@@ -211,7 +218,6 @@ class Listener:
 
 def prepare_for_many_connections() -> None:
     """Changes the whole process, so it is only for a node that has one to itself."""
-    sslproto.SSLProtocol.max_size = 16 << 10  # by default, each connection holds 256 KiB
     # The usual limit of 1,024 open files is for programs that use select().
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     wanted = 3 * MAX_CONNECTIONS if hard < 0 else min(hard, 3 * MAX_CONNECTIONS)

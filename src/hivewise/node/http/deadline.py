@@ -51,7 +51,7 @@ class Deadline:
         """Until the node should reply. The less it gets of the processor, the sooner that is."""
         lag, now = self._driver.lag, time.monotonic()
         margin_s = max(self._margin_s, MARGIN_S + WORST_WAITS * lag.worst_s(clock()))
-        turns_s = min(_HTTP_TURNS * lag.mean_s, self._deadline_ms / 4000)
+        turns_s = min(_HTTP_TURNS * lag.lately_s(clock()), self._deadline_ms / 4000)
         return self._arrived + inside(self._deadline_ms, margin_s) - turns_s - now
 
     @contextmanager

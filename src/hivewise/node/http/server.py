@@ -29,7 +29,7 @@ from hivewise.node.http import bodies, metrics, openapi
 from hivewise.node.http.calls import CALLS, Body, Call
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
-from hivewise.node.runtime.desk import AskStream
+from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.store.database import StoreError, StoreUnwritable
 from hivewise.pki.certs import CertificateError
 

@@ -70,6 +70,7 @@ async def serve(
         api = await _listen_locally(Server(device, ask_token, token), config, folder, listeners)
         peer = join_address(*sock.getsockname()[:2])
         build = "compiled" if _build.compiled else "not compiled"
+        build += ", portable packet path" if _build.compiled and not _build.native else ""
         _log.info("%s is up: peers on %s, API on %s (%s)", credentials.name, peer, api, build)
         yield Node(device, peer, api, token, public_api)
 

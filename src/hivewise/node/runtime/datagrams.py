@@ -86,9 +86,9 @@ def portable_receive(sock: socket.socket, limit: int) -> list[Incoming]:
     return datagrams
 
 
-def portable_send(sock: socket.socket, datagrams: list[Outgoing]) -> int:
-    """Returns how many failed. No route, no buffer or a bad address is just a lost packet."""
-    failed = 0
+def portable_send(sock: socket.socket, datagrams: list[Outgoing]) -> list[Outgoing]:
+    """Returns those that failed. No route, no buffer or a bad address is just a lost packet."""
+    failed: list[Outgoing] = []
     for data, address, source in datagrams:
         try:
             if source is None:
@@ -102,14 +102,14 @@ def portable_send(sock: socket.socket, datagrams: list[Outgoing]) -> int:
                     [data], [(socket.IPPROTO_IPV6, socket.IPV6_PKTINFO, source)], 0, address
                 )
         except (OSError, OverflowError, ValueError, TypeError):
-            failed += 1
+            failed.append((data, address, source))
     return failed
 
 
 _receive: Final[Callable[[Any, int], list[Incoming]]] = (
     portable_receive if native is None else native.receive
 )
-_send: Final[Callable[[Any, list[Outgoing]], int]] = (
+_send: Final[Callable[[Any, list[Outgoing]], list[Outgoing]]] = (
     portable_send if native is None else native.send
 )
 
@@ -143,14 +143,24 @@ class Datagrams:
 
     def flush(self) -> None:
         if self._outbox:
-            failed = _send(self._handle, self._outbox) if self._open else 0
+            failed = _send(self._handle, self._outbox) if self._open else []
             self._outbox.clear()
             if failed:
-                self._counters["send_errors"] += failed
+                self._counters["send_errors"] += self._send_from_any_address(failed)
 
     def close(self) -> None:
         """The descriptor may soon be another file's."""
         self._open = False
+
+    def _send_from_any_address(self, failed: list[Outgoing]) -> int:
+        """The address that a peer called may have left this machine. Returns how many are lost."""
+        again: list[Outgoing] = []
+        for data, peer, source in failed:
+            if source is not None and self._sources is not None:
+                self._sources.pop(peer, None)
+                self._older_sources.pop(peer, None)
+                again.append((data, peer, None))
+        return len(failed) - len(again) + len(_send(self._handle, again))
 
     def _note_source(self, peer: AnyAddress, called: bytes) -> None:
         if self._sources is None or len(self._sources) >= REMEMBERED_CALLERS:

@@ -6,31 +6,24 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
-from math import isfinite
 from random import Random
-from types import GenericAlias
-from typing import Any, Final
+from typing import Final
 from zoneinfo import ZoneInfo
 
 import msgspec
 
-from hivewise.api import stream
 from hivewise.api.errors import BadRequest
-from hivewise.api.frames import Frames
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, time_of_day
 from hivewise.api.replies import Reply, Trip
-from hivewise.api.throttle import STARVED_S, TOLERATED_S
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
 from hivewise.node.config import Config
 from hivewise.node.http.deadline import Deadline, question_margin_s
-from hivewise.node.runtime import syscalls
-from hivewise.node.runtime.driver import Driver, Output
+from hivewise.node.runtime.driver import Driver
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
-    MAX_HOP_LIMIT,
     Observer,
     Outcome,
     Reason,
@@ -46,11 +39,7 @@ _SLOTS: Final = {
     days: {w: bytes([slot_of(days, hour, w) for hour in range(24)]) for w in WEATHERS}
     for days in DAYS
 }
-_ASK: Final[Any] = GenericAlias(tuple, tuple(f.type for f in msgspec.structs.fields(stream.Ask)))
-"""The same bytes as a tuple, which compiled code reads without looking up names."""
-_DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (_ASK,)))
 _wall_clock: Final = time.time
-_monotonic: Final = time.monotonic
 
 
 class _Asked:
@@ -147,10 +136,12 @@ class Desk:
         refusal: Reason
         if router is None:
             refusal = "unavailable"
-        elif left_s <= 0:
+        elif left_s <= waited_s:
             refusal = "timeout"
-        elif waited_s > left_s / 2 or (len(self._pending) >= MAX_PENDING and not self._make_room()):
+        elif self.driver.behind and waited_s > left_s / 2:
             # It would probably run out of time on the way, after taking the processor from others.
+            refusal = "busy"
+        elif len(self._pending) >= MAX_PENDING and not self._make_room():
             refusal = "busy"
         else:
             self._pending[query_id] = asked
@@ -219,7 +210,7 @@ class Desk:
                     end = partial(collect, context)
                     self.ask(query_id, context, left_s, hop_limit, explain, end)
                 else:
-                    collect(context, _invalid(query_id, self._off_map(segment)))
+                    collect(context, invalid(query_id, self._off_map(segment)))
         if len(replies) < len(ids):
             with deadline.watched(left_s, done.set):
                 await done.wait()
@@ -254,125 +245,5 @@ class Desk:
         return [on_map.get(n) or msgspec.structs.replace(median, segment=n) for n in numbers]
 
 
-def _invalid(query_id: int, error: Exception) -> Reply:
+def invalid(query_id: int, error: Exception) -> Reply:
     return Reply(query_id, "refusal", [], "invalid", detail=str(error))
-
-
-class _Replies(Output):
-    def __init__(self, frames: Frames, driver: Driver) -> None:
-        self.waited_s = 0.0
-        """By this client's own stamps. Nobody else is affected by them, since they may be false."""
-        self._frames = frames
-        self._driver = driver
-        self._unsent: list[object] = []
-        self._due = False
-
-    def __call__(self, reply: Reply) -> None:
-        self._unsent.append(reply)
-        self.flush_soon()
-
-    def flush_soon(self) -> None:
-        if not self._due:
-            self._due = True
-            self._driver.after_turn.append(self)
-
-    def flush(self) -> None:
-        items, self._unsent, self._due = self._unsent, [], False
-        wait_s, self.waited_s = self.waited_s or self._driver.lag.latest_s, 0.0
-        if wait_s > STARVED_S:
-            items.insert(0, wait_s)
-        self._frames.send(items)
-
-
-class AskStream(Frames):
-    """The node's end of one client's stream."""
-
-    def __init__(self, desk: Desk) -> None:
-        super().__init__(_DECODER.decode)
-        self.closed = asyncio.Event()
-        self._desk = desk
-        self._replies = _Replies(self, desk.driver)
-        self._descriptor = -1
-        """The socket, while it is used directly. Anything unusual is left to the transport."""
-        self._queued = True
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        plain = transport.get_extra_info("sslcontext") is None
-        if self._desk.driver.reactor.direct and plain and not transport.is_closing():
-            self.transport.pause_reading()
-            self._descriptor = transport.get_extra_info("socket").fileno()
-            self._desk.driver.reactor.watch(self._descriptor, self._read)
-
-    def _read(self) -> None:
-        data = syscalls.read(self._descriptor)
-        if data:
-            self.data_received(data)
-        elif data is not None:
-            self._let_go()
-            self.transport.abort()
-
-    def write(self, data: bytes) -> None:
-        if self._descriptor >= 0 and not (self._queued and self.transport.get_write_buffer_size()):
-            written = syscalls.write(self._descriptor, data)
-            self._queued = written < len(data)
-            if not self._queued:
-                return
-            data = data[written:]
-        super().write(data)
-
-    def received(self, items: list[Any]) -> None:
-        driver, now = self._desk.driver, _monotonic()
-        driver.begin()
-        try:
-            for ask in items:
-                self._ask(ask, now, ask is items[0])
-        finally:
-            driver.end()
-
-    def _ask(self, ask: tuple[Any, ...], now: float, first: bool) -> None:
-        query_id: int
-        hour: int
-        hop_limit: int
-        left_s: float
-        query_id, segment, hour, weather, date, left_s, hop_limit, explain, sent = ask
-        desk = self._desk
-        waited_s: float = 0.0 if sent is None else now - float(sent)
-        if first and (unwilled_s := desk.driver.unwilled_s(waited_s)) > TOLERATED_S:
-            self._replies.waited_s = unwilled_s
-            self._replies.flush_soon()  # the client must hear that at once
-        try:
-            if query_id < 0 or query_id >> 63 or desk.is_pending(query_id):
-                raise BadRequest("id must be a fresh random number below 2**63")
-            if not (0 <= hour < 24 and 0 <= hop_limit <= MAX_HOP_LIMIT):
-                raise BadRequest(f"hour must be from 0 to 23, and hop_limit to {MAX_HOP_LIMIT}")
-            if not isfinite(left_s - waited_s):
-                raise BadRequest("left_s and sent must be finite")
-            context = desk.context(segment, hour, weather, date)
-        except ValueError as error:
-            self._replies(_invalid(query_id, error))
-            return
-        left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
-        desk.ask(query_id, context, left_s, hop_limit, explain, self._replies, waited_s)
-
-    def pause_writing(self) -> None:
-        """A client that does not read its replies is not read from either."""
-        if self._descriptor >= 0:
-            self._desk.driver.reactor.unwatch(self._descriptor)
-        else:
-            self.transport.pause_reading()
-
-    def resume_writing(self) -> None:
-        if self._descriptor >= 0:
-            self._desk.driver.reactor.watch(self._descriptor, self._read)
-        else:
-            self.transport.resume_reading()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._let_go()
-        self.closed.set()
-
-    def _let_go(self) -> None:
-        if self._descriptor >= 0:
-            self._desk.driver.reactor.unwatch(self._descriptor)
-            self._descriptor = -1

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Final
 
-from hivewise.api.lag import Lag
+from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.node.hooks import Hooks
@@ -23,7 +23,6 @@ from hivewise.routing.interface import Router
 
 BATCH: Final = 128
 """Packets in one turn. More would keep the timers and the local API waiting."""
-_LATE_S: Final = 0.01
 _wall_clock: Final = time.time
 
 
@@ -95,6 +94,7 @@ class Driver:
         self._depth += 1
         if self._depth == 1:
             self.agenda.now = self._began = clock()
+            self.agenda.lag_s = self.lag.lately_s(self._began)
             if (cork := self._cork) is not None:
                 cork()
 
@@ -115,21 +115,25 @@ class Driver:
             except Exception as error:
                 self.fault(error)
         self._alarm.set(self.agenda.due(), self.agenda.now)
-        self.reactor.pacer.turn_ended(self._began, self._packets, self.lag.mean_s, self._backlogged)
+        self.reactor.pacer.turn_ended(
+            self._began, self._packets, self.agenda.lag_s, self._backlogged
+        )
         self._packets, self._timed, self._backlogged = 0, False, False
-        self.agenda.waited_s = 0.0
+
+    @property
+    def behind(self) -> bool:
+        """Inside a turn."""
+        return self.agenda.lag_s > BEHIND_S
 
     def fault(self, error: Exception) -> None:
         """A bug that one input met must not cost the others their turn."""
         self.counters["faults"] += 1
         reactor.report(error)
 
-    def unwilled_s(self, wait_s: float) -> float:
-        """Of a wait that has just ended, the part that was no nap."""
-        return min(wait_s, self.agenda.now - self.reactor.napped_until)
-
     def _note_wait(self, wait_s: float) -> None:
-        self.lag.saw(self.agenda.now, self.unwilled_s(wait_s))
+        """A nap is the node's own choice, and so no lag."""
+        now, self._timed = self.agenda.now, True
+        self.lag.saw(now, min(wait_s, now - self.reactor.napped_until))
         self.agenda.lag_s = self.lag.mean_s
 
     def _send(self, data: bytes, address: AnyAddress) -> None:
@@ -142,16 +146,17 @@ class Driver:
         if to_wire is None:
             return
         self.begin()
+        agenda = self.agenda
         try:
-            if self._timed:
-                self.agenda.now = clock()  # a turn can be held up, and a lease must not outlast it
-            else:  # a turn's first packet is the one that has waited longest
-                self._timed, wait_s = True, _wall_clock() - arrived
+            agenda.now = clock()  # a turn can be held up, and a lease must not outlast it
+            wait_s = _wall_clock() - arrived
+            if not self._timed:  # a turn's first packet is the one that has waited longest
                 self._note_wait(wait_s)
-                self.agenda.waited_s = wait_s if wait_s > TICK_S else 0.0
+            agenda.waited_s = wait_s if wait_s > TICK_S else 0.0
             to_wire(data, address)
         except Exception as error:
             self.fault(error)
+        agenda.waited_s = 0.0
         self.end()
 
     def _read(self) -> None:
@@ -159,7 +164,6 @@ class Driver:
         try:
             arrived = self._arrived
             datagrams = self._datagrams.receive(BATCH)
-            self.agenda.now = clock()  # so that no packet is handled at a time before it came
             self._packets += len(datagrams)
             self._backlogged = len(datagrams) == BATCH
             for datagram in datagrams:
@@ -171,7 +175,7 @@ class Driver:
         self.begin()
         try:
             late_s = self.agenda.now - due - TICK_S
-            if late_s > _LATE_S:
+            if late_s > BEHIND_S:
                 self._read()  # what a timer waits for may have come while this process did not run
             if not self._timed:
                 self._note_wait(late_s)

@@ -42,9 +42,5 @@ class _Loop(asyncio.SelectorEventLoop):
 
 
 def run(main: Coroutine[Any, Any, Result]) -> Result:
-    if not hasattr(select, "epoll"):
-        import uvloop
-
-        return uvloop.run(main)
-    with asyncio.Runner(loop_factory=_Loop) as runner:
+    with asyncio.Runner(loop_factory=_Loop if hasattr(select, "epoll") else None) as runner:
         return runner.run(main)

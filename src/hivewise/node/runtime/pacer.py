@@ -7,6 +7,7 @@ it is tiny, or none, unless the machine is short of processors. See journal/proc
 
 from typing import Final
 
+from hivewise.api.lag import NOTICED_S
 from hivewise.node.runtime import syscalls
 
 BUSY_FROM: Final = 150
@@ -14,11 +15,9 @@ BUSY_FROM: Final = 150
 BUSY_NAP_S: Final = 0.001
 LONGEST_BUSY_NAP_S: Final = 0.008
 LONGEST_NAP_S: Final = 0.04
-CONTENDED_S: Final = 0.002
-"""While input waits longer than this for a processor, naps grow. Otherwise they shrink."""
 QUEUED_S: Final = 0.0002
-"""The same for a hub's mean wait in the run queue. A hub may have the priority to hardly wait,
-yet by waking often take the processors from those that do."""
+"""Naps grow while the node lags, and a hub's also while its mean wait in the run queue is longer
+than this. It may have the priority not to lag, yet by waking often starve those beside it."""
 _REVIEW_S: Final = 0.1
 
 
@@ -53,7 +52,7 @@ class Pacer:
         rate = self._rate = (self._rate + self._packets / (now - self._reviewed_at)) / 2
         self._packets, self._reviewed_at = 0, now
         busy = rate > BUSY_FROM
-        if (busy and self._run_queue_wait_s() > QUEUED_S) or lag_s > CONTENDED_S:
+        if (busy and self._run_queue_wait_s() > QUEUED_S) or lag_s > NOTICED_S:
             longer_s = 1.2 * max(self._wanted_s, BUSY_NAP_S)
             longest_s = LONGEST_BUSY_NAP_S if busy else LONGEST_NAP_S
             self._wanted_s = min(max(longer_s, 2 * lag_s), longest_s)

@@ -1,0 +1,140 @@
+"""The node's end of the stream over which the Python client asks."""
+
+import asyncio
+import time
+from math import isfinite
+from types import GenericAlias
+from typing import Any, Final
+
+import msgspec
+
+from hivewise.api import stream
+from hivewise.api.errors import BadRequest
+from hivewise.api.frames import Frames
+from hivewise.api.replies import Reply
+from hivewise.node.runtime import syscalls
+from hivewise.node.runtime.desk import Desk, invalid
+from hivewise.node.runtime.driver import Driver, Output
+from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
+
+_ASK: Final[Any] = GenericAlias(tuple, tuple(f.type for f in msgspec.structs.fields(stream.Ask)))
+"""The same bytes as a tuple, which compiled code reads without looking up names."""
+_DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (_ASK,)))
+_monotonic: Final = time.monotonic
+
+
+class _Replies(Output):
+    def __init__(self, frames: Frames, driver: Driver) -> None:
+        self._frames = frames
+        self._driver = driver
+        self._unsent: list[object] = []
+        self._due = False
+
+    def __call__(self, reply: Reply) -> None:
+        self._unsent.append(reply)
+        self.flush_soon()
+
+    def flush_soon(self) -> None:
+        if not self._due:
+            self._due = True
+            self._driver.after_turn.append(self)
+
+    def flush(self) -> None:
+        items, self._unsent, self._due = self._unsent, [], False
+        if self._driver.behind:
+            items.insert(0, self._driver.agenda.lag_s)
+        self._frames.send(items)
+
+
+class AskStream(Frames):
+    """The node's end of one client's stream."""
+
+    def __init__(self, desk: Desk) -> None:
+        super().__init__(_DECODER.decode)
+        self.closed = asyncio.Event()
+        self._desk = desk
+        self._replies = _Replies(self, desk.driver)
+        self._descriptor = -1
+        """The socket, while it is used directly. Anything unusual is left to the transport."""
+        self._queued = True
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        plain = transport.get_extra_info("sslcontext") is None
+        if self._desk.driver.reactor.direct and plain and not transport.is_closing():
+            self.transport.pause_reading()
+            self._descriptor = transport.get_extra_info("socket").fileno()
+            self._desk.driver.reactor.watch(self._descriptor, self._read)
+
+    def _read(self) -> None:
+        data = syscalls.read(self._descriptor)
+        if data:
+            self.data_received(data)
+        elif data is not None:
+            self._let_go()
+            self.transport.abort()
+
+    def write(self, data: bytes) -> None:
+        if self._descriptor >= 0 and not (self._queued and self.transport.get_write_buffer_size()):
+            written = syscalls.write(self._descriptor, data)
+            self._queued = written < len(data)
+            if not self._queued:
+                return
+            data = data[written:]
+        super().write(data)
+
+    def received(self, items: list[Any]) -> None:
+        driver, now = self._desk.driver, _monotonic()
+        driver.begin()
+        try:
+            for ask in items:
+                self._ask(ask, now)
+            if driver.behind:
+                self._replies.flush_soon()  # the client must hear that at once
+        finally:
+            driver.end()
+
+    def _ask(self, ask: tuple[Any, ...], now: float) -> None:
+        query_id: int
+        hour: int
+        hop_limit: int
+        left_s: float
+        query_id, segment, hour, weather, date, left_s, hop_limit, explain, sent = ask
+        desk = self._desk
+        # The client's stamp may be false, so it affects only its own question, and not the lag.
+        waited_s: float = 0.0 if sent is None else now - float(sent)
+        try:
+            if query_id < 0 or query_id >> 63 or desk.is_pending(query_id):
+                raise BadRequest("id must be a fresh random number below 2**63")
+            if not (0 <= hour < 24 and 0 <= hop_limit <= MAX_HOP_LIMIT):
+                raise BadRequest(f"hour must be from 0 to 23, and hop_limit to {MAX_HOP_LIMIT}")
+            if not isfinite(left_s - waited_s):
+                raise BadRequest("left_s and sent must be finite")
+            context = desk.context(segment, hour, weather, date)
+        except ValueError as error:
+            self._replies(invalid(query_id, error))
+            return
+        left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
+        desk.ask(query_id, context, left_s, hop_limit, explain, self._replies, waited_s)
+
+    def pause_writing(self) -> None:
+        """A client that does not read its replies is not read from either."""
+        if self._descriptor >= 0:
+            self._desk.driver.reactor.unwatch(self._descriptor)
+        else:
+            self.transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        if self._descriptor >= 0:
+            self._desk.driver.reactor.watch(self._descriptor, self._read)
+        else:
+            self.transport.resume_reading()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._let_go()
+        self.closed.set()
+
+    def _let_go(self) -> None:
+        if self._descriptor >= 0:
+            self._desk.driver.reactor.unwatch(self._descriptor)
+            self._descriptor = -1
