@@ -29,6 +29,7 @@ from hivewise.api.questions import (
     time_of_day,
 )
 from hivewise.api.replies import Reply, Trip
+from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 from hivewise.model.context import WEATHERS, Weather
 from hivewise.model.observation import Observation
@@ -75,7 +76,7 @@ class Client:
         """For the node that runs from this config file."""
         folder = Folder(load_config(path).data)
         try:
-            client = cls(folder.api_url.read_text().strip(), folder.token())
+            client = cls(folder.url(), folder.token())
         except FileNotFoundError:
             raise Unavailable(f"start the node first: hivewise node --config {path}") from None
         except OSError as error:
@@ -217,16 +218,23 @@ class Client:
         ids: Iterable[str] | None = None,
         segments: Iterable[int] | None = None,
         area: Area | None = None,
-        since: dt.datetime | None = None,
-        until: dt.datetime | None = None,
+        since: dt.date | None = None,
+        until: dt.date | None = None,
         everything: bool = False,
     ) -> int:
-        """Removes those that match every filter from the disk and the network. Says how many."""
+        """Removes those that match every filter from the disk and the network. Says how many.
+
+        A `datetime` as `until` ends the period just before it. A `date` is included whole.
+        """
         if isinstance(ids, str):
             raise BadRequest("ids must be a list of ids, not one string")
         ids = None if ids is None else list(ids)
         segments = None if segments is None else list(map(segment_id, segments))
-        erasure = Erasure(ids, segments, area, since, until, everything)
+        try:
+            period = period_edge(since, ends=False), period_edge(until, ends=True)
+        except ValueError as error:
+            raise BadRequest(str(error)) from None
+        erasure = Erasure(ids, segments, area, *period, everything)
         result = await self.erase_fully(erasure)
         if result.pending:
             raise Unavailable(

@@ -66,6 +66,8 @@ def reload(config: ConfigOption = None, api: ApiOption = None, token: TokenOptio
     with connect(config, api, token) as client:
         now = client.reload()
     typer.echo(f"Reloaded. The certificate of {now.node} lasts until {now.certificate_expires}.")
+    for warning in now.warnings:
+        typer.echo(f"warning: {warning}")
 
 
 def describe_controls(controls: Controls) -> str:
