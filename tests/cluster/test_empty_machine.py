@@ -2,7 +2,8 @@
 
 import time
 
-from hivewise.lab.run.cluster.plan import write_plan
+from hivewise.lab.run.options import Options
+from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import reserve_ports
 from tests.cluster.launch import hivewise, rows, small_world
 
@@ -11,7 +12,7 @@ def test_a_device_that_is_down_loses_its_disk_with_the_others(tmp_path):
     world, plan, out = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
     small_world(world, seconds=6, events=[(0, "absent", "phone-3")])
     with reserve_ports(12) as ports:
-        planned = write_plan(world, plan, ["127.0.0.1"], first_port=ports[0])
+        planned = write_plan(world, plan, ["127.0.0.1"], ports, Options())
         folders = "--plan", plan, "--out", out, "--disks", tmp_path / "disks"
         times = "--start", time.time() - 4, "--settle", 5
         done = hivewise("lab", "part", world, "--machine", 0, *folders, *times)

@@ -14,8 +14,8 @@ import pytest
 
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.gather import gather
-from hivewise.lab.run.cluster.plan import read_plan, write_plan
-from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.options import ClusterError, Options
+from hivewise.lab.run.plan import read_plan, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world import Observations
 from tests.cluster.launch import (
@@ -55,8 +55,7 @@ def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     world, plan, run = tmp_path / "world", tmp_path / "plan", tmp_path / "run"
     small_world(world, seconds=13, events=CUT, alter=with_observations_everywhere)
     with ExitStack() as stack:
-        port = stack.enter_context(reserve_ports(12))[0]
-        planned = write_plan(world, plan, HOSTS, first_port=port)
+        planned = write_plan(world, plan, HOSTS, stack.enter_context(reserve_ports(12)), Options())
         start = time.time() + 5
         zero = start + 9
 
@@ -109,20 +108,23 @@ def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     askers = [question["device"] for question in rows(world / "questions.csv")]
     woke = [r for r in rows(run / "replies.csv") if askers[int(r["question"])] in asleep["devices"]]
     assert woke
+    hosts = {a["process"] for a in rows(run / "apps.csv") if a["device"] in asleep["devices"]}
+    stalls = [s for s in rows(run / "stalls.csv") if s["process"] in hosts]
+    assert any(float(s["from_s"]) < paused - zero + 0.5 < float(s["to_s"]) for s in stalls)
     assert not [r for r in woke if asleep["from_s"] <= float(r["replied_s"]) <= asleep["to_s"]]
     acknowledged = {a["id"] for a in rows(run / "acks.csv") if a["device"] in first}
     assert set() < acknowledged <= {row["id"] for row in rows(run / "disks.csv")}
 
     # Had the restarted machine's disks lost those writes, the check would have said so.
     (tmp_path / "parts/0/life-1/disks.csv").write_text("device,id\n")
-    gather(world, plan, [tmp_path / "parts"], tmp_path / "forgetful")
+    gather(world, planned, [tmp_path / "parts"], tmp_path / "forgetful")
     assert check_run(tmp_path / "forgetful")["violations"]["durability"] == len(acknowledged)
 
 
 def test_a_plan_is_refused_for_another_world(tmp_path):
     small_world(tmp_path / "world")
     small_world(tmp_path / "other", seconds=6)
-    write_plan(tmp_path / "world", tmp_path / "plan", HOSTS)
+    write_plan(tmp_path / "world", tmp_path / "plan", HOSTS, range(20_000, 20_012), Options())
     assert json.loads((tmp_path / "plan/plan.json").read_text())["hosts"] == HOSTS
     with pytest.raises(ClusterError, match="is not the world"):
         read_plan(tmp_path / "plan", tmp_path / "other")

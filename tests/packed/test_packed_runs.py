@@ -12,8 +12,8 @@ from hivewise.lab.check import check_run
 from hivewise.lab.records import replies_part
 from hivewise.lab.run.options import Options
 from hivewise.lab.run.packed import machine
-from hivewise.lab.run.packed.plan import write_plan
 from hivewise.lab.run.packed.verdict import add_scores
+from hivewise.lab.run.plan import Packing, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world.parts import load_part, write_parts
 from tests.cluster.launch import (
@@ -58,7 +58,14 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert report["asked"] == len(world.questions)
     assert report["good_share"] > 0.9
     assert report["answer_p50_ms"] > 40  # a phone's link there and back
-    assert len({node["pid"] for node in rows(run / "nodes.csv")}) == 2
+    processes = {(node["kind"], node["pid"]) for node in rows(run / "nodes.csv")}
+    assert len(processes) == len({pid for _, pid in processes}) == 2  # the boxes have their own
+    hubs = report["run"]["extra"]["hubs"]
+    assert (hubs["count"], hubs["unformed"]) == (3, 0)
+    assert 0 < hubs["formed_s"] < report["run"]["extra"]["joining_s"]
+    assert hubs["most_idle_packets_per_s"] >= hubs["idle_packets_per_s"] > 0
+    askers = {world.devices[row].name for row in world.questions.device}
+    assert {app["device"] for app in rows(run / "apps.csv")} == askers
     ready = {event["devices"] for event in rows(run / "events.csv") if event["action"] == "ready"}
     assert ready == {"phone-1", "phone-2", "phone-3", "phone-9"}
 
@@ -83,10 +90,10 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
         return "lab", "part", world, *options
 
     with ExitStack() as stack:
-        sockets = [("127.0.0.1", port) for port in stack.enter_context(reserve_ports(3))]
-        write_plan(world, plan, 2, sockets, Options())
+        ports = stack.enter_context(reserve_ports(5))
+        planned = write_plan(world, plan, ["127.0.0.1"] * 2, ports, Options(), Packing(2))
         kept, lost = (stack.enter_context(background(*part(n), home=tmp_path)) for n in (0, 1))
-        replies = replies_part(records / "1", 1)
+        replies = replies_part(records / "1", 3)
         eventually(lambda: replies.exists() and replies.read_text().count("\n") > 80)
         lost.kill()
         assert kept.wait() == 0
@@ -95,7 +102,7 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
     machine.play_part(world, plan, 1, records / "1", Options())
 
     def judged(run):
-        machine.merge(world, plan, [records], tmp_path / run, None)
+        machine.merge(world, planned, [records], tmp_path / run, None)
         return add_scores(tmp_path / run)
 
     report = judged("run")

@@ -10,11 +10,14 @@ import time
 from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Annotated, Final, Literal
+from typing import TYPE_CHECKING, Annotated, Final, Literal
 
 import typer
 
 from hivewise.lab.run.options import ClusterError, Options
+
+if TYPE_CHECKING:
+    from hivewise.lab.run.plan import Packing
 
 app = typer.Typer(help="Make worlds, play them on processes or in virtual time, judge the runs.")
 
@@ -31,6 +34,14 @@ Processes = Annotated[
     int | None,
     typer.Option(min=1, help="Pack a machine's devices into so many. The default is one for each."),
 ]
+HubProcesses = Annotated[
+    int | None, typer.Option(help="How many of those are for hubs alone. The default is half.")
+]
+PhonesOver = Annotated[
+    float,
+    typer.Option(min=0, help="Start packed phones over so many seconds, and not all at once."),
+]
+Settle = Annotated[float, typer.Option(min=5, help="Seconds for the network to settle.")]
 
 _BEGAN: Final = time.monotonic()
 
@@ -87,6 +98,15 @@ def _stopped_early() -> None:
 def _run_to_the_end(work: Coroutine[None, None, None]) -> None:
     if not run_until_signalled(work):
         _stopped_early()
+
+
+def _packing(processes: int | None, for_hubs: int | None, phones_over_s: float) -> "Packing | None":
+    from hivewise.lab.run.plan import Packing
+
+    with errors_reported():
+        if processes is None and (for_hubs is not None or phones_over_s):
+            raise ClusterError("--hub-processes and --phones-over need --processes")
+        return None if processes is None else Packing(processes, for_hubs, phones_over_s)
 
 
 @app.command()
@@ -168,24 +188,28 @@ def replay(
     lease_ms: LeaseMs = 1000,
     hold_back: HoldBack = False,
     processes: Processes = None,
+    hub_processes: HubProcesses = None,
+    phones_over: PhonesOver = 0,
+    settle: Settle = 50,
 ) -> None:
     """Start the devices, play the world in real time, and stop."""
     from hivewise.lab.run.cluster.cluster import Cluster
     from hivewise.lab.run.cluster.replay import play
 
-    options = Options(links, lease_ms, hold_back=hold_back, progress=progress)
+    options = Options(links, lease_ms, hold_back=hold_back, settle_s=settle, progress=progress)
+    packing = _packing(processes, hub_processes, phones_over)
 
     async def play_through() -> None:
         async with Cluster(world, out, options) as cluster:
             await play(cluster)
 
-    if processes is None:
+    if packing is None:
         _run_to_the_end(play_through())
     else:
         from hivewise.lab.run.packed import machine
 
         with _stoppable():
-            machine.replay(world, out, processes, options)
+            machine.replay(world, out, packing, options)
     typer.echo(f"Judge it with: hivewise lab check {out}")
 
 
@@ -243,30 +267,20 @@ def plan(
     lease_ms: LeaseMs = 1000,
     hold_back: HoldBack = False,
     processes: Processes = None,
+    hub_processes: HubProcesses = None,
+    phones_over: PhonesOver = 0,
 ) -> None:
     """Share a world's devices among several machines."""
-    from hivewise.lab.run.cluster.plan import write_plan
-    from hivewise.lab.run.packed import plan as packed
+    from hivewise.lab.run.plan import write_plan
 
+    packing = _packing(processes, hub_processes, phones_over)
+    options, ports = Options(links, lease_ms, hold_back=hold_back), range(first_port, 65_536)
     with errors_reported():
-        listed = hosts.replace(",", " ").split()
-        if processes is not None:
-            sockets = packed.addresses(listed, processes, first_port)
-            options = Options(links, lease_ms, hold_back=hold_back)
-            packed.write_plan(world, out, len(listed), sockets, options)
-            ports = f"UDP ports {first_port} to {sockets[-1][1]}"
-            return typer.echo(f"{len(listed)} machines of {processes} processes, on {ports}")
-        made = write_plan(
-            world,
-            out,
-            listed,
-            first_port=first_port,
-            links=links,
-            lease_ms=lease_ms,
-            hold_back=hold_back,
-        )
+        made = write_plan(world, out, hosts.replace(",", " ").split(), ports, options, packing)
     for machine, host in enumerate(made.hosts):
-        typer.echo(f"machine {machine}: {len(made.devices_of(machine))} devices on {host}")
+        share = f"{processes} processes" if packing else f"{len(made.devices_of(machine))} devices"
+        typer.echo(f"machine {machine}: {share} on {host}")
+    typer.echo(f"They use UDP ports {first_port} to {made.ports[-1]}.")
 
 
 @app.command()
@@ -279,7 +293,7 @@ def part(
         float | None, typer.Option(help="When all machines start nodes, in Unix seconds.")
     ] = None,
     disks: Annotated[Path | None, typer.Option(help="A folder for its devices' disks.")] = None,
-    settle: Annotated[float, typer.Option(min=5, help="Seconds for the network to settle.")] = 40,
+    settle: Settle = 40,
 ) -> None:
     """Play one machine's share of a plan. After a crash, run the same command again.
 
@@ -287,9 +301,11 @@ def part(
     """
     from hivewise.lab.run.cluster.part import Part
     from hivewise.lab.run.packed.machine import play_part
-    from hivewise.lab.run.packed.plan import is_packed
+    from hivewise.lab.run.plan import read_plan
 
-    if is_packed(plan_dir):
+    with errors_reported():
+        packing = read_plan(plan_dir, world).packing
+    if packing:
         with _stoppable():
             options = Options(settle_s=settle, progress=progress)
             return play_part(world, plan_dir, machine, out, options)
@@ -323,15 +339,16 @@ def merge(
     """Join the machines' records into one run, for `lab check`."""
     from hivewise.lab.run.cluster.gather import gather
     from hivewise.lab.run.packed import machine
-    from hivewise.lab.run.packed.plan import is_packed
+    from hivewise.lab.run.plan import read_plan
 
     with errors_reported():
-        if not is_packed(plan_dir):
-            outages = gather(world, plan_dir, parts, out, faults)
+        plan = read_plan(plan_dir, world)
+        if plan.packing is None:
+            outages = gather(world, plan, parts, out, faults)
         elif faults is not None:
             raise ClusterError("--faults needs a plan with a process for each device")
         else:
-            outages = machine.merge(world, plan_dir, parts, out, slice)
+            outages = machine.merge(world, plan, parts, out, slice)
     for outage in outages:
         devices = f"{outage.devices[0]} and {len(outage.devices) - 1} more"
         typer.echo(

@@ -1,7 +1,7 @@
 """Joins what the nodes and clients recorded apart into the files of a run."""
 
 import shutil
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import IO, Final, get_args
 
@@ -94,6 +94,7 @@ def merge(
         replies = _read_replies(part)
         replies = replies if resolver is None else resolver.resolve(replies)
         out.add("replies.csv", replies.drop("nearby_node"))
+    _write_stalls(out, sorted(parts.glob("stalls-*")))
     if resolver is not None:
         out.add("shown.csv", resolver.shown())
     if parts.exists():
@@ -242,6 +243,17 @@ def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dic
     schema = {"at_s": float, "device": str, "hub": bool}
     out.add("volunteers.csv", pl.DataFrame(hubs, schema, orient="row"))
     return at_start
+
+
+def _write_stalls(out: _Output, parts: Iterable[Path]) -> None:
+    for part in parts:
+        names, *stalls = _whole_lines(part.read_bytes()).decode().splitlines() or [""]
+        process = part.stem.removeprefix("stalls-")
+        apps = [(name, process) for name in names.split()]
+        out.add("apps.csv", pl.DataFrame(apps, {"device": str, "process": str}, orient="row"))
+        rows = [(process, *map(float, stall.split())) for stall in stalls]
+        schema = {"process": str, "from_s": float, "to_s": float}
+        out.add("stalls.csv", pl.DataFrame(rows, schema, orient="row"))
 
 
 def _read_replies(part: Path) -> pl.DataFrame:

@@ -34,6 +34,9 @@ STATEMENT: Final = Struct("<dqqB6dIB")
 and a mark below."""
 PUBLISHED, ANSWER, OFFER, HEARSAY = 1, 2, 3, 4
 
+STALL_S: Final = 0.01
+"""Shorter stalls are not recorded. A client ends a question 25 ms before its deadline."""
+
 Write: TypeAlias = Callable[[bytes], object]
 
 
@@ -204,6 +207,30 @@ class ReplyLog:
     def outcome(self, question: int, replied_s: float, query_id: int, outcome: Outcome) -> None:
         """The same, straight from a router."""
         self.reply(question, replied_s, reply_to(query_id, outcome))
+
+
+def stalls_part(run: Path, part: str | int) -> Path:
+    return run / PARTS / f"stalls-{part}.txt"
+
+
+class StallLog:
+    """When a process that hosts apps did not run. No client's timer can make up for that.
+
+    Its file names the devices on the first line, and has a stall on each of the others.
+    """
+
+    def __init__(self, run: Path, part: str | int, devices: Iterable[str]) -> None:
+        (run / PARTS).mkdir(parents=True, exist_ok=True)
+        self._file = stalls_part(run, part).open("w", encoding="utf-8", buffering=1)
+        self._file.write(" ".join(devices) + "\n")
+        self.close = self._file.close
+        self.worst_s = 0.0
+
+    def woke(self, due_s: float, now_s: float) -> None:
+        """The process meant to run at `due_s`. Both are on the world's clock."""
+        self.worst_s = max(self.worst_s, now_s - due_s)
+        if now_s - due_s >= STALL_S:
+            self._file.write(f"{due_s:.6f} {now_s:.6f}\n")
 
 
 class NodeRow(NamedTuple):

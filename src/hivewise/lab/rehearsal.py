@@ -20,6 +20,7 @@ from hivewise.model.posterior import STEP
 from hivewise.model.publishing import Model
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
+from hivewise.pki.known_hubs import KnownHubs
 from hivewise.routing.interface import DEFAULT_CAPACITY, Host, Kind, Router, Settings
 from hivewise.routing.peer import Peer
 
@@ -42,7 +43,8 @@ def rehearse(city: CityMap) -> list[Router]:
         address, seeds = _CAST[kind], [] if kind == "fog" else [_CAST["fog"]]
         wire = wires[address] = SecureWire(credentials, agenda, partial(carry, address))
         settings = Settings(kind, kind, DEFAULT_CAPACITY[kind], address, seeds, founder=not seeds)
-        routers.append(Peer(Host(settings, city, model, agenda, wire, Random(0))))
+        hubs = KnownHubs(credentials, b"")
+        routers.append(Peer(Host(settings, city, model, agenda, wire, Random(0), hubs=hubs)))
     while (due := agenda.due()) < _LENGTH_S:
         agenda.run(due)
     return routers

@@ -227,13 +227,19 @@ _MINUTE_OF: Final = {
 }
 
 
-def read_world(folder: Path) -> World:
-    """Only the map and the devices are required. A missing file of the other three is empty."""
+def read_roll(folder: Path) -> tuple[list[Device], list[Event]]:
+    """A world's devices and events, which are quick to read however large it is."""
     for required in ("segments.csv", "devices.csv"):
         if not (folder / required).is_file():
             raise WorldError(folder, None, f"not a world: it has no {required}")
-    segments = list(read_map(folder / "segments.csv").segments.values())
     devices = _read_devices(folder / "devices.csv")
+    return devices, _read_events(folder / "events.csv", devices)
+
+
+def read_world(folder: Path) -> World:
+    """Only the map and the devices are required. A missing file of the other three is empty."""
+    devices, events = read_roll(folder)
+    segments = list(read_map(folder / "segments.csv").segments.values())
     index_of = {device.name: index for index, device in enumerate(devices)}
     ids = {segment.segment: segment.segment for segment in segments}
     common = {
@@ -259,7 +265,6 @@ def read_world(folder: Path) -> World:
         actual_s=at_s_or_empty._replace(optional=True),
     )
     questions["minute"] = questions.pop("time")
-    events = _read_events(folder / "events.csv", devices)
     return World(segments, devices, Observations(**observations), Questions(**questions), events)
 
 

@@ -21,7 +21,8 @@ from numpy.random import default_rng
 from numpy.typing import NDArray
 
 from hivewise.files.maps import read_map
-from hivewise.lab.world import Event, Ints, Observations, World, read_world, write_map
+from hivewise.lab.world import Device, Event, Ints, Observations, World, read_world, write_map
+from hivewise.lab.world.cast import Cast
 from hivewise.lab.world.generate import MAX_DEVICES, MIN_PHONES, make_city
 from hivewise.lab.world.generate.city import TODAY, City
 from hivewise.lab.world.generate.demand import Census, Demand, Topics
@@ -29,10 +30,11 @@ from hivewise.lab.world.generate.draft import Draft
 from hivewise.lab.world.generate.habits import Habits
 from hivewise.lab.world.generate.roads import Roads
 from hivewise.lab.world.generate.scenarios import SCENARIOS
+from hivewise.routing.interface import DEFAULT_CAPACITY
 
 RECIPE_FILE: Final = "recipe.json"
 CENSUS_FILE: Final = "census.npz"
-EVERYWHERE: Final = ("rush-hour", "churn", "dense", "storm", "storm-after-calm")
+EVERYWHERE: Final = ("rush-hour", "churn", "dense", "storm", "storm-after-calm", "tenth-lost")
 """The scenarios in which the same happens to every part."""
 BLOCK: Final = 50
 """Devices whose history is drawn together. Its rows then fit the processor's cache."""
@@ -51,6 +53,13 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     trips: list[int] = []
     """A sum over each part's habits. Another generator would not match the census."""
 
+    def name_of(self, number: int) -> str:
+        return f"fog-{number}" if number < self.fog else f"phone-{number - self.fog}"
+
+    def boxes(self) -> list[Device]:
+        """They are the city's first devices, and none is absent."""
+        return [Device(self.name_of(n), "fog", DEFAULT_CAPACITY["fog"]) for n in range(self.fog)]
+
 
 @dataclass(frozen=True)
 class Part:
@@ -63,8 +72,8 @@ class Part:
     """For each of `world`'s devices, its number in the whole city."""
     is_fog: NDArray[np.bool_]
     """By that number."""
-    may_seed: Ints
-    """The devices that can be dialled and are there from the start, fog boxes first."""
+    cast: Cast
+    """By that number too."""
     history: Callable[[Ints], Iterator[tuple[int, Observations]]]
     """Yields each of some of `world`'s devices with its history."""
     recipe: Recipe | None = None
@@ -171,25 +180,20 @@ def _blocks(
         yield devices[wanted == block], city.history(its, rng)
 
 
-def load_part(folder: Path, index: int) -> Part:
+def load_part(folder: Path, index: int, machines: int = 1) -> Part:
     recipe = read_recipe(folder)
-    return _whole(read_world(folder)) if recipe is None else _make_part(recipe, folder, index)
+    return _make_part(recipe, folder, index) if recipe else _whole(read_world(folder), machines)
 
 
-def _whole(world: World) -> Part:
-    is_fog = np.array([device.kind == "fog" for device in world.devices])
-    absent = {name for event in world.events if event.action == "absent" for name in event.devices}
-    fit = np.flatnonzero([d.dialable and d.name not in absent for d in world.devices])
-    if not len(fit):
-        raise ValueError("no device that is present at the start can be dialled, so none can join")
-    may_seed = fit[np.argsort(~is_fog[fit], kind="stable")]
+def _whole(world: World, machines: int) -> Part:
+    cast = Cast(world.devices, world.events, machines)
     past = world.observations[world.observations.is_history]
 
     def history(devices: Ints) -> Iterator[tuple[int, Observations]]:
         return _each(devices, past[np.isin(past.device, devices)])
 
-    numbers = np.arange(len(is_fog))
-    return Part(world, world.today, world.duration_s, numbers, is_fog, may_seed, history)
+    numbers = np.arange(len(world.devices))
+    return Part(world, world.today, world.duration_s, numbers, world.is_fog, cast, history)
 
 
 def _make_part(recipe: Recipe, folder: Path, index: int) -> Part:
@@ -216,13 +220,13 @@ def _make_part(recipe: Recipe, folder: Path, index: int) -> Part:
         _renamed(draft.finish(), numbers, recipe),
         np.arange(recipe.devices) < recipe.fog,
     )
-    today, boxes = date.fromisoformat(str(TODAY)), np.arange(recipe.fog)
-    return Part(world, today, recipe.seconds, numbers, is_fog, boxes, history, recipe, index)
+    today, cast = date.fromisoformat(str(TODAY)), Cast(recipe.boxes(), [], recipe.parts)
+    return Part(world, today, recipe.seconds, numbers, is_fog, cast, history, recipe, index)
 
 
 def _renamed(world: World, numbers: Ints, recipe: Recipe) -> World:
     names = {
-        device.name: f"{device.kind}-{number if number < recipe.fog else number - recipe.fog}"
+        device.name: recipe.name_of(number)
         for device, number in zip(world.devices, numbers.tolist(), strict=True)
     }
     return replace(

@@ -20,14 +20,12 @@ from hivewise.lab.run.cluster.fleet import Fleet
 from hivewise.lab.run.cluster.processes import fork_server, processors, raise_open_file_limit
 from hivewise.lab.run.cluster.site import Node, Site
 from hivewise.lab.run.options import Options, refuse_if_used
+from hivewise.lab.run.plan import found_authority
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import BLOCKS, CUTS, Action, World, read_world
 from hivewise.lab.world.blocks import Block, blocks_after
 from hivewise.node.store.database import stored_ids
-from hivewise.pki.authority import Authority
 
-HUBS_FIRST_S: Final = 3.0
-"""The longest that phones are kept waiting for the hubs to be ready."""
 INIT_S: Final = 1.5
 """For word that the network is new to reach every node."""
 SNAPSHOT_S: Final = 0.5
@@ -169,14 +167,13 @@ class Cluster:
         ports = self._stack.enter_context(reserve_ports(len(self.world.devices)))
         addresses = [(LOOPBACK, port) for port in ports]
         map, disks = self.world_dir / "segments.csv", self.out / "devices"
-        site = Site(self.world, map, addresses, range(len(ports)), disks)
-        Authority.create(site.authority)
+        site = Site(self.world, map, addresses, range(len(ports)), disks, machines=1)
+        found_authority(site.authority, self.world.devices, site.cast)
         return site
 
     async def _bring_up(self) -> None:
         await self._provision()
-        until = time.time() + self.options.settle_s
-        await self._settle(await self._found(until), until)
+        await self._start_all(time.time() + self.options.settle_s)
 
     def _conclude(self) -> None:
         self.options.progress("merging the records")
@@ -205,7 +202,7 @@ class Cluster:
         cpus = processors() if options.node_cpus is None else len(options.node_cpus)
         servers = range(device.sessions(len(self.nodes), cpus))
         forkers = [await enter(fork_server(partial(device.preload, stage))) for _ in servers]
-        self.fleet = Fleet(forkers, self.board, options.progress)
+        self.fleet = Fleet(forkers, self.board, options.progress, site.cast.hubs_away)
         self._stack.callback(self.fleet.live.clear)
         for node in self.nodes.values():
             site.configure(node, options.lease_ms)
@@ -221,31 +218,31 @@ class Cluster:
             self._note_alias_key(node)
 
     def _note_alias_key(self, node: Node) -> None:
-        self._aliases.add(node.name, key := node.alias_key)
-        record_alias_key(self.out, node.name, key)
+        if node.is_enrolled:
+            self._aliases.add(node.name, key := node.alias_key)
+            record_alias_key(self.out, node.name, key)
 
-    async def _found(self, until: float) -> list[Node]:
-        """Starts the founder, then the other seeds and the fog boxes, then the phones."""
+    async def _start_all(self, until: float) -> None:
+        """Starts every device that is present, all at once, and waits for the network."""
         site, lease_ms = self.site, self.options.lease_ms
-        present = [node for node in self.nodes.values() if node.name not in site.absent]
-        if absent := sorted(site.absent.intersection(self.nodes)):
+        present = [node for node in self.nodes.values() if node.name not in site.cast.absent]
+        if absent := sorted(site.cast.absent.intersection(self.nodes)):
             self._log.event(0.0, "absent", absent)
         self.options.progress(f"starting {len(present)} nodes")
         founder = [node for node in present if node.number == site.seeds[0]]
-        others = [node for node in present if node.number != site.seeds[0]]
-        hubs = [node for node in others if node.number in site.seeds or node.kind == "fog"]
         for node in founder:
             site.configure(node, lease_ms, founding=True)
         self._started = time.time()
-        await asyncio.gather(*map(self.fleet.start, founder))
+        await asyncio.gather(*map(self.fleet.start, present))
+        self._write_nodes()
         await self.fleet.wait_for(founder, "up", until)
         for node in founder:
             site.configure(node, lease_ms)  # the network will not be new when it starts again
-        await asyncio.gather(*map(self.fleet.start, hubs))
-        await self.fleet.wait_for(hubs, "ready", time.time() + HUBS_FIRST_S)
-        await asyncio.gather(*(self.fleet.start(node) for node in others if node not in hubs))
-        self._write_nodes()
-        return present
+        hubs = [node for node in present if node.number in site.cast.hubs]
+        unformed = len(await self.fleet.wait_for(hubs, "formed", until))
+        formed_s = None if unformed else round(time.time() - self._started, 1)
+        self.extra["hubs"] = {"count": len(hubs), "formed_s": formed_s, "unformed": unformed}
+        await self._settle(present, until)
 
     async def _settle(self, nodes: list[Node], until: float) -> None:
         """Waits twice, since a node that settled early may have been disturbed by later ones.
@@ -292,8 +289,8 @@ class Cluster:
     async def _launch(self, node: Node, wipe: bool) -> None:
         try:
             await self.fleet.gone(node.name)
-            if wipe:
-                await asyncio.to_thread(self.site.wipe, node)
+            if wipe or not node.is_enrolled:
+                await asyncio.to_thread(self.site.wipe if wipe else self.site.enrol, node)
                 self._note_alias_key(node)
             await self.fleet.start(node)
         finally:

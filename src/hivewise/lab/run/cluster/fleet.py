@@ -15,9 +15,10 @@ from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.device import run_device
 from hivewise.lab.run.cluster.processes import Child, Forker, confine
 from hivewise.lab.run.cluster.site import Node
+from hivewise.lab.run.forming import hub_lacks
 from hivewise.lab.run.options import ClusterError
 
-State: TypeAlias = Literal["up", "ready", "settled"]
+State: TypeAlias = Literal["up", "ready", "settled", "formed"]
 
 LEAVE_S: Final = 10.0
 """A node that has not stopped this long after being asked to is killed."""
@@ -26,8 +27,10 @@ _CALLS_AT_ONCE: Final = 64
 
 class Fleet:
     def __init__(
-        self, forkers: Sequence[Forker], board: Board, report: Callable[[str], None]
+        self, forkers: Sequence[Forker], board: Board, report: Callable[[str], None], away: int
     ) -> None:
+        """`away` hubs are on the list, but absent at the start."""
+        self._away = away
         self.children: dict[str, Child] = {}
         """Each device's latest process, which may have ended."""
         self.live: set[str] = set()
@@ -86,7 +89,9 @@ class Fleet:
         async def lacks(node: Node) -> Node | None:
             with suppress(HivewiseError):
                 status = await self.status(node)
-                if {"up": True, "ready": status.ready, "settled": status.settled}[state]:
+                formed = not hub_lacks(status.settled, status.gauges, self._away)
+                states = {"ready": status.ready, "settled": status.settled, "formed": formed}
+                if state == "up" or states[state]:
                     return None
             return node
 

@@ -15,11 +15,11 @@ from hivewise.api.questions import DEADLINE_MS
 from hivewise.files.numbers import number
 from hivewise.files.table import FileError, read_table
 from hivewise.lab.merge import merge
-from hivewise.lab.records import PARTS, NodeRow, Outage, RunInfo, RunLog, replies_part
+from hivewise.lab.records import PARTS, NodeRow, Outage, RunLog
 from hivewise.lab.run.cluster.load import FLUSH_S
 from hivewise.lab.run.cluster.part import PULSE_FILE, PULSE_S, Pulse
-from hivewise.lab.run.cluster.plan import Plan, read_plan
 from hivewise.lab.run.options import ClusterError, refuse_if_used
+from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import CUTS, Action, World, read_world
 from hivewise.lab.world.blocks import ARROW
 
@@ -41,10 +41,9 @@ class _Row(NamedTuple):
 
 
 def gather(
-    world_dir: Path, plan_dir: Path, parts: Sequence[Path], out: Path, faults: Path | None = None
+    world_dir: Path, plan: Plan, parts: Sequence[Path], out: Path, faults: Path | None = None
 ) -> list[Outage]:
     """`parts` are searched for lives, and left as they are. Returns when each machine was out."""
-    plan = read_plan(plan_dir, world_dir)
     refuse_if_used(out)
     lives = _find_lives(parts)
     zero = lives[0].pulse.zero_unix_s
@@ -72,16 +71,8 @@ def gather(
         _copy_records(lives, log, out)
         infos = [life.folder / "run.json" for life in lives]
         extras = [msgspec.json.decode(i.read_bytes())["extra"] for i in infos if i.exists()]
-        info = RunInfo(
-            world=str(world_dir.absolute()),
-            links=plan.links,
-            lease_ms=plan.lease_ms,
-            hold_back=plan.hold_back,
-            end_s=end_s,
-            outages=outages,
-            extra={"hosts": plan.hosts, "zero_unix_s": zero, "lives": extras},
-        )
-        log.info(info)
+        extra = {"hosts": plan.hosts, "zero_unix_s": zero, "lives": extras}
+        log.info(plan.info(world_dir, end_s, outages, extra))
     merge(out, zero, world=world)
     if freezes:
         _drop_frozen_replies(out / "replies.csv", world, freezes)
@@ -175,8 +166,8 @@ def _copy_records(lives: Sequence[_Life], log: RunLog, out: Path) -> None:
     for index, life in enumerate(lives):
         if (tapes := life.folder / PARTS / "nodes").exists():
             shutil.copytree(tapes, out / PARTS / "nodes", dirs_exist_ok=True)
-        for replies in (life.folder / PARTS).glob("replies-*"):
-            shutil.copyfile(replies, replies_part(out, f"{index}-{replies.stem}"))
+        for file in (life.folder / PARTS).glob("*-*.*"):  # its apps' replies and stalls
+            shutil.copyfile(file, out / PARTS / file.with_stem(f"{file.stem}-{index}").name)
 
 
 def _cells(

@@ -8,7 +8,7 @@ import gc
 import os
 import time
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from math import ceil
@@ -22,7 +22,7 @@ from hivewise.api.errors import HivewiseError
 from hivewise.api.questions import DEADLINE_MS
 from hivewise.api.replies import Reply
 from hivewise.client import Client
-from hivewise.lab.records import ReplyLog
+from hivewise.lab.records import ReplyLog, StallLog
 from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.processes import schedule_apart
 from hivewise.lab.run.cluster.site import Node
@@ -87,7 +87,7 @@ class Apps:
             record(row, clock() - zero, reply)
 
         flushing = asyncio.create_task(_keep_flushed(log))
-        watching = asyncio.create_task(self._note_lag())
+        watching = asyncio.create_task(self._note_stalls(zero))
         now = clock()
         for row, at_s, device, segment, minute, weather in _unpack(self.rows, questions):
             due = zero + at_s
@@ -99,17 +99,19 @@ class Apps:
         await asyncio.sleep(DEADLINE_MS / 1000)
         for client in clients.values():
             await client.close()  # it would end, and so record, any reply that is overdue
+        await asyncio.sleep(_WATCH_S)  # so that a stall at the very end is recorded too
         flushing.cancel()
         watching.cancel()
         log.close()
 
-    async def _note_lag(self) -> None:
-        """The longest that this process was held up, which no client's timer can make up for."""
-        lag_s, cell = self.board.app_lag_s, self.nodes[0].number
-        while True:
-            due = time.monotonic() + _WATCH_S
-            await asyncio.sleep(_WATCH_S)
-            lag_s[cell] = max(lag_s[cell], time.monotonic() - due)
+    async def _note_stalls(self, zero: float) -> None:
+        first = self.nodes[0].number
+        with closing(StallLog(self.run, first, (node.name for node in self.nodes))) as stalls:
+            while True:
+                due_s = time.monotonic() - zero + _WATCH_S
+                await asyncio.sleep(_WATCH_S)
+                stalls.woke(due_s, time.monotonic() - zero)
+                self.board.app_lag_s[first] = stalls.worst_s
 
     async def _observe(self, live: Observations, clients: dict[int, Client], zero: float) -> None:
         """What is due together on one device goes in one call. A device that is down takes none."""

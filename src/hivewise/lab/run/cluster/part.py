@@ -16,12 +16,13 @@ import msgspec
 
 from hivewise.lab.records import record_machine
 from hivewise.lab.run.cluster.cluster import Cluster
-from hivewise.lab.run.cluster.plan import read_plan
 from hivewise.lab.run.cluster.replay import play
 from hivewise.lab.run.cluster.site import Site
 from hivewise.lab.run.options import ClusterError, Options
+from hivewise.lab.run.plan import read_plan
 from hivewise.lab.world import CUTS
 from hivewise.node import folder
+from hivewise.pki.authority import Authority
 
 PULSE_FILE: Final = "pulse.json"
 PULSE_S: Final = 0.1
@@ -84,13 +85,14 @@ class Part(Cluster):
             raise ClusterError(f"{self._disks} is neither empty nor a machine's complete disks")
         here = [self.world.index_of[name] for name in self._names]
         map = self.world_dir / "segments.csv"
-        return Site(self.world, map, self._plan.addresses(), here, self._disks)
+        return Site(self.world, map, self._plan.sockets, here, self._disks, self._plan.machines)
 
     async def _bring_up(self) -> None:
         record_machine(self.out, self._names, self._machine)
         self._new_disks = not self._label.exists()
         if self._new_disks:
             shutil.copytree(self._plan_dir / "authority", self.site.authority)
+            Authority(self.site.authority).recover()  # this copy lacks nothing
             await self._provision()
             os.sync()  # a power cut may test the stores, but must not take the lab's own files
             folder.replace(self._label, self._identity)
@@ -102,7 +104,7 @@ class Part(Cluster):
         self.options.progress(f"waiting {max(0, self._start - time.time()):.0f} s for the start")
         await asyncio.sleep(self._start - time.time())
         self._spawn(self._pulse())
-        await self._settle(await self._found(self._zero - LEAD_S), self._zero - LEAD_S)
+        await self._start_all(self._zero - LEAD_S)
         await asyncio.sleep(self._zero - LEAD_S - time.time())
         self._begin_at(self._zero)
 
@@ -115,7 +117,7 @@ class Part(Cluster):
         self._begin_at(self._zero)
         self._from_s = from_s = self.now_s() + LEAD_S
         self.options.progress(f"rejoining at {from_s:.0f} s" + ", with empty disks" * wiped)
-        down = set(self.site.absent)
+        down = set(self.site.cast.absent)
         for at_s, action, names in self.world.events:
             if at_s >= from_s:
                 break

@@ -2,13 +2,12 @@
 
 import asyncio
 import shutil
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from datetime import date
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Final
 from urllib.parse import quote
 
 from hivewise.files.maps import read_map
@@ -17,6 +16,7 @@ from hivewise.lab.run.cluster.shim import Station
 from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.ports import LOOPBACK
 from hivewise.lab.world import Device, Observations, World
+from hivewise.lab.world.cast import SEEDS, Cast
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
@@ -26,8 +26,6 @@ from hivewise.node.store.store import Store, StoreError
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
 from hivewise.routing.interface import Kind
-
-SEEDS: Final = 4
 
 
 @dataclass(frozen=True)
@@ -61,6 +59,10 @@ class Node:
         return Folder(self.data).token()
 
     @property
+    def is_enrolled(self) -> bool:
+        return self.credentials.exists()
+
+    @property
     def alias_key(self) -> bytes:
         return read_identities((self.credentials / CERTIFICATE_FILE).read_bytes())[0].alias_key
 
@@ -91,6 +93,7 @@ class Site:
         addresses: Sequence[Address],
         here: Sequence[int],
         disks: Path,
+        machines: int,
     ) -> None:
         self._world, self._addresses = world, addresses
         self.map, self.disks, self.authority = map, disks, disks / "authority"
@@ -99,8 +102,11 @@ class Site:
             device = world.devices[number]
             folder = disks / f"{number}-{quote(device.name, safe='')}"
             self.nodes[device.name] = Node(number, device, addresses[number], folder)
-        self.absent = {name for e in world.events if e.action == "absent" for name in e.devices}
-        self.seeds = _choose_seeds(world.devices, self.absent)
+        try:
+            self.cast = Cast(world.devices, world.events, machines)
+        except ValueError as error:
+            raise ClusterError(str(error)) from None
+        self.seeds = self.cast.may_seed[:SEEDS]
         """Rows of the devices that all others join through. The first founds the network."""
 
     def stations(self) -> dict[Address, Station]:
@@ -135,14 +141,15 @@ class Site:
         write_config(config, node.config)
 
     async def provision(self, forker: Forker) -> None:
-        """Enrols every device and puts its history on its disk, on all processors."""
+        """Enrols the devices and puts their history on their disks, on all processors."""
         world = self._world
         history = world.observations[world.observations.is_history]
         rows = history.by_device(len(world.devices))
         nodes = sorted(self.nodes.values(), key=lambda node: -len(rows[node.number]))
         workers = min(processors(), len(nodes))
         shares = [[(n, history[rows[n.number]]) for n in nodes[w::workers]] for w in range(workers)]
-        jobs = [partial(_provision, self.authority, self.map, world.today, s) for s in shares]
+        prepare = partial(_provision, self.authority, self.cast.late, self.map, world.today)
+        jobs = [partial(prepare, share) for share in shares]
         children = await asyncio.gather(*map(forker.spawn, jobs))
         if any(await asyncio.gather(*(child.wait() for child in children))):
             raise ClusterError("the devices' disks could not be prepared; the cause is above")
@@ -152,31 +159,31 @@ class Site:
         for path in node.data.iterdir():
             if path.name != "token":
                 path.unlink()
-        shutil.rmtree(node.credentials)
-        authority = Authority(self.authority)
-        authority.revoke(node.name)
-        authority.provision(node.name, node.credentials, role=node.device.role)
+        if node.is_enrolled:
+            shutil.rmtree(node.credentials)
+            Authority(self.authority).revoke(node.name, keep_seat=True)
+        self.enrol(node)
+
+    def enrol(self, node: Node) -> None:
+        """A new hub is on a new list, which at first it alone holds."""
+        Authority(self.authority).provision(node.name, node.credentials, role=node.device.role)
 
 
 def _strength(device: Device) -> tuple[bool, int]:
     return device.kind == "fog", device.capacity
 
 
-def _choose_seeds(devices: Sequence[Device], absent: Collection[str]) -> list[int]:
-    fit = [n for n, device in enumerate(devices) if device.dialable and device.name not in absent]
-    if not fit:
-        raise ClusterError(
-            "no device that is present at the start can be dialled, so none can join"
-        )
-    return sorted(fit, key=lambda number: devices[number].kind != "fog")[:SEEDS]
-
-
 def _provision(
-    authority_folder: Path, map: Path, today: date, share: list[tuple[Node, Observations]]
+    authority_folder: Path,
+    late: set[int],
+    map: Path,
+    today: date,
+    share: list[tuple[Node, Observations]],
 ) -> None:
     authority = Authority(authority_folder)
     for node, history in share:
-        authority.provision(node.name, node.credentials, role=node.device.role)
+        if node.number not in late:
+            authority.provision(node.name, node.credentials, role=node.device.role)
         Folder(node.data).token()
         write_history(node.data, read_map(map), today, history.records())
 

@@ -1,6 +1,6 @@
 """Many devices to a process, on the real clock and real UDP. docs/scale.md says what is left out.
 
-plan       who runs which device, and at which socket
+dealing    which process runs which device
 switch     a process's socket and event loop, with city links beneath its devices
 devices    their routers, models and events
 apps       their riders' questions and observations

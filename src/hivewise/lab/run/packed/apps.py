@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import groupby
+from math import inf
+from pathlib import Path
 from typing import Final
 
 import numpy as np
@@ -12,7 +14,7 @@ import numpy as np
 from hivewise.api.asker import RETURN_S
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT, inside
 from hivewise.lab.disk import fresh_legs
-from hivewise.lab.records import ReplyLog
+from hivewise.lab.records import ReplyLog, StallLog
 from hivewise.lab.run.packed.devices import Devices, Packed
 from hivewise.lab.run.packed.slices import query_ids, question_numbers
 from hivewise.lab.run.packed.switch import Switch, clock
@@ -42,17 +44,19 @@ class Apps:
     """A question's clock starts when it was due."""
 
     def __init__(
-        self, part: Part, devices: Devices, switch: Switch, replies: ReplyLog, hold_back: bool
+        self, part: Part, devices: Devices, switch: Switch, out: Path, process: int, hold_back: bool
     ) -> None:
         self._hold_back = hold_back
         self.tally: Counter[str] = Counter()
         """Replies so far, by reason."""
-        self.worst_lag_s = 0.0
-        self._part, self._devices, self._switch, self._replies = part, devices, switch, replies
+        self._part, self._devices, self._switch = part, devices, switch
         questions, observations = part.world.questions, part.world.observations
         here = np.fromiter(devices.by_row, np.int64)
         rows = np.flatnonzero(np.isin(questions.device, here))
         rows = rows[np.argsort(questions.at_s[rows], kind="stable")]
+        askers = (part.world.devices[row].name for row in np.unique(questions.device[rows]))
+        self.replies, self.stalls = ReplyLog(out, process), StallLog(out, process, askers)
+        self._tended_s = inf
         numbers = question_numbers(part, rows)
         ids = query_ids(part, numbers, questions.segment[rows])
         slots = part.world.question_slots()[rows].astype(np.int64)
@@ -68,12 +72,13 @@ class Apps:
 
     def _tend(self, now: float) -> None:
         zero, waiting = self._devices.zero, self._waiting
+        if waiting or self._next is not None:
+            self.stalls.woke(self._tended_s, now - zero)
+        self._tended_s = now - zero
         while waiting and (waiting[0].ended or zero + waiting[0].due_s + _GIVE_UP_S <= now):
             if not (question := waiting.popleft()).ended:
-                self.worst_lag_s = max(self.worst_lag_s, now - zero - question.due_s - _GIVE_UP_S)
                 self._end(question, Outcome([question.asker.listed.name], reason="unavailable"))
         while (due := self._next) is not None and zero + due.due_s <= now:
-            self.worst_lag_s = max(self.worst_lag_s, now - zero - due.due_s)
             self._next = next(self._to_ask, None)
             waiting.append(due)
             if due.asker.router is None or due.asker.leaving:
@@ -95,7 +100,7 @@ class Apps:
     def _end(self, question: _Question, outcome: Outcome) -> None:
         question.ended = True
         self.tally[outcome.reason or "vouched"] += 1
-        self._replies.outcome(question.number, clock() - self._devices.zero, question.id, outcome)
+        self.replies.outcome(question.number, clock() - self._devices.zero, question.id, outcome)
 
     def _questions(self, rows: Ints, numbers: Ints, ids: Ints, slots: Ints) -> Iterator[_Question]:
         for first in range(0, len(rows), _CHUNK):

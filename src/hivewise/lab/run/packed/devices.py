@@ -10,16 +10,16 @@ from random import Random
 from typing import Final
 
 import numpy as np
-from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hivewise.lab.disk import Disk
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.run.packed.journal import Counting, Enrolled, Happened, Journal
-from hivewise.lab.run.packed.plan import Plan
 from hivewise.lab.run.packed.switch import Station, Switch, address_of, clock
+from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import BLOCKS, CUTS, Action, Device, Ints
 from hivewise.lab.world.blocks import Block, blocks_after
+from hivewise.lab.world.cast import SEEDS
 from hivewise.lab.world.parts import Part
 from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.links.secure import SecureWire
@@ -29,34 +29,35 @@ from hivewise.model.observation import Sample
 from hivewise.model.publishing import Model
 from hivewise.node.runtime.peering import ANSWERING, GOODBYE_S
 from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials, Identity
+from hivewise.pki.hublist import NO_HUBS, KnownList
 from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
 
-SEEDS: Final = 4
-"""In each device's config."""
 PHONES_A_SEED: Final = 4000
 """A whole city joins within minutes here, and a seed shares its processor with other devices."""
 _READY_POLL_S: Final = 0.05
 
 
 class Packed(Station):
-    """Its disk, credentials, tickets and memory are held in memory, and outlast a restart."""
+    """What a real device keeps on its disk is held in memory here, and outlasts a restart."""
 
     credentials: Credentials
     disk: Disk
+    hubs: KnownList
     recorder: Recorder
     tickets: Tickets | None
 
     def __init__(self, number: int, place: int, listed: Device) -> None:
         super().__init__(number, listed.kind, listed.dialable)
         self.place, self.listed = place, listed
-        self.memory = b""
+        self.memory, self.remembered_at = b"", 0.0
         self.newcomer = self.leaving = False
         self.starts = 0
         self.release: Timer | None = None
 
     def remember(self, memory: bytes) -> None:
-        self.memory = memory
+        self.memory, self.remembered_at = memory, clock()
 
 
 class Devices:
@@ -75,12 +76,12 @@ class Devices:
         """The world's time 0, on the switch's clock."""
         self.unix_s = partial(_plus, time.time() - clock())
         seeds = max(SEEDS, int((~part.is_fog).sum()) // PHONES_A_SEED)
-        self.seeds: list[int] = part.may_seed[:seeds].tolist()
+        self.seeds: list[int] = part.cast.may_seed[:seeds]
         """The first founds the network."""
         self._part, self._plan, self._switch, self._journal = part, plan, switch, journal
         self._make_router, self._authority = router, Authority(authority)
-        root = x509.load_pem_x509_certificate(self._authority.certificate)
-        self._trusted = {self._authority.identity.name: root}
+        self._verify = partial(verify_hubs, self._authority.roots)
+        self._first_list = self._authority.hubs().signed
         self._random = Random()
         self._cuts: Counter[frozenset[int]] = Counter()
         self._blocks: list[Block] = []
@@ -106,13 +107,22 @@ class Devices:
         key, listed = ec.generate_private_key(ec.SECP256R1()), device.listed
         signed = self._authority.sign(listed.name, key.public_key(), listed.role, first=first)
         identity = Identity.of(signed)
-        device.credentials = Credentials(key, signed, identity, self._trusted, ())
+        device.credentials = Credentials(key, signed, identity, self._authority.roots, ())
         device.newcomer, device.tickets = first, None
         self._journal.add(Enrolled(listed.name, identity.alias_key))
+        self._hand_list(device, self._first_list if first else self._authority.hubs().signed)
+
+    def _hand_list(self, device: Packed, signed: bytes) -> None:
+        """The devices of a process share one copy. A plain phone is told only the number."""
+        hubs = self._verify(signed) or NO_HUBS
+        held = NO_HUBS if device.listed.role == "phone" else hubs
+        device.hubs = KnownList(held, self._verify, hubs.number)
 
     def start(self, device: Packed, *, founds: bool = False) -> None:
         listed, switch = device.listed, self._switch
         self._kill(device)
+        if not device.starts and device.number in self._part.cast.late:
+            self._hand_list(device, self._authority.list_hubs([listed.name]).signed)
         device.starts += 1
         settings = Settings(
             listed.name,
@@ -139,10 +149,20 @@ class Devices:
         )
         device.tickets = wire.tickets
         device.receive, device.on_packet = wire.receive, recorder.packet
-        city, model, memory = self._part.world.city, device.disk.model, device.memory
-        device.router = self._make_router(
-            Host(settings, city, model, agenda, wire, Random(), memory, observer, device.remember)
+        host = Host(
+            settings,
+            self._part.world.city,
+            device.disk.model,
+            agenda,
+            wire,
+            Random(),
+            device.memory,
+            observer,
+            device.remember,
+            device.hubs,
+            clock() - device.remembered_at if device.memory else 0.0,
         )
+        device.router = self._make_router(host)
         switch.call(device, lambda _: self._plan_release(device))  # also sets its first timer
 
     def _seeds_for(self, device: Packed) -> Sequence[int]:
@@ -220,7 +240,8 @@ class Devices:
 
     def _leave(self, device: Packed) -> None:
         def leave(router: Router) -> None:
-            device.memory, device.leaving = router.memory(), True
+            device.remember(router.memory())
+            device.leaving = True
             router.leave()
 
         def stop(life: int) -> None:

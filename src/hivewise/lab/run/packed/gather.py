@@ -14,11 +14,11 @@ from hivewise.lab.records import (
     PARTS,
     NodeRow,
     Outage,
-    RunInfo,
     RunLog,
     Tapes,
     record_machine,
     replies_part,
+    stalls_part,
 )
 from hivewise.lab.run.options import ClusterError, refuse_if_used
 from hivewise.lab.run.packed.journal import (
@@ -26,12 +26,13 @@ from hivewise.lab.run.packed.journal import (
     PULSE_S,
     Closing,
     Enrolled,
+    Formed,
     Happened,
     Opening,
     Pulse,
     read_journal,
 )
-from hivewise.lab.run.packed.plan import Plan
+from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import read_world
 
 _CLOCK_STEP_S: Final = 1e-3
@@ -47,6 +48,7 @@ class Records:
     names: Names = field(default_factory=Names)
     events: list[Happened] = field(default_factory=list)
     openings: list[Opening] = field(default_factory=list)
+    formed: list[Formed] = field(default_factory=list)
     closings: list[Closing] = field(default_factory=list)
     lost: list[tuple[list[str], float]] = field(default_factory=list)
     """The devices of each process that did not reach the end, and its last pulse."""
@@ -69,6 +71,8 @@ class Records:
                     self.names.add(entry.name, entry.alias_key)
                 case Happened() if entry.names:
                     self.events.append(entry)
+                case Formed():
+                    self.formed.append(entry)
                 case Closing():
                     self.closings.append(entry)
         if not isinstance(entries[-1], Closing):
@@ -81,10 +85,24 @@ def outages(lost: Iterable[tuple[list[str], float]], end_s: float) -> list[Outag
     return [Outage(names, alive_s, end_s) for names, alive_s in lost if names]
 
 
-def costs(closings: Sequence[Closing]) -> dict[str, Any]:
-    """For run.json, of the processes that reached the end."""
+def _forming(formed: Sequence[Formed]) -> dict[str, Any]:
+    times_s = [each.formed_s for each in formed if each.formed_s is not None]
+    rates = [rate for each in formed for rate in each.idle_packets_per_s]
+    return {
+        "count": len(rates),
+        "formed_s": max(times_s) if len(times_s) == len(formed) else None,
+        "unformed": sum(each.unformed for each in formed),
+        "idle_packets_per_s": round(sum(rates) / len(rates), 1),
+        "most_idle_packets_per_s": round(max(rates), 1),
+        "idle_cores": round(sum(each.idle_cores for each in formed), 2),
+    }
+
+
+def costs(formed: Sequence[Formed], closings: Sequence[Closing]) -> dict[str, Any]:
+    """For run.json. But for the hubs' start, it is of the processes that reached the end."""
     stages = closings[0].messages if closings else {}
     return {
+        "hubs": _forming(formed),
         "processes": len(closings),
         "unsettled": sum(each.unsettled for each in closings),
         "errors": sum(each.errors for each in closings),
@@ -108,11 +126,11 @@ def costs(closings: Sequence[Closing]) -> dict[str, Any]:
     }
 
 
-def copy_replies(journals: Iterable[Path], run: Path) -> None:
+def copy_app_records(journals: Iterable[Path], run: Path) -> None:
     (run / PARTS).mkdir(parents=True, exist_ok=True)
     for journal in journals:
-        part = journal.stem
-        shutil.copyfile(replies_part(journal.parent, part), replies_part(run, part))
+        for path in (replies_part, stalls_part):
+            shutil.copyfile(path(journal.parent, journal.stem), path(run, journal.stem))
 
 
 def gather(world_dir: Path, plan: Plan, parts: Sequence[Path], out: Path) -> list[Outage]:
@@ -129,21 +147,12 @@ def gather(world_dir: Path, plan: Plan, parts: Sequence[Path], out: Path) -> lis
     lost = outages(records.lost, records.end_s)
     pids = {name: opening.pid for opening in records.openings for name in opening.names}
     with closing(RunLog(out)) as log:
-        log.info(
-            RunInfo(
-                world=str(world_dir.absolute()),
-                links=plan.links,
-                lease_ms=plan.lease_ms,
-                hold_back=plan.hold_back,
-                end_s=records.end_s,
-                outages=lost,
-                extra=costs(records.closings),
-            )
-        )
+        extra = costs(records.formed, records.closings)
+        log.info(plan.info(world_dir, records.end_s, lost, extra))
         log.nodes(NodeRow(d.name, d.kind, pids[d.name]) for d in world.devices)
         for event in sorted(records.events, key=lambda event: event.at_s):
             log.event(event.at_s, event.action, event.names)
-    copy_replies(journals.values(), out)
+    copy_app_records(journals.values(), out)
     if plan.machines > 1:
         for opening in records.openings:
             record_machine(out, opening.names, opening.process * plan.machines // len(plan.sockets))

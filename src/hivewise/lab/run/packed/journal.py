@@ -45,6 +45,18 @@ class Pulse(msgspec.Struct, tag=True):
     """On the world's clock. The journal and the replies are whole up to here."""
 
 
+class Formed(msgspec.Struct, tag=True):
+    """How the process's hubs fared before any phone started."""
+
+    formed_s: float | None
+    """From the order to start until the last had seen the whole network. None if one never did."""
+    unformed: int
+    """How many lacked something at the end of the idle time."""
+    idle_packets_per_s: list[float]
+    """What each hub sent."""
+    idle_cores: float
+
+
 class Closing(msgspec.Struct, tag=True):
     """What the process cost. Figures a second are over the play."""
 
@@ -53,7 +65,7 @@ class Closing(msgspec.Struct, tag=True):
     dropped: int
     """Packets that could not be sent, or waited too long."""
     joining_s: float
-    """From the founder's start to the world's time 0."""
+    """From the hubs' start to the world's time 0."""
     cpu_cores: float
     packets_per_s: float
     worst_lag_ms: float
@@ -66,7 +78,7 @@ class Closing(msgspec.Struct, tag=True):
     """How many of each type were sent in each stage. Only a world in parts counts them."""
 
 
-Entry: TypeAlias = Opening | Enrolled | Happened | Pulse | Closing
+Entry: TypeAlias = Opening | Enrolled | Happened | Pulse | Formed | Closing
 _DECODER: Final[msgspec.msgpack.Decoder[Entry]] = msgspec.msgpack.Decoder(Entry)
 
 

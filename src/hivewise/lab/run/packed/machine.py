@@ -19,29 +19,30 @@ from hivewise.lab.run.packed import slices
 from hivewise.lab.run.packed.director import Director
 from hivewise.lab.run.packed.gather import gather
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
-from hivewise.lab.run.packed.plan import Plan, read_plan, write_plan
 from hivewise.lab.run.packed.verdict import has_scores
 from hivewise.lab.run.packed.worker import Job, Worker
+from hivewise.lab.run.plan import Packing, Plan, read_plan, write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world.parts import load_part, read_recipe
+from hivewise.pki.authority import Authority
 from hivewise.routing.peer import Peer
 
 _FORK: Final = multiprocessing.get_context("fork")
 
 
-def replay(world_dir: Path, out: Path, processes: int, options: Options) -> None:
+def replay(world_dir: Path, out: Path, packing: Packing, options: Options) -> None:
     """The whole run on this machine, ready for `lab check`."""
     refuse_if_used(out)
     if has_scores(out):
         raise ClusterError(f"{out} holds a run already: choose another folder")
     out.mkdir(parents=True, exist_ok=True)
-    with TemporaryDirectory(dir=out) as scratch, reserve_ports(processes + 1) as ports:
+    count = packing.processes + 1
+    with TemporaryDirectory(dir=out) as scratch, reserve_ports(count) as ports:
         plan_dir, records = Path(scratch, "plan"), Path(scratch, "records")
-        sockets = [(LOOPBACK, port) for port in ports]
-        plan = write_plan(world_dir, plan_dir, 1, sockets, options)
+        plan = write_plan(world_dir, plan_dir, [LOOPBACK], ports, options, packing)
         _play(world_dir, plan, plan_dir, 0, records, options)
         options.progress("writing the run")
-        merge(world_dir, plan_dir, [records], out, None)
+        merge(world_dir, plan, [records], out, None)
 
 
 def play_part(world_dir: Path, plan_dir: Path, machine: int, out: Path, options: Options) -> None:
@@ -57,10 +58,9 @@ def play_part(world_dir: Path, plan_dir: Path, machine: int, out: Path, options:
 
 
 def merge(
-    world_dir: Path, plan_dir: Path, parts: Sequence[Path], out: Path, index: int | None
+    world_dir: Path, plan: Plan, parts: Sequence[Path], out: Path, index: int | None
 ) -> list[Outage]:
     """Makes the run of an ordinary world. Of one in parts, scores a slice, or else each in turn."""
-    plan = read_plan(plan_dir, world_dir)
     if read_recipe(world_dir) is None:
         if index is not None:
             raise ClusterError(f"{world_dir} is not a world in parts, so it has no slices")
@@ -74,10 +74,13 @@ def _play(
     world_dir: Path, plan: Plan, plan_dir: Path, machine: int, out: Path, options: Options
 ) -> None:
     options.progress("reading the world")
-    part = load_part(world_dir, machine)
+    part = load_part(world_dir, machine, plan.machines)
     out.mkdir(parents=True, exist_ok=True)
     _ = part.world.city, part.world.index_of  # worked out once, and not by each process
-    job = Job(part, plan, plan_dir / "authority", out, options.router or Peer)
+    if part.cast.late:
+        Authority(plan_dir / "authority").recover()  # if it is a copy, it lacks nothing
+    assert plan.packing is not None
+    job = Job(part, plan, plan.packing, plan_dir / "authority", out, options.router or Peer)
     gc.collect()
     with ExitStack() as stack:
         workers = [_FORK.Process(target=_work, args=(job, n)) for n in plan.processes_of(machine)]

@@ -19,13 +19,13 @@ import polars as pl
 from hivewise.files.maps import read_map
 from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
-from hivewise.lab.records import Outage, RunInfo, RunLog
+from hivewise.lab.records import Outage, RunLog
 from hivewise.lab.resolving import Resolver
 from hivewise.lab.run.options import ClusterError
-from hivewise.lab.run.packed.gather import Records, copy_replies, outages
+from hivewise.lab.run.packed.gather import Records, copy_app_records, outages
 from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
-from hivewise.lab.run.packed.plan import Plan
 from hivewise.lab.run.packed.verdict import Machine, survey, write_score
+from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import Device, Ints, Observations, Questions, World
 from hivewise.lab.world.parts import Part, read_recipe
 from hivewise.model.citymap import CityMap
@@ -33,6 +33,7 @@ from hivewise.model.citymap import CityMap
 _NUMBER_BITS: Final = 32
 _SLICE_BITS: Final = 10
 _MACHINE_FILE: Final = "machine.json"
+_OF_APPS: Final = ("apps", "stalls")
 
 
 def question_numbers(part: Part, rows: Ints) -> Ints:
@@ -75,7 +76,7 @@ def cut(world_dir: Path, plan: Plan, machine: int, out: Path) -> None:
     records, merged = Records(), out / "merged"
     for journal in journals:
         records.add(journal)
-    copy_replies(journals, merged)
+    copy_app_records(journals, merged)
     merge(merged, records.zero_unix_s, records.tapes)
     records.tapes.clear()
 
@@ -99,6 +100,7 @@ def cut(world_dir: Path, plan: Plan, machine: int, out: Path) -> None:
     events = [(e.at_s, e.action, " ".join(e.names)) for e in records.events]
     summary = msgspec.json.encode(survey(machine, records, merged, devices))
     for_all = {
+        **{name: pl.read_csv(merged / f"{name}.csv", infer_schema=False) for name in _OF_APPS},
         "devices": devices.with_columns(keys=keys),
         "events": pl.DataFrame(
             events, {"at_s": float, "action": str, "devices": str}, orient="row"
@@ -135,16 +137,9 @@ def judge(
     run, end_s = out / f"slice-{index}", max(machine.end_s for machine in machines)
     with closing(RunLog(run)) as log:
         lost = outages((each for machine in machines for each in machine.lost), end_s)
-        log.info(
-            RunInfo(
-                world=str(world_dir.absolute()),
-                links=plan.links,
-                lease_ms=plan.lease_ms,
-                hold_back=plan.hold_back,
-                end_s=end_s,
-                outages=lost,
-            )
-        )
+        log.info(plan.info(world_dir, end_s, lost, {}))
+    for name in _OF_APPS:
+        table(name).write_csv(run / f"{name}.csv")
     table("events").sort("at_s", maintain_order=True).write_csv(run / "events.csv")
     offers, visits = table("offers"), table("visits")
     offers.write_csv(run / "offers.csv")

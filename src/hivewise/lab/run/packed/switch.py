@@ -4,8 +4,8 @@ Each device has an address of its own, made from its number. A packet crosses th
 one datagram, behind the two devices' addresses, even if both are in this process. The receiving
 process holds it for the city link's delay, counted from when the kernel took it in.
 
-A real fog box has a processor to itself, so here fog boxes and phones have a queue each, and take
-turns. Phones that came last would think themselves cut off, and call every hub that they know.
+A real fog box has a processor to itself, so where fog boxes and phones share a process they have a
+queue each, and take turns. Phones that came last would think themselves cut off.
 """
 
 import time
@@ -81,6 +81,8 @@ class Station:
         self.in_turn = False
         self.busy_s = 0.0
         """The time that it has spent on packets and timers."""
+        self.sent = 0
+        """Packets."""
 
     def stop(self) -> None:
         self.router, self.backlog, self.wakes_at = None, None, inf
@@ -168,6 +170,7 @@ class Switch:
 
     def send(self, station: Station, data: bytes, address: AnyAddress) -> None:
         station.on_packet(len(data))
+        station.sent += 1
         mark = self._fog_marks.get(address[0]) or _mark_of(address)
         to = _number_at(mark, 0)
         if (nat := station.nat) is not None:

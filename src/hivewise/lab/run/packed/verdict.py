@@ -4,6 +4,7 @@ import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
+from math import inf
 from pathlib import Path
 from typing import Any, Final
 
@@ -20,7 +21,7 @@ from hivewise.lab.check.run import CheckError, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.service import Service
 from hivewise.lab.run.packed.gather import Records, costs
-from hivewise.lab.run.packed.journal import Closing
+from hivewise.lab.run.packed.journal import Closing, Formed
 from hivewise.lab.world import Ints, World
 
 UNCHECKED: Final = (
@@ -44,6 +45,7 @@ class Machine(msgspec.Struct):
     zero_unix_s: float
     end_s: float
     lost: list[tuple[list[str], float]]
+    formed: list[Formed]
     closings: list[Closing]
     fullest: Section | None
     """The device and second with the highest load for its capacity."""
@@ -106,6 +108,7 @@ def survey(index: int, records: Records, merged: Path, devices: pl.DataFrame) ->
         records.zero_unix_s,
         records.end_s,
         records.lost,
+        records.formed,
         records.closings,
         fullest.row(0, named=True) if len(fullest) else None,
         int(load["busy"].sum()),
@@ -204,7 +207,11 @@ def add_scores(run: Path) -> Section:
     warnings, hops = findings.pop("warnings"), _summed(score.hops for score in scores)
     promises = {key: findings.get(key, {}) for key in _PROMISES}
     whole, machines = period(0, seconds), [score.machine for score in scores]
-    turns = sorted({0, seconds, *(min(int(at_s), seconds) for at_s in scores[0].turns_s)})
+    # The processes of a lost machine fall silent a moment apart, which is one turn.
+    turns_s = [b for a, b in pairwise([-inf, *sorted(scores[0].turns_s)]) if b - a > 1]
+    turns = sorted({0, seconds, *(min(int(at_s), seconds) for at_s in turns_s)})
+    formed = [each for machine in machines for each in machine.formed]
+    closings = [each for machine in machines for each in machine.closings]
     report = {
         "violations": {
             key: sum(finding["count"] for finding in its.values()) for key, its in promises.items()
@@ -236,7 +243,7 @@ def add_scores(run: Path) -> Section:
             "misses": {cause: each.tolist() for cause, each in misses.items()},
         },
         "unchecked": list(UNCHECKED),
-        "run": {"extra": costs([each for machine in machines for each in machine.closings])},
+        "run": {"extra": costs(formed, closings)},
     }
     (run / "report.json").write_text(json.dumps(report, allow_nan=False) + "\n", "utf-8")
     return report

@@ -5,11 +5,10 @@ import os
 import re
 import time
 from array import array
-from collections import deque
-from collections.abc import Callable
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -17,10 +16,11 @@ import msgspec
 import numpy as np
 
 from hivewise.api.questions import DEADLINE_MS
-from hivewise.lab.records import ReplyLog
 from hivewise.lab.run.cluster.replay import READY_S
+from hivewise.lab.run.forming import hub_lacks
 from hivewise.lab.run.options import ClusterError
 from hivewise.lab.run.packed.apps import Apps
+from hivewise.lab.run.packed.dealing import deal
 from hivewise.lab.run.packed.devices import Devices, Packed
 from hivewise.lab.run.packed.director import REPORT_S, SILENT_S, Order, Report, Stage
 from hivewise.lab.run.packed.journal import (
@@ -28,20 +28,23 @@ from hivewise.lab.run.packed.journal import (
     PULSE_S,
     Closing,
     Counting,
+    Formed,
     Happened,
     Journal,
     Opening,
     Pulse,
 )
-from hivewise.lab.run.packed.plan import Plan
 from hivewise.lab.run.packed.switch import Switch, clock
+from hivewise.lab.run.plan import Packing, Plan
 from hivewise.lab.world.parts import Part
+from hivewise.pki.seating import LISTED_RELAYS
 from hivewise.routing.interface import RouterFactory
-from hivewise.routing.ring import ENOUGH_HUBS
 
 _STEP_S: Final = 0.01
-_LOOKS_A_STEP: Final = 6
+_WATCH_S: Final = 0.05
+_LOOKS_A_STEP: Final = 30
 """How many devices are asked for their status before the switch runs again."""
+_HUBS_A_REPORT: Final = 3
 _NEVER: Final = 1 << 30
 
 
@@ -51,6 +54,7 @@ class Job:
 
     part: Part
     plan: Plan
+    packing: Packing
     authority: Path
     out: Path
     router: RouterFactory
@@ -60,7 +64,7 @@ class Worker:
     def __init__(self, job: Job, process: int) -> None:
         part, plan = job.part, job.plan
         self._job, self._process, self._parent = job, process, os.getppid()
-        dealt = plan.deal(part)
+        dealt = deal(part, plan.machines, job.packing)
         self._rows = np.flatnonzero(dealt[part.numbers] == process)
         process_of = array("I", dealt.astype(np.uint32).tobytes())
         self._switch = Switch(
@@ -70,7 +74,6 @@ class Worker:
         names = [part.world.devices[row].name for row in self._rows.tolist()]
         path = job.out / f"{process}{JOURNAL_SUFFIX}"
         self._journal = Journal(path, Opening(process, os.getpid(), names))
-        self._replies = ReplyLog(job.out, process)
         self._devices = Devices(part, plan, job.authority, self._switch, self._journal, job.router)
         self._absent = {n for e in part.world.events if e.action == "absent" for n in e.devices}
         self._apps: Apps | None = None
@@ -78,6 +81,9 @@ class Worker:
         self._to_begin: deque[Packed] = deque()
         self._to_finish: deque[Packed] = deque()
         self._concerned = len(self._rows)
+        self._hubs: deque[Packed] = deque()
+        self._lack: dict[int, str | None] = {}
+        """What each hub lacked when it was last looked at."""
         self._heard_at: float | None = None
         self._reported = clock(), time.process_time()
         self._memory = {"empty": _own_bytes()}
@@ -88,64 +94,95 @@ class Worker:
         gc.freeze()
         gc.set_threshold(2000, 5, _NEVER)
         self._devices.prepare(self._rows, self._keep_in_touch)
-        part, hold_back = self._job.part, self._job.plan.hold_back
-        self._apps = Apps(part, self._devices, self._switch, self._replies, hold_back)
-        self._go_through(Stage.PREPARING, [], lambda _: None)
-        began = clock()
-        unsettled = self._join()
+        job, devices = self._job, self._devices
+        self._apps = Apps(
+            job.part, devices, self._switch, job.out, self._process, job.plan.hold_back
+        )
+        self._go_through(Stage.PREPARING)
+        began, hubs = clock(), set(job.part.cast.hubs)
+        present = [d for d in devices.by_row.values() if d.listed.name not in self._absent]
+        self._form([device for device in present if device.number in hubs])
+        # No phone can rest before `init`. But few hubs are joined by volunteers, who need it too.
+        if many_hubs := job.part.is_fog[job.part.cast.hubs].sum() >= LISTED_RELAYS:
+            self._init()
+        phones = [device for device in present if device.number not in hubs]
+        over_s = job.packing.phones_over_s
+        self._go_through(Stage.STARTING_PHONES, phones, devices.start, self._has_settled, over_s)
+        self._go_through(Stage.SETTLING, present, is_done=self._has_settled)
+        unsettled = len(self._to_finish)
+        if not many_hubs:
+            self._init()
+        self._go_through(Stage.COUNTING_LINKS, present, devices.snapshot)
         self._play(self._apps, unsettled, began)
 
-    def _join(self) -> int:
-        """Returns how many devices had not settled."""
-        devices = self._devices
-        present = [d for d in devices.by_row.values() if d.listed.name not in self._absent]
-        present.sort(key=_expertise, reverse=True)  # fewer are then experts only to be overtaken
-        founder, *seeds = devices.seeds
-        waves: dict[Stage, list[Packed]] = {stage: [] for stage in Stage}
-        for device in present:
-            stage = Stage.STARTING_FOG_BOXES if device.kind == "fog" else Stage.STARTING_PHONES
-            stage = Stage.STARTING_SEEDS if device.number in seeds else stage
-            waves[Stage.FOUNDING if device.number == founder else stage].append(device)
-        for stage in map(Stage, range(Stage.FOUNDING, Stage.SETTLING)):
-            start = partial(devices.start, founds=stage == Stage.FOUNDING)
-            if stage == Stage.STARTING_PHONES:
-                self._init(waves[Stage.FOUNDING])  # or no phone could rest for two minutes
-            self._go_through(stage, waves[stage], start)
-        self._go_through(Stage.SETTLING, present, lambda _: None)
-        unsettled = len(self._to_finish)
-        if self._job.part.is_fog.sum() < ENOUGH_HUBS:  # so phones have become hubs since
-            self._init(waves[Stage.FOUNDING])
-        self._go_through(Stage.COUNTING_LINKS, present, devices.snapshot)
-        return unsettled
+    def _form(self, hubs: list[Packed]) -> None:
+        """Starts the hubs, and measures them while nobody else is there."""
+        devices, founder = self._devices, self._devices.seeds[0]
+        started_unix_s, formed_s = self._order.given_unix_s, [0.0]
 
-    def _init(self, founders: list[Packed]) -> None:
-        for device in founders:
-            self._switch.call(device, lambda router: router.init())
+        def has_formed(hub: Packed) -> bool:
+            if formed := not self._look_at(hub):
+                formed_s.append(devices.unix_s() - started_unix_s)
+            return formed
+
+        def start(hub: Packed) -> None:
+            devices.start(hub, founds=hub.number == founder)
+
+        self._hubs.extend(hubs)
+        self._go_through(Stage.STARTING_HUBS, hubs, start, has_formed)
+        last_s = None if self._to_finish else round(formed_s[-1], 1)
+        began, cpu_s, sent = clock(), time.process_time(), [hub.sent for hub in hubs]
+        self._go_through(Stage.IDLING)
+        took_s, cpu_s = clock() - began, time.process_time() - cpu_s
+        rates = [(hub.sent - before) / took_s for hub, before in zip(hubs, sent, strict=True)]
+        if hubs:
+            unformed = sum(self._look_at(hub) is not None for hub in hubs)
+            self._journal.add(Formed(last_s, unformed, rates, cpu_s / took_s))
+
+    def _init(self) -> None:
+        if founder := self._switch.stations.get(self._devices.seeds[0]):
+            self._switch.call(founder, lambda router: router.init())
+
+    def _look_at(self, hub: Packed) -> str | None:
+        """Returns what it lacks."""
+        status, away = self._devices.status(hub), self._job.part.cast.hubs_away
+        lack = hub_lacks(status.settled, status.gauges, away) if status else "are down"
+        unsteady = status and self._stage > Stage.IDLING and not status.gauges.get("steady", 1)
+        self._lack[hub.number] = "lack a quorum" if unsteady else lack
+        return lack
+
+    def _has_settled(self, device: Packed) -> bool:
+        status = self._devices.status(device)
+        return status is None or status.settled
 
     def _go_through(
-        self, stage: Stage, wave: list[Packed], begin: Callable[[Packed], None]
+        self,
+        stage: Stage,
+        wave: Sequence[Packed] = (),
+        begin: Callable[[Packed], None] = lambda device: None,
+        is_done: Callable[[Packed], bool] | None = None,
+        over_s: float = 0.0,
     ) -> None:
-        """Until the director moves on. Each device is begun, and then watched until it settles."""
+        """Until the director moves on. Each device is begun, and then watched until it is done.
+
+        Beginning takes turns with the switch, or the first would go deaf while the last start.
+        """
         self._stage, self._concerned = stage, len(wave)
         to_begin, to_finish = self._to_begin, self._to_finish = deque(wave), deque[Packed]()
-        # Processes with one fog box to start must not all start it in the same instant.
-        allowed, last = (
-            1.0 if stage == Stage.FOUNDING else np.random.default_rng().random(),
-            clock(),
-        )
+        first = clock()
         while self._order.stage <= stage:
-            allowed += (clock() - last) * self._order.starts_per_s
-            allowed, last = min(allowed, 3.0) if stage < Stage.SETTLING else _LOOKS_A_STEP, clock()
-            while to_begin and allowed >= 1:
-                allowed -= 1
+            now = clock()
+            while to_begin and clock() < now + _STEP_S:
+                if now < first + over_s * (1 - len(to_begin) / len(wave)):
+                    break
                 begin(device := to_begin.popleft())
-                if stage < Stage.COUNTING_LINKS:
+                if is_done:
                     to_finish.append(device)
             for _ in range(min(len(to_finish), _LOOKS_A_STEP)):
-                status = self._devices.status(device := to_finish.popleft())
-                if status is not None and not status.settled:
+                device = to_finish.popleft()
+                if is_done and not is_done(device):
                     to_finish.append(device)
-            self._switch.run_until(clock() + _STEP_S)
+            self._switch.run_until(clock() + (_STEP_S if to_begin else _WATCH_S))
             self._keep_in_touch()
         self._note_costs()
 
@@ -170,7 +207,7 @@ class Worker:
             device.busy_s = 0.0
         while clock() < end:
             switch.run_until(min(clock() + PULSE_S, end))
-            self._replies.flush()
+            apps.replies.flush()
             self._journal.add(Pulse(zero_unix_s, clock() - zero))
             self._journal.flush()
             self._keep_in_touch()
@@ -183,7 +220,7 @@ class Worker:
             round(zero - began, 1),
             round((time.process_time() - cpu_s) / took_s, 3),
             round((switch.received - received) / took_s),
-            round(apps.worst_lag_s * 1000),
+            round(apps.stalls.worst_s * 1000),
             self._memory,
             {d.listed.name: d.busy_s / took_s for d in devices.by_row.values() if d.kind == "fog"},
             self._messages,
@@ -192,7 +229,8 @@ class Worker:
             devices.snapshot(device)
         self._journal.add(closing)
         self._journal.close()
-        self._replies.close()
+        apps.replies.close()
+        apps.stalls.close()
 
     def _schedule(self, next_event: int) -> None:
         """One event at a time, which keeps the switch's queue short."""
@@ -218,6 +256,9 @@ class Worker:
             raise ClusterError("the director on machine 0 has gone silent")
         if self._apps is None:
             self._switch.run_until(now + 0.001)  # to hear the director
+        for _ in range(min(len(self._hubs), _HUBS_A_REPORT)):
+            self._hubs.rotate()
+            self._look_at(self._hubs[0])
         self._reported = now, time.process_time()
         report = Report(
             self._process,
@@ -230,6 +271,9 @@ class Worker:
             _own_bytes(),
             self._switch.errors,
             dict(self._apps.tally) if self._apps else {},
+            len(self._hubs),
+            dict(Counter(filter(None, self._lack.values()))),
+            self._switch.received,
         )
         with suppress(OSError):
             self._switch.socket.sendto(msgspec.msgpack.encode(report), self._job.plan.director)
@@ -239,10 +283,6 @@ class Worker:
             order, self._heard_at = msgspec.msgpack.decode(data, type=Order), clock()
             if order.stage >= self._order.stage:
                 self._order = order
-
-
-def _expertise(device: Packed) -> float:
-    return max((each.confidence for each in device.disk.model.estimates.values()), default=0.0)
 
 
 def _own_bytes() -> int:

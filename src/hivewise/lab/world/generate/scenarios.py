@@ -147,6 +147,12 @@ def _fog_loss(draft: Draft) -> None:
     draft.happen(draft.seconds / 2, "kill", [boxes[questions.argmax()]])
 
 
+def _tenth_lost(draft: Draft) -> None:
+    boxes = _require_fog(draft)
+    dead = draft.rng.choice(boxes, math.ceil(len(boxes) / 10), replace=False)
+    draft.happen(draft.seconds / 2, "kill", dead)
+
+
 def _weak_hubs(draft: Draft) -> None:
     boxes = _require_fog(draft)
     capacity = max(1, int(draft.rate * FOG_QUERIES_PER_QUESTION / 2 / len(boxes)))
@@ -319,6 +325,13 @@ SCENARIOS: Final = {
         fog=lambda devices: max(2, round(0.06 * devices)),
     ),
     "fog-loss": Scenario("The fog box nearest most questions dies", 20_000, 60, _fog_loss),
+    "tenth-lost": Scenario(
+        "One device in six is a fog box, and a tenth of those die",
+        2000,
+        120,
+        _tenth_lost,
+        fog=lambda devices: max(2, round(devices / 6)),
+    ),
     "weak-hubs": Scenario("Fog boxes can carry half of their usual load", 20_000, 90, _weak_hubs),
     "no-fog": Scenario("Phones alone", 2000, 60, fog=lambda _: 0),
     "two-fog": Scenario(
