@@ -1,6 +1,5 @@
 """The rider's controls: `hivewise shared`, `private`, `erase` and `control`."""
 
-import datetime as dt
 from typing import Annotated
 
 import typer
@@ -15,6 +14,7 @@ from hivewise.cli.connect import (
     print_json,
 )
 from hivewise.cli.status import describe_controls
+from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 
 Circle = Annotated[
@@ -36,16 +36,6 @@ def _areas(
 ) -> list[Area]:
     areas = [Area(*circle)] if circle else []
     return [*areas, Area(lon=place[0], lat=place[1], radius_m=place[2])] if place else areas
-
-
-def _moment(text: str | None, *, ends: bool) -> dt.datetime | None:
-    if text is None:
-        return None
-    try:
-        whole_day = len(text.strip()) <= len("2027-01-04")
-        return dt.datetime.fromisoformat(text.strip()) + dt.timedelta(days=ends and whole_day)
-    except (ValueError, OverflowError):
-        raise ValueError(f"write {text!r} like 2027-01-04 or 2027-01-04T08:10") from None
 
 
 def shared(
@@ -114,7 +104,7 @@ def erase(
     with connect(config, api, token) as client:
         if len(areas := _areas(area, area_lon_lat)) > 1:
             raise ValueError("give --area or --area-lon-lat, not both")
-        period = _moment(since, ends=False), _moment(until, ends=True)
+        period = period_edge(since, ends=False), period_edge(until, ends=True)
         erasure = Erasure(id or None, segment or None, next(iter(areas), None), *period, everything)
         erased = client.erase_fully(erasure)
     if erased.pending:

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime as dt
+import gc
 import logging
 import socket
 import time
@@ -198,6 +199,9 @@ class Device:
                 self.city = self.desk.city = self.peering.city = city
                 await self._join()
                 _log.info("loaded map %s, with %d segments", city.digest, len(city.segments))
+                for warning in self._store.warnings:
+                    _log.warning("%s", warning)
+                gc.collect()  # the old router's cycles hold the old map, and full rounds are rare
 
     def status(self) -> Status:
         role = "suspended" if self._store.wishes.suspended else "offline"

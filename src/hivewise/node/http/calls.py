@@ -5,6 +5,7 @@ from datetime import tzinfo
 from typing import Annotated, Any, Final, NamedTuple, TypeAlias
 
 import msgspec
+from msgspec.structs import asdict
 
 from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Switches
 from hivewise.api.encoding import check_not_rounded
@@ -13,6 +14,7 @@ from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
 from hivewise.files.numbers import MAX_EXACT
 from hivewise.files.observations import not_on_map, parse_observation
+from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
@@ -34,6 +36,18 @@ class _Tidy(Observation, frozen=True, forbid_unknown_fields=True):
         Observation.__post_init__(self)
         if self.id is not None and self.id != self.id.strip():
             raise ValueError("the id has spaces round it")
+        if self.time.tzinfo is not None:
+            raise ValueError("the time is not yet on the city's clock")
+
+
+class WrittenErasure(Erasure, frozen=True, forbid_unknown_fields=True):
+    """Observations that match every filter given. With no filter, `everything` must be true.
+
+    `since` and `until` are ISO 8601. A date alone is included; the period ends just before a time.
+    """
+
+    since: str | None = None  # type: ignore[assignment]
+    until: str | None = None  # type: ignore[assignment]
 
 
 _DECODE_TIDY: Final = msgspec.json.Decoder(list[_Tidy]).decode
@@ -133,9 +147,14 @@ async def set_private_areas(device: Device, areas: list[Area]) -> list[Area]:
     return areas
 
 
-async def erase(device: Device, erasure: Erasure) -> Erased:
+async def erase(device: Device, erasure: WrittenErasure) -> Erased:
     """Erase observations from the disk, and withdraw their contexts from the network."""
-    return await device.erase_trips(erasure)
+    try:
+        since, until = period_edge(erasure.since, ends=False), period_edge(erasure.until, ends=True)
+    except ValueError as error:
+        raise BadRequest(str(error)) from None
+    fields: dict[str, Any] = asdict(erasure) | {"since": since, "until": until}
+    return await device.erase_trips(Erasure(**fields))
 
 
 async def control(device: Device, changes: Switches) -> Controls:
@@ -166,7 +185,7 @@ CALLS: Final = (
     Call("GET", "/v1/shared", shared, None, list[Shared]),
     Call("GET", "/v1/private-areas", private_areas, None, list[Area]),
     Call("PUT", "/v1/private-areas", set_private_areas, _Areas, list[Area]),
-    Call("POST", "/v1/erase", erase, Erasure, Erased, max_body_bytes=1 << 20),
+    Call("POST", "/v1/erase", erase, WrittenErasure, Erased, max_body_bytes=1 << 20),
     Call("PATCH", "/v1/controls", control, Switches, Controls),
     Call("POST", "/v1/reload", reload, None, Status),
     Call("POST", "/v1/init", init, None, Status),
