@@ -16,6 +16,8 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     share: bool
     relay: bool
     suspended: bool
+    hide_ends: bool = True
+    """Whether the roads round the ends of trips are withheld. The config sets it."""
 
 
 class Switches(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -53,6 +55,15 @@ class Shared(msgspec.Struct, frozen=True):
     alias: str
     """The name under which this device gives that answer."""
     model_version: int
+
+
+class Withheld(msgspec.Struct, frozen=True):
+    """A road on which this device has trips, and about which it tells others nothing."""
+
+    segment: int
+    why: Literal["private_area", "trip_end", "not_sharing"]
+    contexts: int
+    """How many it knows well enough to answer for its own rider."""
 
 
 class Stored(msgspec.Struct, frozen=True, omit_defaults=True):

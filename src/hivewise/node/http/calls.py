@@ -57,7 +57,10 @@ class Call(NamedTuple):
     method: str
     path: str
     handle: Callable[..., Awaitable[object]]
-    """Takes the device, the argument and, if public, its arrival. Its docstring is the summary."""
+    """Takes the device, the argument and, if public, its arrival and whether the owner made it.
+
+    Its docstring is the summary.
+    """
     takes: Any
     """The query's type for a GET, and otherwise the body's."""
     returns: Any
@@ -67,12 +70,12 @@ class Call(NamedTuple):
     max_body_bytes: int = 64 << 10
 
 
-async def ask(device: Device, question: Question, arrived: float) -> Reply:
+async def ask(device: Device, question: Question, arrived: float, by_rider: bool = False) -> Reply:
     """Ask about one segment. A refusal is a reply too, with status 200."""
     return await device.desk.answer(question, arrived)
 
 
-async def trip(device: Device, route: Route, arrived: float) -> Trip:
+async def trip(device: Device, route: Route, arrived: float, by_rider: bool = False) -> Trip:
     """Ask about a whole route, within one deadline."""
     return await device.desk.trip(route, arrived)
 
