@@ -3,7 +3,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal
 
-.PHONY: demo test test-source lock
+.PHONY: demo test test-source test-installs lock
 
 demo: .venv/run.stamp
 	-$(BIN)/python compile.py
@@ -21,6 +21,10 @@ test: .venv/dev.stamp
 # What `test` runs compiled, as it runs on a machine with no compiler.
 test-source: .venv/dev.stamp
 	$(PYTEST) -m 'not source'
+
+# Installs it in each documented way, on the oldest and the newest Python.
+test-installs: .venv/dev.stamp
+	$(BIN)/pytest -q tests/installs
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

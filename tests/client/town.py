@@ -91,10 +91,10 @@ class Town:
     async def client(self, *args, **named):
         return await self.closing.enter_async_context(Client(*args, **named))
 
-    async def spawn(self, config):
+    async def spawn(self, config, python=sys.executable):
         """`hivewise node` in a process of its own, once its API answers."""
         with (config.parent / "log").open("w") as log:
-            command = [sys.executable, "-m", "hivewise", "node", "--config", config]
+            command = [python, "-m", "hivewise", "node", "--config", config]
             process = subprocess.Popen(command, stderr=log)
         self.closing.callback(process.wait)
         self.closing.callback(process.kill)

@@ -1,0 +1,111 @@
+"""Each way to install gives a node that runs, on the oldest and the newest Python.
+
+These tests download packages and take minutes, so `make test-installs` runs them, and `make test`
+does not. A Python that is not on the PATH comes from conda-forge, through micromamba.
+"""
+
+import asyncio
+import os
+import re
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from tests.client.town import answered, trips
+
+ROOT = Path(__file__).parents[2]
+PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+OLDEST, *_, NEWEST = re.findall(r"Python :: (3\.\d+)", " ".join(PROJECT["classifiers"]))
+MOST_BYTES = 40_000_000
+
+APP = """
+import importlib, pkgutil, sys
+import hivewise
+
+for module in pkgutil.walk_packages(hivewise.__path__, "hivewise."):
+    importlib.import_module(module.name)
+with hivewise.BlockingClient(hivewise.embed(sys.argv[1])) as node:
+    node.wait_until_ready()
+    print(node.trip([1], "08:10", "rain", deadline_ms=5000).legs[0].reply.node)
+"""
+
+pytestmark = pytest.mark.timeout(1200)
+
+
+def run(*command, **options):
+    env = {name: value for name, value in os.environ.items() if name != "HIVEWISE_BUILD"}
+    done = subprocess.run(command, capture_output=True, text=True, env=env, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+@pytest.fixture(scope="module")
+def clone(tmp_path_factory):
+    """A repository of the working tree, since a build writes into the folder that it is given."""
+    folder = tmp_path_factory.mktemp("clone")
+    for name in run("git", "ls-files", "-co", "--exclude-standard", cwd=ROOT).splitlines():
+        if (ROOT / name).is_file():
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(ROOT / name, folder / name)
+    git = "git", "-C", folder, "-c", "user.name=test", "-c", "user.email=test@example.test"
+    for words in (["init"], ["add", "."], ["commit", "-m", "The working tree"]):
+        run(*git, *words)
+    return folder
+
+
+@pytest.fixture(scope="module", params=[OLDEST, NEWEST])
+def interpreter(request, tmp_path_factory):
+    name = f"python{request.param}"
+    # A version manager's stand-in is on the PATH even for a version that it cannot run.
+    if shutil.which(name) and not subprocess.run([name, "-V"], capture_output=True).returncode:
+        return Path(shutil.which(name))
+    assert shutil.which("micromamba"), f"put {name} or micromamba on the PATH"
+    prefix = tmp_path_factory.mktemp("conda") / name
+    run("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", f"python={request.param}")
+    return prefix / "bin" / name
+
+
+@pytest.fixture
+def python(interpreter, tmp_path):
+    """Of an empty environment."""
+    run(interpreter, "-m", "venv", "--without-pip", tmp_path / "venv")
+    return tmp_path / "venv/bin/python"
+
+
+@pytest.fixture
+def pip(interpreter, python, tmp_path):
+    """That Python's own, kept outside the environment so as not to count toward its size."""
+    run(interpreter, "-m", "venv", tmp_path / "pip")
+    command, lock = (tmp_path / "pip/bin/pip", "--python", python), ROOT / "requirements.lock"
+    return lambda *words: run(*command, *words, "-c", lock)
+
+
+async def test_a_wheel_or_a_git_url_gives_every_command(
+    clone, interpreter, python, pip, town, tmp_path
+):
+    source = f"git+{clone.as_uri()}"
+    if interpreter.name.endswith(NEWEST):
+        pip("wheel", "--no-deps", "-w", tmp_path / "dist", clone)
+        (source,) = (tmp_path / "dist").iterdir()
+    pip("install", source)
+    command, config = python.with_name("hivewise"), town.configure("box")
+    _, client = await town.spawn(config, python)
+    await client.observe(trips(1))
+    await answered(client)
+    assert '"answer"' in run(command, "ask", "1", "08:10", "rain", "--json", "--config", config)
+    assert "Warning" not in (config.parent / "log").read_text()
+    assert "typically" in run(command, "demo", "--devices", "8", "--seconds", "1")
+
+
+async def test_the_node_alone_is_small_and_joins_a_network(clone, python, pip, town, box, tmp_path):
+    pip("install", f"git+{clone.as_uri()}#subdirectory=embed")
+    files = [file.lstat() for file in (tmp_path / "venv").rglob("*")]
+    size = sum(file.st_size for file in files)
+    print(f"{size / 1e6:.1f} MB, and {sum(f.st_blocks for f in files) * 512 / 1e6:.1f} in blocks")
+    assert size <= MOST_BYTES
+    await answered(box[1])
+    config = town.configure("phone", seeds=(box[0].peer,))
+    assert await asyncio.to_thread(run, python, "-c", APP, config) == "box\n"
