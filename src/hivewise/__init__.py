@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from hivewise import _build as _build  # first, so that compiled modules are found
 
 if TYPE_CHECKING:
-    from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored
+    from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Withheld
     from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
     from hivewise.api.replies import Consensus, Leg, Nearby, Reply, Step, Trip
     from hivewise.blocking import BlockingClient
@@ -38,6 +38,7 @@ __all__ = [
     "Stored",
     "Trip",
     "Unavailable",
+    "Withheld",
     "embed",
 ]
 

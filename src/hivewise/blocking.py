@@ -76,6 +76,7 @@ class BlockingClient:
     status = _blocking(Client.status)
     wait_until_ready = _blocking(Client.wait_until_ready)
     shared = _blocking(Client.shared)
+    withheld = _blocking(Client.withheld)
     private_areas = _blocking(Client.private_areas)
     set_private_areas = _blocking(Client.set_private_areas)
     erase = _blocking(Client.erase)

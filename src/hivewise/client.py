@@ -14,7 +14,16 @@ import aiohttp
 import msgspec
 
 from hivewise.api.asker import Asker
-from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Switches
+from hivewise.api.device import (
+    Controls,
+    Erased,
+    Erasure,
+    Shared,
+    Status,
+    Stored,
+    Switches,
+    Withheld,
+)
 from hivewise.api.encoding import FOLDER_HEADER, Failure, encode
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
 from hivewise.api.questions import (
@@ -204,6 +213,10 @@ class Client:
     async def shared(self) -> list[Shared]:
         """Everything that other devices can learn from this one."""
         return await self._call("GET", "shared", list[Shared], timeout_s=_WHOLE_STORE_S)
+
+    async def withheld(self) -> list[Withheld]:
+        """The roads on which this device has trips, and which it keeps to itself."""
+        return await self._call("GET", "withheld", list[Withheld], timeout_s=_WHOLE_STORE_S)
 
     async def private_areas(self) -> list[Area]:
         return await self._call("GET", "private-areas", list[Area])

@@ -74,5 +74,6 @@ def describe_controls(controls: Controls) -> str:
     return (
         f"{'sharing' if controls.share else 'not sharing'}, "
         f"{'may relay' if controls.relay else 'not relaying'}"
+        f"{', hiding the ends of trips' if controls.hide_ends else ''}"
         f"{', suspended' if controls.suspended else ''}"
     )

@@ -72,12 +72,12 @@ class Call(NamedTuple):
 
 async def ask(device: Device, question: Question, arrived: float, by_rider: bool = False) -> Reply:
     """Ask about one segment. A refusal is a reply too, with status 200."""
-    return await device.desk.answer(question, arrived)
+    return await device.desk.answer(question, arrived, by_rider)
 
 
 async def trip(device: Device, route: Route, arrived: float, by_rider: bool = False) -> Trip:
     """Ask about a whole route, within one deadline."""
-    return await device.desk.trip(route, arrived)
+    return await device.desk.trip(route, arrived, by_rider)
 
 
 async def observe(device: Device, body: Body) -> Stored:

@@ -121,7 +121,8 @@ class Server:
         finally:
             connection.end_call()
 
-    def _check_token(self, request: web.Request, *, public: bool) -> None:
+    def _check_token(self, request: web.Request, *, public: bool) -> bool:
+        """Returns whether the caller is the device's owner, on this machine."""
         # A proxy on this machine would make any caller look local.
         proxied = "Forwarded" in request.headers or "X-Forwarded-For" in request.headers
         if not public and (self._token is None or proxied):
@@ -130,10 +131,10 @@ class Server:
         matches = partial(hmac.compare_digest, token.strip())
         if scheme.lower() == "bearer" and token.isascii():
             if self._token is not None and matches(self._token):
-                return
+                return not proxied
             if matches(self._ask_token):
                 if public:
-                    return
+                    return False
                 raise NotAllowed("the ask-only token allows only questions")
         raise _BadToken(
             "send 'Authorization: Bearer TOKEN', with a token from the node's data folder"
@@ -143,10 +144,12 @@ class Server:
         async def handle(request: web.Request) -> web.StreamResponse:
             device = self._device
             with self._admitted(request, public=call.public):
-                when = [arrival(request.transport)] if call.public else []
+                asking: tuple[object, ...] = ()
+                if call.public:
+                    asking = arrival(request.transport), self._check_token(request, public=True)
                 async with self._uploads if _is_upload(call, request) else nullcontext():
                     argument = await _argument(call, request, device.city)
-                    result = await call.handle(device, argument, *when)
+                    result = await call.handle(device, argument, *asking)
             if isinstance(result, msgspec.Raw):
                 return await _send_in_pieces(request, memoryview(result))
             return _json(result)
@@ -162,7 +165,7 @@ class Server:
         transport = request.transport
         if transport is None or request.headers.get("Upgrade") != stream.UPGRADE:
             raise BadRequest(f"this node's stream needs 'Upgrade: {stream.UPGRADE}'")
-        asks = AskStream(self._device.desk)
+        asks = AskStream(self._device.desk, self._check_token(request, public=True))
         transport.set_protocol(asks)
         asks.connection_made(transport)
         transport.write(

@@ -49,10 +49,11 @@ class _Replies(Output):
 class AskStream(Frames):
     """The node's end of one client's stream."""
 
-    def __init__(self, desk: Desk) -> None:
+    def __init__(self, desk: Desk, by_rider: bool = False) -> None:
         super().__init__(_DECODER.decode)
         self.closed = asyncio.Event()
         self._desk = desk
+        self._by_rider = by_rider
         self._replies = _Replies(self, desk.driver)
         self._descriptor = -1
         """The socket, while it is used directly. Anything unusual is left to the transport."""
@@ -115,7 +116,9 @@ class AskStream(Frames):
             self._replies(invalid(query_id, error))
             return
         left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
-        desk.ask(query_id, context, left_s, hop_limit, explain, self._replies, waited_s)
+        desk.ask(
+            query_id, context, left_s, hop_limit, explain, self._replies, waited_s, self._by_rider
+        )
 
     def pause_writing(self) -> None:
         """A client that does not read its replies is not read from either."""

@@ -22,8 +22,10 @@ from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, sp
 from hivewise.node.config import Config
 from hivewise.node.http.deadline import Deadline, question_margin_s
 from hivewise.node.runtime.driver import Driver
+from hivewise.node.runtime.withheld import better_of
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
+    Answer,
     Observer,
     Outcome,
     Reason,
@@ -49,6 +51,8 @@ class _Asked:
         self, desk: "Desk", query_id: int, began: float, done: Callable[[Reply], None]
     ) -> None:
         self.began = began
+        self.own: Answer | None = None
+        """From trips that are withheld from everyone but the rider who asks."""
         self._desk = desk
         self._query_id = query_id
         self._done: Callable[[Reply], None] | None = done
@@ -56,6 +60,8 @@ class _Asked:
     def __call__(self, outcome: Outcome) -> None:
         done, self._done = self._done, None
         if done is not None:
+            if self.own is not None:
+                outcome = better_of(outcome, self.own)
             reply = reply_to(self._query_id, outcome)
             self._desk.ended(self._query_id, self.began, outcome)
             done(reply)
@@ -75,6 +81,7 @@ class Desk:
         self.driver = driver
         self.router: Router | None = None
         """None while the node is not in the network, or is leaving it."""
+        self.withheld: Callable[[Context], Answer | None] = lambda context: None
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
         self.waited_s = 0.0
         self._name = name
@@ -129,10 +136,16 @@ class Desk:
         explain: bool,
         done: Callable[[Reply], None],
         waited_s: float = 0.0,
+        by_rider: bool = False,
     ) -> None:
-        """Inside a turn. `waited_s` of the time left went by before this node saw the question."""
+        """Inside a turn. `waited_s` of the time left went by before this node saw the question.
+
+        `by_rider` is for the owner's token alone. A hop limit of 0 asks what this node offers.
+        """
         router = self.router
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
+        if by_rider and hop_limit and router is not None:
+            asked.own = self.withheld(context)
         refusal: Reason
         if router is None:
             refusal = "unavailable"
@@ -178,18 +191,23 @@ class Desk:
         self.waits[bucket] += 1
         self.waited_s += wait_s
 
-    async def answer(self, question: Question, arrived: float) -> Reply:
+    async def answer(self, question: Question, arrived: float, by_rider: bool = False) -> Reply:
         """`arrived` is a reading of `time.monotonic()`, from which the deadline counts."""
         check_question(question.weather, question.deadline_ms, question.hop_limit)
         hour = time_of_day(question.time).hour
         context = self.context(question.segment, hour, question.weather, question.date)
         margin_s = question_margin_s(question.deadline_ms)
         deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
-        replies = await self._ask_all([context], deadline, question.hop_limit, question.explain)
-        return replies[context]
+        hop_limit, explain = question.hop_limit, question.explain
+        return (await self._ask_all([context], deadline, hop_limit, by_rider, explain))[context]
 
     async def _ask_all(
-        self, contexts: Sequence[Context], deadline: Deadline, hop_limit: int, explain: bool = False
+        self,
+        contexts: Sequence[Context],
+        deadline: Deadline,
+        hop_limit: int,
+        by_rider: bool,
+        explain: bool = False,
     ) -> dict[Context, Reply]:
         """In one turn, so that queries bound for one neighbour share packets."""
         done = asyncio.Event()
@@ -208,7 +226,7 @@ class Desk:
                 segment = split(context)[0]
                 if segment in self._on_map:
                     end = partial(collect, context)
-                    self.ask(query_id, context, left_s, hop_limit, explain, end)
+                    self.ask(query_id, context, left_s, hop_limit, explain, end, 0.0, by_rider)
                 else:
                     collect(context, invalid(query_id, self._off_map(segment)))
         if len(replies) < len(ids):
@@ -219,14 +237,16 @@ class Desk:
             for context, query_id in ids.items()
         }
 
-    async def trip(self, route: Route, arrived: float) -> Trip:
+    async def trip(self, route: Route, arrived: float, by_rider: bool = False) -> Trip:
         check_question(route.weather, route.deadline_ms, route.hop_limit)
         if not 1 <= len(route.segments) <= MAX_LEGS:
             raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
         segments = self._segments(route.segments)
         departs = dt.datetime.combine(route.date or self.today, time_of_day(route.time))
         deadline = Deadline(self.driver, arrived, route.deadline_ms)
-        ask_all = partial(self._ask_all, deadline=deadline, hop_limit=route.hop_limit)
+        ask_all = partial(
+            self._ask_all, deadline=deadline, hop_limit=route.hop_limit, by_rider=by_rider
+        )
         zone = ZoneInfo(self._config.time_zone)
         try:
             trip = await ask_trip(segments, departs, route.weather, ask_all, self._calendar, zone)
