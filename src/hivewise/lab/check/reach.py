@@ -25,7 +25,7 @@ class _Groups(NamedTuple):
     """Each device's group, or -1 unless it is a running box."""
     row: NDArray[np.int32]
     """Each device's row of `touches`. Devices that the cuts treat alike share one."""
-    touches: NDArray[np.uint8]
+    touches: NDArray[np.uint64]
     """A bit for each group: whether the device is in it, or pairs with one of its boxes."""
 
 
@@ -39,15 +39,18 @@ class State:
         self.cuts, self.blocks, self._is_fog, self._up = cuts, blocks, is_fog, up
         self.is_whole = not cuts and not blocks
 
-    def joins(self, one: Ints, other: Ints) -> Bools:
+    def joins(self, one: Ints, other: Ints, through: Bools | None = None) -> Bools:
+        """Under a block, only by way of the groups `through`, if any are chosen."""
         if not self.blocks:
             return self._paired(one, other)
-        joined: Bools = (one == other) | self.directly(one, other) | self._shared(one, other).any(1)
+        shared = self._shared(one, other)
+        joined: Bools = (shared if through is None else shared & _packed(through)).any(1)
+        # A box that is not running is in no group, but is still reachable by its own pairs.
+        rows = np.flatnonzero(~joined)
+        one, other, group_of = one[rows], other[rows], self._groups.of
+        direct = (self._is_fog[one] | self._is_fog[other]) & self._paired(one, other)
+        joined[rows] = (one == other) | direct & (group_of[one] < 0) & (group_of[other] < 0)
         return joined
-
-    def directly(self, one: Ints, other: Ints) -> Bools:
-        direct: Bools = self._paired(one, other) & (self._is_fog[one] | self._is_fog[other])
-        return direct
 
     @property
     def group_of(self) -> Ints:
@@ -62,17 +65,18 @@ class State:
     def touches(self, devices: Ints, groups: Bools) -> Bools:
         """Whether each device reaches any of the chosen groups."""
         _, row, touches = self._groups
-        reaches: Bools = (touches[row[devices]] & np.packbits(groups)).sum(1) > 0
+        reaches: Bools = np.count_nonzero(touches[row[devices]] & _packed(groups), axis=1) > 0
         return reaches
 
     def shared_groups(self, one: Ints, other: Ints) -> tuple[Ints, Ints]:
         """A pair's row and a group, for each group that joins it."""
         shared = self._shared(one, other)
-        rows, octets = np.nonzero(shared)
-        places, bits = np.nonzero(np.unpackbits(shared[rows, octets, None], axis=1))
-        return rows[places], 8 * octets[places] + bits
+        rows, words = np.nonzero(shared)
+        octets = shared[rows, words, None].view(np.uint8)
+        places, bits = np.nonzero(np.unpackbits(octets, axis=1))
+        return rows[places], 64 * words[places] + bits
 
-    def _shared(self, one: Ints, other: Ints) -> NDArray[np.uint8]:
+    def _shared(self, one: Ints, other: Ints) -> NDArray[np.uint64]:
         _, row, touches = self._groups
         return touches[row[one]] & touches[row[other]]
 
@@ -102,7 +106,13 @@ class State:
         touches = np.vstack([paired @ members > 0, np.eye(len(found), dtype=bool)])
         of, row = np.full(size, -1, np.int32), kind.astype(np.int32)
         of[up], row[up] = group, len(examples) + group
-        return _Groups(of, row, np.packbits(touches, axis=1))
+        return _Groups(of, row, _packed(touches))
+
+
+def _packed(bits: Bools) -> NDArray[np.uint64]:
+    """The last axis, as 64 bits to a word."""
+    padding = [(0, 0)] * (bits.ndim - 1) + [(0, -bits.shape[-1] % 64)]
+    return np.packbits(np.pad(bits, padding), axis=-1).view(np.uint64)
 
 
 def _alike(masks: Sequence[Bools], size: int) -> tuple[Ints, Ints]:

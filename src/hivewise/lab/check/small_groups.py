@@ -54,14 +54,10 @@ class SmallGroups:
         state, start_s, end_s = self._reach.periods[period]
         if (cut := self._cuts[period]) is None:
             return state.joins(one, other), (one[:0], np.zeros(0), np.zeros(0))
-        pairs, groups = state.shared_groups(one, other)
-        small = cut.is_small[groups]
-        joined = state.joins(one, other)
-        joined[pairs[small & (one != other)[pairs]]] = False
-        joined[pairs[~small]] = True
-        in_no_group = (state.group_of[one] < 0) & (state.group_of[other] < 0)
-        joined |= state.directly(one, other) & in_no_group  # a box that is down is a witness too
-        pairs, groups = pairs[small], groups[small]
+        joined = state.joins(one, other, through=~cut.is_small)
+        rest = np.flatnonzero(~joined)
+        pairs, groups = state.shared_groups(one[rest], other[rest])
+        pairs = rest[pairs]
         from_s, to_s = np.full(len(pairs), start_s), np.full(len(pairs), end_s)
         for ends in (one, other):
             as_hub = self._links.hubs.within(ends[pairs], from_s, to_s)
