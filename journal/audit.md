@@ -7,11 +7,13 @@ each kind of fault in its records and expects it to be found.
 | Command | Its ground truth | Its faults |
 | --- | --- | --- |
 | `python -m bench.audit` | Each device's own answers under `hop_limit=0`, and its aliases from `/v1/shared` | Signals and folders: 60% of the fog boxes killed at once, pauses, wipes, old disks, a kill straight after an acknowledgement |
-| `python -m bench.audit.score WORLD RUN` | A run's files, read literally. It exits with 1 if a count differs from `lab check`'s. | The world's, and those made outside the lab |
 | `python -m bench.audit.upgrade OLD` | What each node said before | The changelog's steps, on nodes that the previous release set up |
 
 `bench.audit.awkward` writes a legal world that is unlike the generator's. `bench.audit.machines` adds
 live writes to a world, and notes which machine was given old disks.
+
+Up to 0.4.0 a second scorer, `bench.audit.score`, read a run's files literally. It agreed with `lab check` on
+the runs below, and was then removed: it was a third copy of each rule, beside the oracles in `tests/check`.
 
 **A starved machine is no excuse.** Any late reply fails the audit. It prints how long the app or the
 node waited for a processor, for diagnosis only.

@@ -31,6 +31,35 @@ whoever received it is a relay, unless it has offered the context and its place 
 An `unblock` could undo only a block with the same names, as `heal` does. It lifts one block from each
 pair instead. That is the same when the names match, and does what was plainly meant when they do not.
 
+## Asks that a query waits for
+
+Promise 2 counts them whatever their id, so a router could keep it on paper by asking under another.
+The checker has no view of messages. What can it verify from the nodes' records?
+
+| Tried | On 0.4.0's routing, which asks in a keeper's own name when the path forbids more | Verdict |
+| --- | --- | --- |
+| An answer of age 0 needs a visit at its node | 162 of 600 answers in a town with leases off, where 0.4.0 gives merged queries age 0. None in a `blackout` of 300 devices with leases, since it passes such asks off as repeats. | Breaks the promise |
+| Links must join the asker to that node through nodes that had the query | None in either run. It catches a planted hub that records nothing, unless the asker has its own link to the expert. | Breaks the promise |
+| A repeat younger than its wait, when no other question about its zone was open | 195 of 12,000 in that `blackout` | A warning, since a keeper may lawfully ask unprompted |
+
+The first rule alone would have passed 0.4.0 on default settings. The third sees only quiet zones.
+
+## The exception for small groups of boxes
+
+Three readings had to be chosen, each on the strict side. A phone that pairs with one box of a group
+reaches all of it, as elsewhere. A group was cut off when the first of its boxes was, running or not.
+A run with no record of links gets no exception. The exception applies to a phone at either end, witness
+or expert.
+
+Groups are found among kinds of devices that the cuts treat alike, not among all pairs of boxes. The test was a
+synthetic run of 4,000 boxes, 32,000 phones, 240,000 questions and 500 changes of reach, with a tenth of
+the answers poor, on three threads of a busy machine:
+
+| Tried | The whole check |
+| --- | --- |
+| Every pair against every small group that it touches | Over 240 s |
+| Only the pairs that no large group joins (kept) | 29 s |
+
 ## Traces
 
 Aliases are resolved after the run, from the devices' keys. Every key in every zone is 10 billion
@@ -49,7 +78,7 @@ The count that a phone shows became coarse, and the rule against small steps had
 that showed 24 of its 40 trips could have taken a step of one unseen. A step is now taken to include the
 whole history, and all that was already due on offer.
 
-A repeat from behind a cut is stale only if the world itself made that cut. Fault schedules report a
+A repeat from behind a cut has a false age only if the world itself made that cut. Fault schedules report a
 lossy link as a cut, and judging those gave up to 299 false findings in a run.
 
 ## The cost of recording

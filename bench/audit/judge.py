@@ -23,8 +23,9 @@ from hivewise import Reply
 STABLE_AFTER_S = 15.0
 WORST_S = 5
 LEASE_MS = 1000
+STALE_MS = 180_000
 REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route"}
-REASONS |= {"expert_lost", "catching_up", "unavailable", "disputed"}
+REASONS |= {"expert_lost", "catching_up", "unavailable", "disputed", "stale", "not_admitted"}
 
 
 class Offer(NamedTuple):
@@ -81,7 +82,7 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
         if running and (question.deadline_ms, question.hop_limit) == (400, HOP_LIMIT):
             stable = events_s[bisect_left(events_s, from_s - STABLE_AFTER_S)] > to_s
             second = seconds[int(from_s - zero_s)]
-            _quality(question, offers[question.context], stable, verdicts, second)
+            _quality(question, offers[question.context], record, stable, verdicts, second)
     counts = sum(seconds.values(), Counter())
     near_best = counts["stable_near_best"] / max(1, counts["stable_answers"])
     verdicts.expect("quality: 90% of stable answers are near the best", near_best >= 0.9, counts)
@@ -139,7 +140,12 @@ def _well_formed(question: Question, reply: Reply, verdicts: Verdicts) -> None:
     if reply.outcome == "answer":
         whole = reply.low_s <= reply.seconds <= reply.high_s and reply.degraded is not None
         verdicts.expect("format: an answer is whole", whole, question)
-        verdicts.expect("leases: no answer is over 1 s old", reply.age_ms <= LEASE_MS, question)
+        if reply.degraded and reply.reason == "stale":
+            waited_ms = 1000 * (question.replies[0][0] - question.due_s)
+            lawful = reply.age_ms <= STALE_MS and waited_ms >= 0.75 * question.deadline_ms
+            verdicts.expect("leases: a stale answer is a last resort", lawful, question)
+        else:
+            verdicts.expect("leases: no answer is over 1 s old", reply.age_ms <= LEASE_MS, question)
         verdicts.expect("privacy: no answer rests on under 3 trips", reply.count >= 3, question)
     if reply.degraded is False:
         vouched = reply.vouched_by in path or bool(reply.vouched_by and reply.age_ms)
@@ -150,6 +156,9 @@ def _names(question: Question, reply: Reply, record: Record, verdicts: Verdicts)
     """A phone's alias is known only in zones where it offers something."""
     path = [record.aliases.get(name, name) for name in reply.path]
     verdicts.expect("loops: no node twice", len(set(path)) == len(path), question)
+    if reply.outcome == "answer" and not reply.age_ms:
+        asked = record.aliases.get(reply.node, reply.node) in path
+        verdicts.expect("loops: a fresh answer's node is on its path", asked, question)
     if path or reply.outcome == "answer":
         verdicts.expect("format: a path starts at the asker", path[:1] == [question.device], reply)
     shown = {*reply.path, reply.node, reply.vouched_by, reply.nearby and reply.nearby.node}
@@ -227,7 +236,12 @@ def _best(offers: Iterable[Offer], from_s: float, to_s: float) -> Offer | None:
 
 
 def _quality(
-    question: Question, offers: list[Offer], stable: bool, verdicts: Verdicts, counts: Counter
+    question: Question,
+    offers: list[Offer],
+    record: Record,
+    stable: bool,
+    verdicts: Verdicts,
+    counts: Counter,
 ) -> None:
     from_s, to_s = question.due_s, question.due_s + WINDOW_S
     if (best := _best(offers, from_s, to_s)) is None:
@@ -237,8 +251,13 @@ def _quality(
     if not question.replies or question.replies[0][1].outcome != "answer":
         return
     replied_s, answer = question.replies[0]
-    near_best = answer.confidence >= 0.9 * best.confidence
-    good = near_best and replied_s <= to_s
+    confidence, stale = answer.confidence, answer.reason == "stale"
+    if stale:
+        surveys = record.surveys.get(record.aliases.get(answer.node, answer.node), [])
+        present = [s.offers.get(question.context) for s in surveys if s.sure_s <= replied_s]
+        confidence = min(confidence, present[-1].confidence if present and present[-1] else 0)
+    near_best = confidence >= 0.9 * best.confidence
+    good = near_best and replied_s <= to_s and not stale
     counts["good"] += good
     counts["needless"] += good and bool(answer.degraded)
     counts["stable_good"] += stable and good

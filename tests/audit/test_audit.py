@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from bench.audit.judge import Late, judge, late_replies
 from bench.audit.machines import note_old_disks
 from bench.audit.record import Context, Question, Record, Spell, Survey
-from bench.audit.score import score
 from hivewise import Reply
+from hivewise.lab.check import check_run
+from tests.check.runs import Script, faults
 
 ROAD = Context(8812, 8, "rain")
 
@@ -23,6 +24,10 @@ def offer(node, confidence, version=1):
 def routed(node="expert", confidence=0.8, **changes):
     usual = {"path": ["asker", "hub", f"~{node}"], "vouched_by": "hub"}
     return replace(offer(f"~{node}", confidence), **usual | changes)
+
+
+def stale(age_ms):
+    return routed(degraded=True, reason="stale", age_ms=age_ms, vouched_by=None)
 
 
 def city(*replies, wait_s=0.1, starved_s=0.0):
@@ -53,11 +58,16 @@ PLANTED = {
         city(routed("stranger")),
     ],
     "loops: no node twice": [
-        city(routed(path=["asker", "hub", name])) for name in ("hub", "~asker")
+        city(routed(path=["asker", "hub", name, "~expert"])) for name in ("hub", "~asker")
     ],
-    "loops: within the hop limit": [city(routed(path=["asker", "hub", *"23456789"]))],
+    "loops: within the hop limit": [city(routed(path=["asker", "hub", *"2345678", "~expert"]))],
     "privacy: no answer rests on under 3 trips": [city(routed(count=2))],
     "leases: no answer is over 1 s old": [city(routed(age_ms=1001))],
+    "leases: a stale answer is a last resort": [
+        city(stale(5000), wait_s=0.29),
+        city(stale(180_001), wait_s=0.35),
+    ],
+    "loops: a fresh answer's node is on its path": [city(routed(path=["asker", "hub"]))],
     "quality: a worse answer is labelled": [city(routed("novice", 0.4))],
     "quality: a node that got the query vouches": [
         city(routed(vouched_by=None, age_ms=5)),
@@ -65,7 +75,7 @@ PLANTED = {
     ],
     "aliases: no other rider's phone is named": [city(routed(path=["asker", "hub", "expert"]))],
     "format: a documented reason": [city(Reply(1, "refusal", ["asker"]))],
-    "format: a path starts at the asker": [city(routed(path=["hub"]))],
+    "format: a path starts at the asker": [city(routed(path=["hub", "~expert"]))],
     "format: an answer is whole": [city(routed(degraded=None))],
 }
 
@@ -76,7 +86,7 @@ def test_a_planted_fault_fails_its_own_check_alone(check, record):
 
 
 def test_a_faultless_record_passes():
-    assert broken(city(routed(path=["asker", "hub", *"2345678"]))) == []
+    assert broken(city(routed(path=["asker", "hub", *"234567", "~expert"]))) == []
 
 
 def test_a_late_reply_is_reported_with_its_interface_and_its_wait_and_is_not_good():
@@ -122,88 +132,34 @@ def test_a_version_that_returns_with_other_figures_is_found():
     assert broken(record) == ["versions: one names one model"]
 
 
-def run_files(folder, **changes):
-    """Phone a asks through fog box f. On a Saturday, b knows best and c knows less."""
-    files = {
-        "devices": "device,kind\na,phone\nb,phone\nc,phone\nd,phone\nf,fog\ng,fog",
-        "observations": "time\n2027-01-09T08:00:00",
-        "offers": "at_s,device,model_version,segment,hour,weather,days,confidence"
-        "\n0,b,1,-1,8,fog,weekend,0.8\n0,c,2,-1,8,fog,weekend,0.4\n0,d,3,-1,8,fog,weekday,0.99",
-        "questions": "at_s,device,segment,time,weather",
-        "replies": "question,replied_s,id,outcome,path,node,model_version,confidence,degraded"
-        ",vouched_by,age_ms",
-        "events": "at_s,action,devices",
-        "visits": "id,device",
-        "acks": "at_s,device,id",
-        "erased": "at_s,device,id",
-        "disks": "device,id",
-        "machines": "device,machine\nb,0\nc,1",
-    }
-    for name, text in files.items():
-        (folder / f"{name}.csv").write_text("\n".join([text, *changes.get(name, ())]) + "\n")
-    (folder / "run.json").write_text("{}")
-    return folder, folder
-
-
-def asked(*times_s):
-    return [f"{at_s},a,-1,08:59,fog" for at_s in times_s]
-
-
-def test_the_naive_scorer_finds_faults_in_run_files(tmp_path):
-    files = run_files(
-        tmp_path,
-        questions=asked(1, 2, 3, 30, 150),
-        events=["20,partition,b", "40,wipe,d", "46,ready,d"],
-        visits=["0,a", "0,b", "0,a"],
-        replies=[
-            "0,1.1,0,answer,a f b,b,1,0.8,false,f,0",
-            "1,2.5,1,answer,a f b,b,2,0.8,false,f,0",
-            "3,30.1,3,answer,a f c,c,2,0.4,false,f,0",
-            "4,150.1,4,answer,a f c,c,2,0.4,false,f,0",
-        ],
-        acks=["1,b,kept", "1,b,lost", "1,d,wiped"],
-        disks=["b,kept"],
-    )
-    expected = {"answerable": 5, "good": 3, "unanswered": 1, "late": 1, "loops": 1}
-    expected |= {"false_tags": 1, "missing_labels": 1, "slow_starts": 1, "lost": 1}
-    assert expected.items() <= score(*files).items()
-
-
-@pytest.mark.parametrize(
-    ("events", "earlier_s", "keeper", "missing"),
-    [
-        (["1,partition,b"], [], "f", 0),
-        (["1,partition,b f"], [], "f", 1),
-        (["1,partition,b g"], [], "f", 0),
-        (["1,partition,a b"], [], "f", 0),
-        (["1,partition,a b"], [100], "f", 1),
-        (["1,partition,a b"], [], "g", 1),
-        (["1,block,b > f"], [], "f", 1),
-        (["1,block,b > f", "1,block,g > f"], [], "f", 0),
-        (["1,block,b > f", "2,kill,g"], [], "f", 0),
-    ],
-)
-def test_the_naive_scorer_knows_who_is_a_witness(tmp_path, events, earlier_s, keeper, missing):
-    replies = [f"0,200.1,0,answer,a f c,c,2,0.4,false,{keeper},0"]
-    replies += [f"1,{at_s + 0.1},1,refusal,a,,,,,," for at_s in earlier_s]
-    files = run_files(tmp_path, questions=asked(200, *earlier_s), events=events, replies=replies)
-    assert score(*files)["missing_labels"] == missing
+@pytest.mark.parametrize(("present", "near_best"), [(0.8, 1), (0.5, 20 / 21)])
+def test_a_stale_answer_is_never_good_and_counts_at_its_nodes_present_offer(present, near_best):
+    record = city(stale(5000), wait_s=0.35)
+    record.surveys["expert"].append(Survey(48, 48, {ROAD: offer("expert", present, 2)}))
+    record.surveys["novice"].append(Survey(48, 48, {ROAD: offer("novice", 0.8, 2)}))
+    verdicts, measures = judge(record)
+    assert not verdicts.failures
+    assert (measures["good_share"], measures["stable_near_best"]) == (20 / 21, near_best)
 
 
 def test_old_disks_excuse_only_what_came_after_the_copy(tmp_path):
-    files = run_files(
-        tmp_path,
-        acks=["1,b,before", "15,b,between", "15,c,elsewhere", "25,b,after"],
-        offers=["15,b,4,-1,9,fog,weekend,0.8", "21,b,1,-1,8,fog,weekend,0.8"],
-        questions=[*asked(30), "30,a,-1,09:00,fog"],
-        replies=["0,30.1,0,refusal,a,,,,,,", "1,30.1,1,refusal,a,,,,,,"],
-    )
+    run = Script(tmp_path)
+    for name, at_s in (("b", 1), ("b", 15), ("c", 15), ("b", 25)):
+        run.observe(name, 1, at_s=at_s, road=2, kept=False)
+    run.observe("b", 3)
+    run.publish("b", 0.8, at_s=15, road=1)
+    run.publish("b", 0.8, at_s=21)
+    for road in (0, 1):
+        run.ask(30, None, "busy", road=road)
+    world = run.finish()
+    (tmp_path / "machines.csv").write_text("device,machine\nb,0\nc,1\n")
     note_old_disks(tmp_path, 0, 10, 20)
-    assert {"lost": 3, "answerable": 1}.items() <= score(*files).items()
+    report = check_run(tmp_path, world)
+    assert (faults(report)["lost"], report["answerable"]) == (3, 1)
 
 
 def test_the_audit_loads_nothing_of_the_lab(pytestconfig):
-    code = "import sys, bench.audit.__main__, bench.audit.score; print(*sys.modules)"
+    code = "import sys, bench.audit.__main__, bench.audit.machines; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code], cwd=pytestconfig.rootpath)
     assert b"hivewise.client" in loaded
     assert b"hivewise.lab" not in loaded

@@ -44,7 +44,7 @@ class State:
         if not self.blocks:
             return self._paired(one, other)
         shared = self._shared(one, other)
-        joined: Bools = (shared if through is None else shared & _packed(through)).any(1)
+        joined: Bools = np.any(shared if through is None else shared & _packed(through), axis=1)
         # A box that is not running is in no group, but is still reachable by its own pairs.
         rows = np.flatnonzero(~joined)
         one, other, group_of = one[rows], other[rows], self._groups.of
