@@ -2,6 +2,7 @@
 
 python -m bench.schedules 0 2000 --processes 16
 python -m bench.schedules 417 --keep runs/417 --trace 12.5 13
+python -m bench.schedules 417 --shrink       # leaves out each fault that the failure does not need
 """
 
 import argparse
@@ -11,13 +12,30 @@ import sys
 import tempfile
 import time
 import traceback
-from collections import Counter
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import replace
 from functools import partial
+from math import inf
 from pathlib import Path
+from typing import Final, NamedTuple
 
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.schedules import Schedule
+
+_WIDTH: Final = 240
+_SEEDS_SHOWN: Final = 12
+
+
+class Game(NamedTuple):
+    schedule: Schedule
+    wrong: list[str]
+    took_s: float
+    """Of processor time."""
+
+    @property
+    def kinds(self) -> set[str]:
+        return {line.partition(":")[0] for line in self.wrong}
 
 
 def trace(from_s: float, to_s: float, city: City) -> None:
@@ -30,16 +48,60 @@ def trace(from_s: float, to_s: float, city: City) -> None:
     city.on_sent = show
 
 
-def play(
-    seed: int, boxes: int | None, keep: Path | None, window: list[float] | None
-) -> tuple[Schedule, list[str]]:
-    schedule, watch = Schedule.draw(seed, boxes), partial(trace, *window) if window else None
+def play(schedule: Schedule, keep: Path | None = None, window: list[float] | None = None) -> Game:
+    watch, began = partial(trace, *window) if window else None, time.process_time()
     with tempfile.TemporaryDirectory() as scratch:
-        folder = keep / str(seed) if keep else Path(scratch)
+        folder = keep / str(schedule.seed) if keep else Path(scratch)
         try:
-            return schedule, schedule.judge(schedule.play(folder, watch=watch))
-        except Exception:
-            return schedule, [f"raised: {traceback.format_exc(limit=-3)}"]
+            wrong = schedule.judge(schedule.play(folder, watch=watch))
+        except Exception as error:
+            *_, where = traceback.extract_tb(error.__traceback__)
+            place = f"{Path(where.filename).name} line {where.lineno}"
+            wrong = [
+                f"{type(error).__name__} at {place}: {error} {getattr(error, '__notes__', '')}"
+            ]
+            if keep or window:
+                traceback.print_exc()
+    return Game(schedule, wrong, time.process_time() - began)
+
+
+def shrink(schedule: Schedule) -> Game:
+    """Leaves out one fault after another, the last first, for as long as it fails in that way."""
+    game = play(schedule)
+    for place in reversed(range(len(schedule.faults))) if game.wrong else ():
+        fewer = play(replace(game.schedule, skipped=game.schedule.skipped | {place}))
+        if fewer.kinds >= game.kinds:
+            game = fewer._replace(took_s=game.took_s)
+    return game
+
+
+def account(game: Game, boxes: int | None) -> str:
+    """What happened, what was wrong, and the command that plays it again."""
+    schedule = game.schedule
+    again = f"python -m bench.schedules {schedule.seed}" + f" --boxes {boxes}" * (boxes is not None)
+    if schedule.skipped:
+        again += " --skip " + " ".join(map(str, sorted(schedule.skipped)))
+    lines = [*str(schedule).splitlines(), *(f" !! {line}" for line in game.wrong)]
+    lines = [line if len(line) <= _WIDTH else line[: _WIDTH - 3] + "..." for line in lines]
+    return "\n".join([*lines, f" {again}    # {game.took_s:.0f} s"])
+
+
+def summary(games: list[Game]) -> str:
+    """The cost by size, and for each kind of failure its seeds, the quickest first."""
+    lines = []
+    for size, least, most in (("up to 15", 0, 15), ("16 to 100", 16, 100), ("over 100", 101, inf)):
+        if took_s := [game.took_s for game in games if least <= game.schedule.boxes <= most]:
+            mean_s, longest_s = sum(took_s) / len(took_s), max(took_s)
+            cost = f"{mean_s:.1f} s each, and at most {longest_s:.0f} s"
+            lines.append(f"{len(took_s)} with {size} boxes: {cost}")
+    seeds: defaultdict[str, list[str]] = defaultdict(list)
+    for game in sorted(games, key=lambda game: game.took_s):
+        for kind in sorted(game.kinds):
+            seeds[kind].append(str(game.schedule.seed))
+    lines += [
+        f"{kind} in {len(its)}: {' '.join(its[:_SEEDS_SHOWN])}" for kind, its in seeds.items()
+    ]
+    return "\n".join(lines)
 
 
 def main() -> int:
@@ -48,24 +110,30 @@ def main() -> int:
     parser.add_argument("count", type=int, nargs="?", default=1)
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--boxes", type=int, help="this many fog boxes, whatever the seed draws")
+    parser.add_argument("--most-boxes", type=int, help="pass over the seeds that draw more")
+    parser.add_argument("--skip", type=int, nargs="+", default=[], help="faults to leave out")
+    parser.add_argument("--shrink", action="store_true", help="find the faults that matter")
     parser.add_argument("--keep", type=Path, help="keep each world and run in this folder")
     parser.add_argument("--trace", type=float, nargs=2, metavar=("FROM_S", "TO_S"))
     args = parser.parse_args()
+    if args.shrink and (args.keep or args.trace):
+        parser.error("--shrink prints a command, to which you can add --keep or --trace")
 
     os.environ["POLARS_MAX_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
-    largest_first = sorted(seeds, key=lambda seed: -len(Schedule.draw(seed, args.boxes).devices))
-    failed, kinds = 0, Counter[str]()
+    drawn = (replace(Schedule.draw(s, args.boxes), skipped=frozenset(args.skip)) for s in seeds)
+    schedules = [s for s in drawn if args.most_boxes is None or s.boxes <= args.most_boxes]
+    schedules.sort(key=lambda schedule: -schedule.boxes * schedule.seconds)  # the longest first
+    each = shrink if args.shrink else partial(play, keep=args.keep, window=args.trace)
+    games: list[Game] = []
     with ProcessPoolExecutor(args.processes, multiprocessing.get_context("spawn")) as pool:
-        games = [pool.submit(play, s, args.boxes, args.keep, args.trace) for s in largest_first]
-        for game in as_completed(games):
-            schedule, wrong = game.result()
-            if wrong or args.count == 1:
-                print(schedule, *(f"  !! {line}" for line in wrong), sep="\n", flush=True)
-            failed += bool(wrong)
-            kinds.update(line.partition(":")[0] for line in wrong)
+        for ended in as_completed([pool.submit(each, schedule) for schedule in schedules]):
+            games.append(game := ended.result())
+            if game.wrong or args.count == 1:
+                print(account(game, args.boxes), flush=True)
+    failed = sum(bool(game.wrong) for game in games)
     took = f"{time.monotonic() - began:.0f} s ({os.times().children_user:.0f} s of processor time)"
-    print(f"{failed} of {args.count} schedules failed, in {took}", dict(kinds) or "")
+    print(summary(games), f"{failed} of {len(games)} schedules failed, in {took}", sep="\n")
     return int(failed > 0)
 
 

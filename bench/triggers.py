@@ -19,12 +19,12 @@ from pathlib import Path
 from random import Random
 from typing import Final, NamedTuple, cast
 
-import numpy as np
-
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.city import City
+from hivewise.lab.sim.plots import TRIGGERS, Trigger
 from hivewise.lab.sim.simulate import simulate
-from hivewise.lab.world import Action, Event, Questions, World, write_world
+from hivewise.lab.sim.traffic import with_surge
+from hivewise.lab.world import World, write_world
 from hivewise.lab.world.generate import generate
 from hivewise.routing.interface import DEFAULT_CAPACITY
 
@@ -35,8 +35,6 @@ WINDOW_S: Final = 5
 """The network is up while each window this long has that good share."""
 STAYS_UP_S: Final = 15
 """It must be up for this long at the end of the run."""
-SURGE: Final = 10
-"""Times the boxes' capacity."""
 
 
 class Size(NamedTuple):
@@ -52,28 +50,6 @@ SMALL: Final = Size(4, 120, 45)
 _RATE: Final = 0.1
 """Questions a second for each phone."""
 _ROADS_A_BOX: Final = 25
-
-
-class Trigger(NamedTuple):
-    for_s: int
-    begin: Action | None = None
-    end: Action | None = None
-    boxes: float = 0.0
-    phones: float = 0.0
-    """The share of each that it strikes."""
-
-
-TRIGGERS: Final = {
-    "outage": Trigger(15, "partition", "heal", phones=1),
-    "freeze-quarter-2": Trigger(2, "pause", "resume", boxes=0.25),
-    "freeze-quarter-15": Trigger(15, "pause", "resume", boxes=0.25),
-    "freeze-all-2": Trigger(2, "pause", "resume", boxes=1),
-    "freeze-all-15": Trigger(15, "pause", "resume", boxes=1),
-    "half-lost": Trigger(0, "kill", boxes=0.5),
-    "restart-all": Trigger(2, "kill", "start", boxes=1, phones=1),
-    "half-join": Trigger(0, "absent", "start", phones=0.5),
-    "surge": Trigger(10),
-}
 
 
 @dataclass(frozen=True)
@@ -161,34 +137,11 @@ def calm_busy(size: Size, seed: int) -> float:
 
 def struck(world: World, trigger: Trigger, speed: float, seed: int) -> World:
     """The world with the trigger in it, and with capacities that suit the processors."""
-    devices = [
-        device._replace(capacity=max(1, round(DEFAULT_CAPACITY["fog"] * speed)))
-        if device.kind == "fog"
-        else device
-        for device in world.devices
-    ]
-    if trigger.begin is None:
-        rate = SURGE * sum(device.capacity for device in devices if device.kind == "fog")
-        return replace(world, devices=devices, questions=_surge(world, rate, trigger.for_s, seed))
-    random, names = Random(seed), list[str]()
-    for kind, share in (("fog", trigger.boxes), ("phone", trigger.phones)):
-        group = [device.name for device in devices if device.kind == kind]
-        names += random.sample(group, round(share * len(group)))
-    events = [Event(0 if trigger.begin == "absent" else AT_S, trigger.begin, tuple(names))]
-    if trigger.end is not None:
-        events.append(Event(AT_S + trigger.for_s, trigger.end, tuple(names)))
-    return replace(world, devices=devices, events=events)
-
-
-def _surge(world: World, rate: float, for_s: float, seed: int) -> Questions:
-    random, count = np.random.default_rng(seed), round(rate * for_s)
-    more = replace(
-        world.questions[random.integers(len(world.questions), size=count)],
-        at_s=random.uniform(AT_S, AT_S + for_s, count).round(5),
-        device=random.choice(np.flatnonzero(~world.is_fog), count).astype(np.int32),
-    )
-    questions = Questions.join([world.questions, more])
-    return questions[np.argsort(questions.at_s, kind="stable")]
+    capacity = max(1, round(DEFAULT_CAPACITY["fog"] * speed))
+    devices = [d._replace(capacity=capacity) if d.kind == "fog" else d for d in world.devices]
+    fault = trigger.fault(Random(seed), devices, AT_S)
+    world = replace(world, devices=devices, events=list(fault.events()))
+    return with_surge(world, fault) if fault.kind == "surge" else world
 
 
 def play(name: str, speed: float, size: Size, seed: int, keep: Path | None = None) -> Result:

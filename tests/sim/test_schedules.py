@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.lab.sim.faults import WEIGHTS, Fault
+from hivewise.lab.sim.faults import IN_PLOTS, WEIGHTS, Fault, brief
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.world import Device
 from hivewise.routing.peer import Peer
@@ -37,7 +37,18 @@ def test_the_schedules_cover_every_fault_and_size():
     schedules = [Schedule.draw(seed) for seed in range(3000)]
     boxes = {sum(device.kind == "fog" for device in schedule.devices) for schedule in schedules}
     assert boxes >= set(range(13)) and max(boxes) > 200
-    assert {fault.kind for schedule in schedules for fault in schedule.faults} == WEIGHTS.keys()
+    assert {fault.kind for schedule in schedules for fault in schedule.faults} == {
+        *WEIGHTS,
+        *IN_PLOTS,
+    }
+    large = [schedule for schedule in schedules if schedule.boxes > 100]
+    assert len(large) >= 300 and sum(schedule.boxes > 15 for schedule in schedules) >= 600
+    assert any(schedule.busy for schedule in large) and any(s.old_maps for s in large)
+    assert any(fault.is_cut and fault.for_s > 130 for s in large for fault in s.faults)
+
+
+def test_names_are_shown_as_runs():
+    assert brief(["p1", "f10", "f9", "f8", "f3", "depot", "p2"]) == "depot f3 f8-10 p1-2"
 
 
 @pytest.mark.source

@@ -54,6 +54,7 @@ class City:
         """When each device that an event started became ready, on the world's clock."""
         self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
         """Sees each message's sender, receiver and contents."""
+        self.on_start: Callable[[Device], None] | None = None
         self.disks: dict[Device, Disk] = {}
         self._heals: defaultdict[frozenset[str], list[Callable[[], None]]] = defaultdict(list)
         self._blocks: list[tuple[Block, Callable[[], None]]] = []
@@ -129,6 +130,8 @@ class City:
         self.network.start(device)
         device.settings = settings
         self._plan_release(device)
+        if self.on_start is not None:
+            self.on_start(device)
 
     def _clock(self) -> float:
         return self.network.now
@@ -182,10 +185,11 @@ class City:
     def _restart(self, device: Device) -> None:
         if device.state == "down" or device.leaving:
             self.start(device)
-            self._watch_until_ready(device, device.starts)
+            self._watch_until_ready(device, self._recorders[device])
 
-    def _watch_until_ready(self, device: Device, life: int) -> None:
-        if device.starts != life or device.state == "down" or device.leaving:
+    def _watch_until_ready(self, device: Device, life: Recorder) -> None:
+        """Each start has its own recorder, which a reload with another map keeps."""
+        if self._recorders[device] is not life or device.state == "down" or device.leaving:
             return
         if device.state == "running" and self.network.status(device).ready:
             self.readied.append((self.network.now - self.zero_s, device.name))
@@ -225,6 +229,11 @@ class City:
 
     def running(self) -> Iterator[Device]:
         return (d for d in self.disks if d.state == "running" and not d.leaving)
+
+    def unsettled(self) -> int:
+        """One that is paused counts."""
+        started = (device for device in self.disks if device.state != "down")
+        return sum(d.state == "paused" or not self.network.status(d).settled for d in started)
 
     def snapshot(self) -> None:
         for device in self.running():

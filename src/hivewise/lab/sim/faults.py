@@ -4,9 +4,11 @@ The checker knows only those that `events.csv` can express. Each of the others i
 an event that excuses as little as it can: see `Fault.notes`.
 """
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
+from itertools import groupby
+from math import inf
 from random import Random
 from typing import Final
 
@@ -14,13 +16,14 @@ from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.world import Action, Device, Event
 from hivewise.lab.world.blocks import ARROW
+from hivewise.model.citymap import CityMap, Segment
 from hivewise.routing.params import KEEP_ALIVE_S, TRUST_S
 
 WEIGHTS: Final = {
     "crash": 5,
     "leave": 2,
     "wipe": 3,
-    "old_disk": 1,  # a crash, after which it remembers the peers that it had at the start
+    "restore": 1,  # a crash, after which it has the files that it had at the start
     "new_address": 1,  # a crash, after which it has another address
     "pause": 4,
     "starve": 2,  # it runs only for an instant now and then
@@ -31,11 +34,24 @@ WEIGHTS: Final = {
     "roam": 1,  # a running phone changes address
     "clock_step": 1,
 }
-_EVENTS: Final[dict[str, tuple[Action, Action]]] = {
+"""The faults that are drawn singly."""
+IN_PLOTS: Final = (
+    "add",  # it is enrolled, and starts for the first time
+    "lost",  # a crash for good
+    "retire",  # it is taken off the list, and runs on until the end of the fault
+    "switch_off",  # it dies, and at the end of the fault is struck from every list
+    "other_map",  # it reloads with another map, which it keeps if it cannot be a hub
+    "surge",  # these ask far more than the boxes can serve
+)
+_EVENTS: Final[dict[str, tuple[Action | None, Action | None]]] = {
+    "add": ("start", None),
+    "lost": ("kill", None),
+    "retire": (None, "kill"),
+    "switch_off": ("kill", None),
     "crash": ("kill", "start"),
     "leave": ("leave", "start"),
     "wipe": ("kill", "wipe"),
-    "old_disk": ("kill", "start"),
+    "restore": ("kill", "start"),
     "new_address": ("kill", "start"),
     "pause": ("pause", "resume"),
     "partition": ("partition", "heal"),
@@ -44,7 +60,8 @@ _EVENTS: Final[dict[str, tuple[Action, Action]]] = {
 }
 _BLOCKS: Final = "one_way", "partial"
 _CUTS: Final = "partition", *_BLOCKS
-_UNSTABLE_S: Final = 14.0
+_FOR_GOOD: Final = "lost", "retire", "switch_off"
+UNSTABLE_S: Final = 14.0
 """Too short for the checker to call the period stable."""
 _STALLS_S: Final = 0.1, 0.3, 1.0
 
@@ -56,15 +73,25 @@ class Fault:
     for_s: float
     names: tuple[str, ...]
     others: tuple[str, ...] = ()
-    """The far side of a one-way or partial cut."""
+    """The far side of a one-way or partial cut, or the box that is handed a new list."""
 
     def __str__(self) -> str:
-        names = " ".join([*self.names, ARROW, *self.others] if self.others else self.names)
+        names = brief(self.names) + f" {ARROW} {brief(self.others)}" * bool(self.others)
         return f"{self.at_s:6.2f} s +{self.for_s:6.2f} s  {self.kind}: {names}"
 
     @property
     def end_s(self) -> float:
         return self.at_s + self.for_s
+
+    @property
+    def span_s(self) -> tuple[float, float]:
+        """When its devices are affected, which for some kinds is from or until for ever."""
+        if self.kind == "add":
+            return -inf, self.at_s
+        return self.at_s, inf if self.kind in _FOR_GOOD else self.end_s
+
+    def rounded(self) -> "Fault":
+        return replace(self, at_s=round(self.at_s, 2), for_s=round(self.for_s, 2))
 
     @property
     def is_cut(self) -> bool:
@@ -76,42 +103,52 @@ class Fault:
 
     def clashes(self, other: "Fault") -> bool:
         """Whether one device cannot suffer both. Cuts go with anything."""
-        overlap = self.at_s < other.end_s + 1 and other.at_s < self.end_s + 1
+        (begins_s, ends_s), (other_begins_s, other_ends_s) = self.span_s, other.span_s
+        overlap = begins_s < other_ends_s + 1 and other_begins_s < ends_s + 1
         return overlap and not (self.is_cut or other.is_cut)
 
     def separates(self, one: str, other: str) -> bool:
         struck = (one in self.names) + (other in self.names)
         if self.kind in _BLOCKS:
             return struck == 1 and (one in self.others or other in self.others)
+        if self.kind in ("other_map", "surge"):
+            return False
         return struck == 1 if self.kind == "partition" else struck > 0
 
     def events(self) -> Iterator[Event]:
         if self.kind not in _EVENTS:
             return
-        groups = [(*self.names, ARROW, *self.others) if self.others else self.names]
+        groups = [(*self.names, ARROW, *self.others) if self.kind in _BLOCKS else self.names]
         if self.kind == "partial":
             groups.append((*self.others, ARROW, *self.names))
-        begin, end = _EVENTS[self.kind]
+        if self.kind == "add":
+            yield Event(0, "absent", self.names)
         for names in groups:
-            yield from (Event(self.at_s, begin, names), Event(self.end_s, end, names))
+            for at_s, action in zip((self.at_s, self.end_s), _EVENTS[self.kind], strict=True):
+                if action is not None:
+                    yield Event(at_s, action, names)
 
     def notes(self, everyone: tuple[str, ...]) -> Iterator[Event]:
         """What the checker is told of a fault that is not among the world's events.
 
         A device whose uplink misbehaves counts as cut off, alone: its new offers need not be known
         yet, and its old ones still call for labels. One that is starved, or whose clock steps,
-        counts as running. That is noted as a cut that parts nobody, so the period is not stable.
+        counts as running. That is noted as cuts that part nobody, so the period is not stable. So
+        are a surge, a new list and a spell with two maps.
         """
         if self.kind in ("burst", "roam"):
-            groups: list[tuple[str, ...]] = [(name,) for name in self.names]
-        else:
-            groups = [] if self.kind in _EVENTS else [everyone]
-        for names in groups:
-            yield from (Event(self.at_s, "partition", names), Event(self.end_s, "heal", names))
+            for name in self.names:
+                yield Event(self.at_s, "partition", (name,))
+                yield Event(self.end_s, "heal", (name,))
+        elif self.kind not in _EVENTS or self.kind in ("retire", "switch_off"):
+            steps = range(int(self.for_s / UNSTABLE_S) + 1)
+            for at_s in (*(self.at_s + step * UNSTABLE_S for step in steps), self.end_s):
+                yield from (Event(at_s, "partition", everyone), Event(at_s, "heal", everyone))
 
     def inject(self, city: City, usual: Conditions | None) -> None:
         """Schedule the part of this fault that is not among the world's events."""
         network = city.network
+        other = other_map(city, f"{self.at_s}") if self.kind == "other_map" else None
         for device in [city.devices[name] for name in self.names]:
             if self.kind == "burst":
                 burst = Conditions(loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
@@ -119,8 +156,18 @@ class Fault:
                 city.at(self.end_s, partial(setattr, device, "conditions", usual))
             elif self.kind in ("roam", "new_address"):
                 city.at(self.at_s, partial(network.move, device))
-            elif self.kind == "old_disk":
-                city.at(self.at_s, partial(setattr, device, "memory", device.router.memory()))
+            elif self.kind == "restore" and device.state != "down":
+                backup = device.backup()._replace(
+                    memory=device.router.memory(), saved_at=network.now
+                )
+                city.at(self.at_s, partial(device.restore, backup))
+            elif self.kind in ("retire", "switch_off"):
+                via, off = city.devices[self.others[0]], self.kind == "switch_off"
+                city.at(self.end_s if off else self.at_s, partial(network.retire, device, via, off))
+            elif self.kind == "other_map":
+                city.at(self.at_s, partial(network.remap, device, other))
+                if device.kind == "fog" or device.may_relay:
+                    city.at(self.end_s, partial(network.remap, device, None))
             elif self.kind == "clock_step":
                 city.at(self.at_s, partial(network.step_clock, device, self.for_s))
             elif self.kind == "starve":
@@ -128,17 +175,45 @@ class Fault:
                 city.at(self.at_s, partial(network.starve, device, stall_s, self.for_s))
 
 
+def other_map(city: City, edition: str) -> CityMap:
+    """It has every road that is asked about or driven, lacks half the others, and has new ones."""
+    world, random = city.world, Random(f"map {city.network.seed} {edition}")
+    used = {*world.questions.segment.tolist(), *world.observations.segment.tolist()}
+    roads = [road for road in world.segments if road.segment in used or random.random() < 0.5]
+    first, reach_m = max(world.city.segments) + 1, 1.3 * max(road.x for road in roads)
+    for new in range(first, first + len(world.segments) // 3):
+        x, y = random.uniform(0, reach_m), random.uniform(0, reach_m)
+        roads.append(Segment(new, new, new + 1, x, y, 250.0, 20.0))
+    return CityMap(roads)
+
+
+def brief(names: Sequence[str]) -> str:
+    """Sorted, with f3 f4 f5 as f3-5."""
+    ordered = sorted(names, key=lambda name: (name[0], len(name), name))
+
+    def run_of(ranked: tuple[int, str]) -> object:
+        rank, name = ranked
+        return (name[0], int(name[1:]) - rank) if name[1:].isdigit() else name
+
+    runs = [[name for _, name in run] for _, run in groupby(enumerate(ordered), run_of)]
+    return " ".join(run[0] + f"-{run[-1][1:]}" * (len(run) > 1) for run in runs)
+
+
 def seeds_of(devices: Sequence[Device]) -> list[str]:
     return [device.name for device in devices if device.dialable][:SEEDS]
 
 
 def draw_fault(
-    random: Random, devices: Sequence[Device], at_s: float, among: Sequence[str] = ()
+    random: Random,
+    devices: Sequence[Device],
+    at_s: float,
+    among: Sequence[str] = (),
+    weights: Mapping[str, int] = WEIGHTS,
 ) -> Fault:
     """It strikes some of `among` if it can, and nobody if no device here could suffer it."""
     boxes = sum(device.kind == "fog" for device in devices)
-    kinds = [kind for kind in WEIGHTS if boxes or kind not in _BLOCKS]
-    (kind,) = random.choices(kinds, [WEIGHTS[kind] for kind in kinds])
+    kinds = [kind for kind in weights if boxes or kind not in _BLOCKS]
+    (kind,) = random.choices(kinds, [weights[kind] for kind in kinds])
     everyone, seeds = [device.name for device in devices], seeds_of(devices)
     hubs = everyone[:boxes] if boxes > 1 else seeds
     pool = list(among) or random.choice([everyone, everyone, hubs, hubs, everyone[boxes:]])
@@ -151,19 +226,19 @@ def draw_fault(
     elif kind == "clock_step":
         for_s = min(for_s, 2.0)
     elif kind not in _EVENTS:
-        for_s = min(for_s, _UNSTABLE_S)
+        for_s = min(for_s, UNSTABLE_S)
     elif random.random() < 0.15:  # so that it has a stable period, or outlasts all memory
         outlasts = kind in _CUTS and random.random() < 0.3
         for_s += TRUST_S * random.uniform(1, 2.5) if outlasts else 40
-    names = _some(random, pool)
+    names = some(random, pool)
     others: tuple[str, ...] = ()
     if kind in _BLOCKS:
         rest = [name for name in random.choice([everyone, hubs]) if name not in names]
-        others = random.choice([tuple(rest), _some(random, rest), _some(random, rest)])
+        others = random.choice([tuple(rest), some(random, rest), some(random, rest)])
         names, others = random.sample([names, others], 2) if others else ((), ())
-    return Fault(kind, round(at_s, 2), round(for_s, 2), names, others)
+    return Fault(kind, at_s, for_s, names, others).rounded()
 
 
-def _some(random: Random, names: list[str]) -> tuple[str, ...]:
+def some(random: Random, names: list[str]) -> tuple[str, ...]:
     most = max(1, random.choice([1, len(names) // 3, len(names) * 2 // 3, len(names) - 1]))
     return tuple(random.sample(names, min(random.randint(1, most), len(names))))

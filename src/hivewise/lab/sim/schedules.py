@@ -14,8 +14,10 @@ from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_s
 from hivewise.lab.check.findings import Finding, listed
 from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import City
-from hivewise.lab.sim.faults import Fault, draw_fault, seeds_of
+from hivewise.lab.sim.device import Device as Machine
+from hivewise.lab.sim.faults import Fault, brief, draw_fault, other_map, seeds_of, some
 from hivewise.lab.sim.medium import Conditions
+from hivewise.lab.sim.plots import draw_plot
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
@@ -29,10 +31,23 @@ _BOXES: Final = {
     (0, 0): 80, (1, 1): 50, (2, 4): 520, (5, 8): 260, (9, 16): 70, (17, 40): 15, (41, 140): 3,
     (141, 300): 2,
 }  # fmt: skip
-"""How many schedules in a thousand have how many fog boxes. A large one takes minutes."""
-_LONG_BOXES: Final = 16
-_SHORT_S: Final = 60.0
-"""A city with more boxes than that has all its faults within this time."""
+"""How many schedules in a thousand have how many fog boxes, unless the seed's last digit says."""
+_BOXES_BY_DIGIT: Final = {
+    8: {(16, 40): 7, (41, 100): 3},
+    9: {(101, 130): 15, (131, 200): 4, (201, 300): 1},
+}
+"""So any run of seeds has a fifth with over 15 boxes, and a tenth with over 100."""
+_PLAIN_DIGITS: Final = 0, 1
+"""These have single faults only, and work takes no time. The others have plots and processors."""
+_BOX_SECONDS: Final = 30_000
+"""A schedule costs about its boxes times its length. One that would cost more is drawn again."""
+_SHORT_S: Final = 90.0
+"""Any city may take this long."""
+_SPEEDS: Final = 1.0, 1.0, 0.2, 0.05
+_SURGED_CAPACITY: Final = 400
+"""Of all the boxes together, where there is a surge, so that it takes few questions."""
+_BUSY_START_S: Final = 0.3, 8.0
+"""The longest stall of a box that is busy as the city starts, and how long that goes on."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,40 +59,64 @@ class Schedule:
     """Every uplink's conditions throughout. They are mild, and excuse nothing."""
     calm_s: float = CALM_S
     """How long questions go on after the last fault has ended."""
+    speed: float | None = None
+    """Of every device's processor."""
+    busy: tuple[str, ...] = ()
+    """These are starved as the city first starts."""
+    old_maps: tuple[str, ...] = ()
+    """These have another map from the start."""
+    skipped: frozenset[int] = frozenset()
+    """The faults, by their places, that are left out in the search for those that matter."""
 
     @classmethod
     def draw(cls, seed: int, boxes: int | None = None) -> "Schedule":
-        random = Random(f"schedule {seed}")
-        drawn = random.randint(*random.choices(list(_BOXES), list(_BOXES.values()))[0])
+        random, sizes = Random(f"schedule {seed}"), _BOXES_BY_DIGIT.get(seed % 10, _BOXES)
+        drawn = random.randint(*random.choices(list(sizes), list(sizes.values()))[0])
         boxes = drawn if boxes is None else boxes
-        devices = _draw_devices(random, boxes)
+        devices, plain = _draw_devices(random, boxes), seed % 10 in _PLAIN_DIGITS
         while True:
-            schedule = cls._draw_for(seed, random, devices)
-            if boxes <= _LONG_BOXES or schedule.seconds <= _SHORT_S + CALM_S:
-                return schedule
+            faults = _draw_faults(random, devices, plots=0 if plain else random.randint(1, 2))
+            usual = Conditions(duplication=0.1, reordering=0.1, straggle_s=0.03)
+            calm_s = CALM_S + (TRUST_S if random.random() < 0.1 else 0)
+            schedule = cls(seed, devices, faults, random.choice([None, usual]), calm_s)
+            if schedule.seconds <= _SHORT_S or boxes * schedule.seconds <= _BOX_SECONDS:
+                return schedule if plain else schedule._furnished(random)
 
-    @classmethod
-    def _draw_for(cls, seed: int, random: Random, devices: list[Device]) -> "Schedule":
-        # After a quiet start phones are idle, bars are out, and `init` no longer excuses anything.
-        at_s = random.choice([1, 1, 1, 1, 45, 45, 45, TRUST_S + 10]) + random.uniform(0, 30)
-        faults: list[Fault] = []
-        wanted = random.randint(2, 7)
-        while len(faults) < wanted:
-            fault = draw_fault(random, devices, at_s, _draw_among(random, faults))
-            taken = {name for other in faults if fault.clashes(other) for name in other.names}
-            if names := tuple(name for name in fault.names if name not in taken):
-                faults.append(replace(fault, names=names))
-            at_s = _draw_next_s(random, fault)
-        usual = Conditions(duplication=0.1, reordering=0.1, straggle_s=0.03)
-        calm_s = CALM_S + (TRUST_S if random.random() < 0.1 else 0)
-        return cls(seed, devices, faults, random.choice([None, usual]), calm_s)
+    def _furnished(self, random: Random) -> "Schedule":
+        """With the boxes that its plots add, its processors, and how it starts."""
+        boxes = [device.name for device in self.devices if device.kind == "fog"]
+        leaves = [device.name for device in self.devices if not device.dialable]
+        known = {device.name for device in self.devices}
+        named = dict.fromkeys(name for fault in self.faults for name in fault.names)
+        devices = self.devices + [Device(name, "fog", 5000) for name in named if name not in known]
+        if any(fault.kind == "surge" for fault in self.faults):
+            capacity = _SURGED_CAPACITY // len(boxes)
+            devices = [d._replace(capacity=capacity) if d.kind == "fog" else d for d in devices]
+        return replace(
+            self,
+            devices=devices,
+            speed=random.choice(_SPEEDS),
+            busy=some(random, boxes) if random.random() < 0.2 else (),
+            old_maps=some(random, leaves) if random.random() < 0.15 else (),
+        )
 
     def __str__(self) -> str:
-        boxes = sum(device.kind == "fog" for device in self.devices)
-        willing = sum(device.dialable for device in self.devices) - boxes
-        phones = f"{len(self.devices) - boxes} phones ({willing} willing)"
-        head = f"schedule {self.seed}: {boxes} fog boxes, {phones}, {self.seconds:.0f} s"
-        return "\n".join([head + ", untidy links" * bool(self.usual), *map(str, self.faults)])
+        willing = sum(device.dialable for device in self.devices) - self.boxes
+        phones = f"{len(self.devices) - self.boxes} phones ({willing} willing)"
+        head = f"schedule {self.seed}: {self.boxes} fog boxes, {phones}, {self.seconds:.0f} s"
+        head += ", untidy links" * bool(self.usual) + f", speed {self.speed}" * bool(self.speed)
+        head += f", busy at the start: {brief(self.busy)}" * bool(self.busy)
+        head += f", on another map: {brief(self.old_maps)}" * bool(self.old_maps)
+        faults = (f"{n:3} {fault}" for n, fault in enumerate(self.faults) if n not in self.skipped)
+        return "\n".join([head, *faults])
+
+    @property
+    def boxes(self) -> int:
+        return sum(device.kind == "fog" for device in self.devices)
+
+    @property
+    def happening(self) -> list[Fault]:
+        return [fault for place, fault in enumerate(self.faults) if place not in self.skipped]
 
     @property
     def seconds(self) -> float:
@@ -91,15 +130,25 @@ class Schedule:
     ) -> Path:
         """Writes a world and its run into `folder`. Returns the run, ready for the checker."""
 
+        def prepare(city: City) -> None:
+            def on_start(device: Machine) -> None:
+                if device.name in self.busy and not city.zero_s:
+                    city.network.starve(device, *_BUSY_START_S)
+
+            city.on_start = on_start
+            old_map = other_map(city, "old")
+            for name in self.old_maps:
+                city.devices[name].city = old_map
+
         def script(city: City) -> None:
             for device in city.network.devices:
                 device.conditions = self.usual
-            for fault in self.faults:
+            for fault in self.happening:
                 fault.inject(city, self.usual)
             if watch is not None:
                 watch(city)
 
-        world = Traffic(self.seed, self.devices, self.faults, self.seconds).world()
+        world = Traffic(self.seed, self.devices, self.faults, self.seconds).world(self.happening)
         write_world(world, folder / "world")
         run, everyone = folder / "run", tuple(device.name for device in self.devices)
         # No measured waits: a seed that found a bug must not change when they are measured again.
@@ -108,11 +157,12 @@ class Schedule:
             run,
             seed=self.seed,
             router=router,
+            prepare=prepare,
             script=script,
             waits=False,
-            speed=None,
+            speed=self.speed,
         )
-        notes = [event for fault in self.faults for event in fault.notes(everyone)]
+        notes = [event for fault in self.happening for event in fault.notes(everyone)]
         for at_s in filter(self.has_mute_island, range(0, round(self.seconds), 5)):
             notes += [Event(at_s, "partition", everyone), Event(at_s, "heal", everyone)]
         _add_events(run, notes)
@@ -124,7 +174,7 @@ class Schedule:
         The checker counts them as in reach of each other, though no packet can pass. So such a
         time is not judged as stable. Labels, replies and loops are judged as ever.
         """
-        faults = [fault for fault in self.faults if fault.at_s <= at_s < fault.end_s]
+        faults = [fault for fault in self.happening if fault.span_s[0] <= at_s < fault.span_s[1]]
         cuts = [fault.names for fault in faults if fault.kind == "partition"]
         stopped = {name for fault in faults if fault.stops for name in fault.names}
         sides: defaultdict[tuple[bool, ...], list[bool]] = defaultdict(list)
@@ -161,7 +211,7 @@ class Schedule:
             name = run.names[start.device]
             starved = any(  # the lab sees that it is ready only while it runs
                 f.kind == "starve" and name in f.names and f.at_s < start.from_s + READY_WITHIN_S
-                for f in self.faults
+                for f in self.happening
                 if f.end_s > start.from_s
             )
             if not starved and not self.strands(name, start.from_s, to_s, ready_s):
@@ -169,16 +219,18 @@ class Schedule:
         return listed(late)
 
     def strands(self, name: str, from_s: float, to_s: float, ready_s: float = -inf) -> bool:
-        """Whether a device was wiped, and then had no seed in reach for long enough to join.
+        """Whether a device was new or wiped, and then had no seed in reach for long enough to join.
 
         It knows nobody else, so it must not say that it is ready. `ready_s` is when it last did.
         """
-        wipes = (fault for fault in self.faults if fault.kind == "wipe" and name in fault.names)
+        wipes = (f for f in self.happening if f.kind in ("wipe", "add") and name in f.names)
         wiped_s = max((wipe.end_s for wipe in wipes if wipe.end_s < from_s + 1e-3), default=None)
         if wiped_s is None or ready_s > wiped_s:
             return False
-        for seed in (seed for seed in seeds_of(self.devices) if seed != name):
-            cuts = [(f.at_s, f.end_s) for f in self.faults if f.separates(name, seed)]
+        late = {name for fault in self.happening if fault.kind == "add" for name in fault.names}
+        seeds = seeds_of([device for device in self.devices if device.name not in late])
+        for seed in (seed for seed in seeds if seed != name):
+            cuts = sorted(f.span_s for f in self.happening if f.separates(name, seed))
             reached_s = wiped_s
             for cut_s, healed_s in [*cuts, (to_s, to_s)]:
                 if min(cut_s, to_s) - reached_s > READY_WITHIN_S:
@@ -197,6 +249,30 @@ def _draw_devices(random: Random, boxes: int) -> list[Device]:
         Device(f"f{n}", "fog", random.choice([5000, 5000, 5000, 2000])) for n in range(boxes)
     ]
     return devices + [Device(f"p{n}", "phone", 200, n < willing) for n in range(phones)]
+
+
+def _draw_faults(random: Random, devices: list[Device], plots: int) -> list[Fault]:
+    # After a quiet start phones are idle, bars are out, and `init` no longer excuses anything.
+    at_s = random.choice([1, 1, 1, 1, 45, 45, 45, TRUST_S + 10]) + random.uniform(0, 30)
+    singles = random.randint(0, 4) if plots else random.randint(2, 7)
+    faults: list[Fault] = []
+    while plots or singles:
+        is_plot = plots > 0 and random.random() < plots / (plots + singles)
+        if is_plot:
+            drawn = draw_plot(random, devices, at_s)
+        else:
+            drawn = [draw_fault(random, devices, at_s, _draw_among(random, faults))]
+        if fitting := [fit for fault in drawn if (fit := _without_clashes(fault, faults)).names]:
+            faults += fitting
+            plots, singles = plots - is_plot, singles - (not is_plot)
+        if drawn:
+            at_s = _draw_next_s(random, drawn[-1])
+    return sorted(faults, key=lambda fault: fault.at_s)
+
+
+def _without_clashes(fault: Fault, earlier: Sequence[Fault]) -> Fault:
+    taken = {name for other in earlier if fault.clashes(other) for name in other.names}
+    return replace(fault, names=tuple(name for name in fault.names if name not in taken))
 
 
 def _draw_among(random: Random, faults: Sequence[Fault]) -> Sequence[str]:

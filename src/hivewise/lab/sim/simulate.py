@@ -58,6 +58,7 @@ def simulate(
     hold_back: bool = False,
     router: RouterFactory = Peer,
     processes: int = 1,
+    prepare: Callable[[City], object] | None = None,
     script: Callable[[City], object] | None = None,
     progress: Callable[[str], None] | None = None,
     world: World | None = None,
@@ -66,6 +67,7 @@ def simulate(
 
     Each device has a processor of this `speed`: 1 is a server's core. With None work takes no time.
     On city links nodes also act as late as a real cluster's, unless `waits` is false.
+    `prepare` is called in each process before any device starts.
     `script` is called in each process at the world's time 0, to schedule further faults or
     measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
     A caller that holds the `world` already can pass it, to save reading `world_dir`.
@@ -81,7 +83,9 @@ def simulate(
         say("reading the world")
         world = read_world(world_dir)
     waits = waits and links == "city"
-    run = _Run(world, out, seed, links, waits, speed, lease_ms, hold_back, router, script, say)
+    run = _Run(
+        world, out, seed, links, waits, speed, lease_ms, hold_back, router, prepare, script, say
+    )
     with _rare_collections():
         results = run.play(processes)
         say("writing the run")
@@ -100,6 +104,7 @@ class _Run:
     lease_ms: int
     hold_back: bool
     router: RouterFactory
+    prepare: Callable[[City], object] | None
     script: Callable[[City], object] | None
     say: Callable[[str], None]
 
@@ -124,6 +129,8 @@ class _Run:
     def _play_shard(self, city: City, feed: Feed, shard: Shard) -> _Result:
         say, network = self.say if shard.index == 0 else lambda _: None, city.network
         city.adopt(shard)
+        if self.prepare:
+            self.prepare(city)
         unsettled = _join(city, shard, say)
         city.zero_s = network.now
         city.snapshot()
@@ -180,7 +187,7 @@ def _join(city: City, shard: Shard, say: Callable[[str], None]) -> int:
     unsettled = len(city.present)
     for second in range(1, SETTLE_LIMIT_S + len(city.present) // _PHONES_PER_S):
         _run_until(shard, network, second, second)
-        unsettled = shard.total(sum(not network.status(d).settled for d in city.running()))
+        unsettled = shard.total(city.unsettled())
         say(f"settling, {second} s in: {unsettled:,} devices to go")
         if unsettled <= UNSETTLED_SHARE * len(city.present):
             break

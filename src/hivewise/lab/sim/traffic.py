@@ -1,17 +1,21 @@
 """What the devices of a random schedule know, learn and ask, chosen to expose a stale keeper."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Final
 
 import numpy as np
 
 from hivewise.lab.check.lookup import Bools
 from hivewise.lab.sim.faults import Fault
+from hivewise.lab.sim.plots import SURGE
 from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Floats, Ints, Observations, Questions, World
 
 CALM_S: Final = 30.0
 """At least this long follows the last fault, and nothing is learned in its second half."""
+_LARGE: Final = 70
+"""With so many devices the map is larger, or most boxes would keep no zone."""
 _ROADS: Final = 24
 _DENSE: Final = 3
 """So many roads are known to nearly every device, so that some offers are behind bars."""
@@ -29,19 +33,24 @@ class Traffic:
     ) -> None:
         self._random = random = np.random.default_rng(seed)
         self._devices, self._faults, self._seconds = devices, faults, seconds
-        self._segments = list(grid_city(12).segments.values())
+        self._segments = list(grid_city(12 if len(devices) < _LARGE else 24).segments.values())
         self._roads = random.choice(len(self._segments), _ROADS, replace=False)
         # Half the knowledge is the phones', however many boxes there are. Some know little.
         self._weights = np.array([1.0 if device.kind == "phone" else 0.0 for device in devices])
         self._weights += (1 - self._weights) * min(1, self._weights.mean())
         self._learners = np.flatnonzero(random.random(len(devices)) < 0.7)
 
-    def world(self) -> World:
+    def world(self, happening: Sequence[Fault]) -> World:
+        """Leaving some of its faults out changes nothing else."""
         batches = [batch for road in self._roads[_DENSE:] for batch in self._overtaking(road)]
         batches += [batch for road in self._roads[:_DENSE] for batch in self._crowded(road)]
-        events = sorted((e for fault in self._faults for e in fault.events()), key=lambda e: e.at_s)
+        events = sorted((e for fault in happening for e in fault.events()), key=lambda e: e.at_s)
         observations = Observations.join(batches)
-        return World(self._segments, self._devices, observations, self._questions(), events)
+        world = World(self._segments, self._devices, observations, self._questions(), events)
+        for fault in happening:
+            if fault.kind == "surge":
+                world = with_surge(world, fault)
+        return world
 
     def _pick(self, among: Sequence[int], count: int) -> list[int]:
         weights = self._weights[among]
@@ -103,6 +112,20 @@ class Traffic:
         shares = random.choice([1.0, 1.0, 0.5, 0.2, 0.0], count)
         periods_s, phases = random.uniform(40, 120, count), random.random(count)
         return (due_s / periods_s[askers] + phases[askers]) % 1 < shares[askers]
+
+
+def with_surge(world: World, surge: Fault) -> World:
+    """Its devices ask more of the world's own questions, far beyond the boxes' capacity."""
+    rate = SURGE * sum(device.capacity for device in world.devices if device.kind == "fog")
+    random, count = np.random.default_rng(len(world.questions)), round(rate * surge.for_s)
+    askers = np.array([world.index_of[name] for name in surge.names], np.int32)
+    more = replace(
+        world.questions[random.integers(len(world.questions), size=count)],
+        at_s=random.uniform(surge.at_s, surge.end_s, count).round(5),
+        device=random.choice(askers, count),
+    )
+    questions = Questions.join([world.questions, more])
+    return replace(world, questions=questions[np.argsort(questions.at_s, kind="stable")])
 
 
 def _batch(at_s: float, device: int, road: int, count: int, spread: float) -> Observations:
