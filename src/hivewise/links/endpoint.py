@@ -41,6 +41,7 @@ class Endpoint(Shared, Generic[L]):
         self.links: dict[str, L] = {}
         self.dialling: set[Address] = set()
         self.on_answer: Callable[[Address], None] = lambda address: None
+        self.on_link: Callable[[str, bool], None] = lambda peer, is_open: None
         self._name = name
         self._wire = wire
         self._make_link = make_link
@@ -72,6 +73,7 @@ class Endpoint(Shared, Generic[L]):
         if old is not None:
             self.drop(old)
         link = session.receiver = self.links[session.name] = self._make_link(self, session)
+        self.on_link(link.name, True)
         self.owner.linked(link)
 
     def _wins(self, old: Link, new: Session) -> bool:
@@ -85,6 +87,7 @@ class Endpoint(Shared, Generic[L]):
         if link.open:
             link.open = False
             del self.links[link.name]
+            self.on_link(link.name, False)
             if link.drained:
                 link.release()
 
@@ -94,6 +97,7 @@ class Endpoint(Shared, Generic[L]):
         link.release()
         if was_open:
             del self.links[link.name]
+            self.on_link(link.name, False)
             self.owner.unlinked(link)
 
     def cork(self) -> None:

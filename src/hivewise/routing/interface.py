@@ -19,6 +19,8 @@ Kind: TypeAlias = Literal["phone", "fog"]
 DEFAULT_CAPACITY: Final[dict[Kind, int]] = {"phone": 200, "fog": 5000}
 MAX_DEADLINE_S: Final = 5.0
 MAX_HOP_LIMIT: Final = 12
+NO_QUERY: Final = -1
+Event: TypeAlias = Literal["woke", "will_sleep", "network_changed"]
 
 Reason: TypeAlias = Literal[
     "unknown",  # refusal: nobody offers this context. Not worth a retry.
@@ -51,6 +53,8 @@ class Settings:
     """Whether no device has ever run under this name, so that an empty memory hides no past."""
     founder: bool = False
     """Whether the config names no seeds. `seeds` is also empty until their names resolve."""
+    restored: bool = False
+    """Whether its files are from a backup, so that its memory may lack a cut that it was in."""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -84,13 +88,27 @@ class Outcome(msgspec.Struct, gc=False):
     consensus: Consensus | None = None
     best_confidence: float | None = None
     """Beside a degraded answer: the highest offer that its keeper remembers, if one was reached."""
+    nearby_disputed: bool = False
+
+
+class AlreadyInitialised(Exception):
+    """A second `init` would excuse a past in which offers may have been missed."""
 
 
 class Observer:
     """Hooks for the lab's records."""
 
     def visited(self, query_id: int, served: bool | None) -> None:
-        """A query arrived. `served` is None for our own, and false if it was refused as busy."""
+        """A query arrived. `served` is None for our own, and false if it was refused as busy.
+
+        An ask that carries no query is load too. Its id is `NO_QUERY`.
+        """
+
+    def linked(self, peer: str, is_open: bool) -> None:
+        """A link opened or ended."""
+
+    def volunteered(self, is_hub: bool) -> None:
+        """This phone became a hub, or ceased to be one. It starts as none."""
 
     def sent(self, to: str, message: msgspec.Struct) -> None:
         """A message is about to be encoded and encrypted."""
@@ -155,8 +173,14 @@ class Router(Protocol):
 
     def allow_relay(self, allowed: bool) -> None: ...
 
+    def notify(self, event: Event) -> None:
+        """What the app knows of the phone's radio before any silence could show it."""
+
     def init(self) -> None:
-        """The operator says that this hub's network is new, so it has no past to catch up on."""
+        """The operator says that this hub's network is new, so it has no past to catch up on.
+
+        Raises `AlreadyInitialised`, and changes nothing, if it knows that this was said before.
+        """
 
     def leave(self) -> None:
         """Say goodbye and end every pending query. Drive it 0.3 s more, for resends."""

@@ -43,6 +43,8 @@ class Links:
         tap = None if host.observer is None else host.observer.sent
         self.endpoint = Endpoint(settings.name, host.agenda, host.wire, self, Neighbour, tap)
         self.endpoint.on_answer = lambda address: self.role.answered(address)
+        if host.observer is not None:
+            self.endpoint.on_link = host.observer.linked
         self.all = self.endpoint.links
         self.card: Card | None = None
         """This node's own, while it is a hub."""

@@ -15,7 +15,7 @@ from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.role import Hub
-from hivewise.routing.interface import Host, Outcome, Status
+from hivewise.routing.interface import Event, Host, Outcome, Status
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.phone.asking import Asking
@@ -174,6 +174,9 @@ class Peer:
             self.hub.retire()
         elif self.hub is None and links.willing and settings.founder and not self.homes.all:
             self._step_up([])
+
+    def notify(self, event: Event) -> None:
+        self.homes.wake()
 
     def init(self) -> None:
         if self.hub is None and self.links.willing:
