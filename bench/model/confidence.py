@@ -122,6 +122,7 @@ def studies(arguments: argparse.Namespace) -> Iterator[Study]:
     seed = arguments.seed
     yield from (scenario("rush-hour", 1000, seed), scenario("dense", 1000, seed))
     yield scenario("dense", 4000, seed)
+    yield scenario("storm-after-calm", 22_040, seed, segments=2000)
     for spread, knowers in [(0.2, 50), (0.2, 3), (0.06, 50), (0.06, 3), (0.45, 10)]:
         yield generated(spread, knowers, seed)
     yield from (generated(0.2, 50, seed, bias=0.03), signals(10, seed), motorways(10, seed))

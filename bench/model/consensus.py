@@ -13,7 +13,7 @@ from statistics import fmean
 from bench.model.confidence import ablated, parser_of, print_table, studies
 from bench.model.studies import Study, offers
 from hivewise.model import consensus
-from hivewise.model.consensus import weigh
+from hivewise.model.consensus import interval, weigh
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate
 
@@ -37,6 +37,9 @@ def judge(study: Study, known: dict[Context, list[Estimate]]) -> dict[str, float
         return fmean(weigh([Estimate(s, s, s, 0.99, 96, 1e-4, -3), *rest])[2] for s, rest in lies)
 
     disputed = [disputed for *_, disputed in pooled.values()]
+    replies = {c: interval(known[c][reply], one) for c, (one, reply, _) in pooled.items()}
+    covered = [fmean(lo <= s <= hi for s in study.held_out[c]) for c, (lo, hi) in replies.items()]
+    asked = study.asked and [study.asked[c] for c in pooled]
     return {
         "less error": 1 - together / alone,
         "80% interval covers": fmean(
@@ -44,8 +47,9 @@ def judge(study: Study, known: dict[Context, list[Estimate]]) -> dict[str, float
             for c in several
             for s in study.held_out[c]
         ),
+        "the reply's, by question": fmean(covered, asked),
         "honest disputed": fmean(disputed),
-        "the same, by question": fmean(disputed, study.asked and [study.asked[c] for c in pooled]),
+        "the same, by question": fmean(disputed, asked),
         **{f"x{factor} caught by two": caught(factor, 2) for factor in (1.5, 2, 3)},
         **{f"x{factor} by one": caught(factor, 1) for factor in (2, 3)},
     }

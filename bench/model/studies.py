@@ -174,10 +174,11 @@ def _of_world(name: str, world: World) -> Study:
     return Study(name, world.today, devices, held_out, {c: len(s) for c, s in held_out.items()})
 
 
-def scenario(name: str, devices: int = 1000, seed: int = 1) -> Study:
+def scenario(name: str, devices: int = 1000, seed: int = 1, segments: int | None = None) -> Study:
     """A generated world. Its truth is drawn anew, over all riders, days and minutes of the hour."""
-    study = _of_world(f"{name}, {devices:,} devices", generate(name, devices, 1000, 20, seed))
-    city = make_city(name, devices, seed)
+    world = generate(name, devices, 1000, 20, seed, segments=segments)
+    study = _of_world(f"{name}, {devices:,} devices", world)
+    city = make_city(name, devices, seed, segments=segments)
     rng, index = np.random.default_rng(seed), {s: n for n, s in enumerate(city.roads.ids.tolist())}
     for context in study.held_out:
         _, hour, weather = describe_slot(context & 255)

@@ -6,11 +6,10 @@ from random import Random
 from statistics import NormalDist, fmean, median
 
 import pytest
-from msgspec import msgpack
 
 from hivewise.model.confidence import confidence_of
 from hivewise.model.estimate import Estimate
-from hivewise.model.publishing import Cell, Model
+from hivewise.model.publishing import Model
 from hivewise.model.rounding import REVISION
 
 TODAY = date(2027, 1, 4)
@@ -41,7 +40,7 @@ def commuted(seconds, last=DAY):
 def test_the_formula_changes_only_with_its_revision():
     """Nodes compare each other's scores, and a store rebuilds its model when the revision rises."""
     assert (REVISION, estimate_of([52, 57, 60, 66, 81])) == (
-        2,
+        3,
         Estimate(54.3, 38.3, 77.1, 0.24, 3, 0.0518, -0.416),
     )
 
@@ -131,14 +130,6 @@ def test_the_typical_time_of_skewed_trips_is_their_median():
 def test_three_wild_trips_answer_near_the_middle_one(scale):
     said = estimate_of([30 * scale, 60 * scale, 120 * scale])
     assert abs(log(said.seconds / (60 * scale))) < 0.2
-
-
-def test_a_cell_of_the_first_store_format_gives_a_sound_estimate():
-    cell = msgpack.decode(msgpack.encode([[20, 18.5, log(60), 0.7, DAY], 0.0413, []]), type=Cell)
-    model = Model(TODAY, 1, {0: cell})
-    assert 55 < model.estimates[0].seconds < 63 and model.estimates[0].count == 12
-    model.apply(model.learn(daily(trips(6)), 2))
-    assert 55 < model.estimates[0].seconds < 63 and model.estimates[0].count == 24
 
 
 def test_a_phone_that_stopped_driving_a_road_stops_being_its_expert():

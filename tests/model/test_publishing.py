@@ -9,7 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hivewise.model.context import context_of
-from hivewise.model.posterior import absorb
+from hivewise.model.history import trips_of
+from hivewise.model.posterior import evidence_of
 from hivewise.model.publishing import Cell, Model
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, rounded
 
@@ -154,10 +155,9 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
         for context, new in model.estimates.items():
             old = before.estimates.get(context)
             if new != old:  # the step's trips are those that no longer wait
-                was, count = cells.get(context, Cell()), model.cells[context].evidence.count
+                was, held = cells.get(context, Cell()), trips_of(model.cells[context].history)
                 arrived = len(was.waiting) + sum(sample[0] == context for sample in batch)
-                # After a lasting change of the road, they are all that it has.
-                assert 3 <= count - was.evidence.count <= arrived or 3 <= count <= arrived
+                assert 3 <= len(held) - len(trips_of(was.history)) <= arrived
                 assert not model.cells[context].waiting
             assert new.count in COUNTS
             if old:
@@ -171,18 +171,17 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
 @seeded
 @given(st.lists(st.floats(40, 160), min_size=3, max_size=5), st.integers(0, 300))
 def test_each_observation_in_a_step_really_counts(seconds, age):
-    """Moving any one of them moves the mean, so the mean alone pins none of them down."""
-    before = model_of(*[58, 60, 62] * 3).cells[ROAD]
+    """Moving any one of them changes the evidence, and none has a third of the say in the mean."""
 
-    def mean(values):
-        return absorb(before.evidence, [(DAY - age, log(v)) for v in values], before.prior).mean
+    def evidence(values):
+        trips = [(DAY, log(v)) for v in [58, 60, 62] * 3] + [(DAY - age, log(v)) for v in values]
+        return evidence_of(sorted(trips))[0]
 
-    shifts = [
-        mean([*seconds[:i], seconds[i] * 1.1, *seconds[i + 1 :]]) - mean(seconds)
-        for i in range(len(seconds))
-    ]
-    assert min(shifts) >= 0.29 * max(shifts) > 0
-    assert max(shifts) < log(1.1) / 3
+    before = evidence(seconds)
+    for i, value in enumerate(seconds):
+        after = evidence([*seconds[:i], value * 1.001, *seconds[i + 1 :]])
+        assert after != before
+        assert abs(after.mean - before.mean) < log(1.001) / 3
 
 
 @pytest.mark.parametrize("others", [3, 5, 12, 30])

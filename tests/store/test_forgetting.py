@@ -17,7 +17,7 @@ from hivewise.node.store.store import Store
 from tests.store.trips import TODAY, erase, trip
 
 SEGMENTS = range(300)
-CITY = CityMap(Segment(n, n, n + 1, 10.0 * n, 0.0, 200.0, 20.0) for n in SEGMENTS)
+CITY = CityMap(Segment(n, n, n + 1, 10.0 * n, 0.0, 200.0, 100.0) for n in SEGMENTS)
 
 
 def rounds_of_trips():

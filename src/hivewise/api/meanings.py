@@ -14,6 +14,7 @@ REASONS: Final[dict[Reason, str]] = {
     "catching_up": "the keeper cannot yet tell what the best is",
     "disputed": "other devices that know this road contradict the answer",
     "unavailable": "this device's node is down, suspended or silent",
+    "not_admitted": "this device's certificate is revoked or out of date, as its status explains",
     "invalid": "the question is malformed",
 }
 
@@ -27,6 +28,7 @@ REPLY_FIELDS: Final = {
     "vouched_by": "The hub that vouches for an answer that is not degraded.",
     "best_confidence": "Beside a degraded answer: the highest offer that its keeper remembers.",
     "consensus": "The pooled time of up to four devices, the one that answered included.",
+    "stops": "Where some trips stop and wait: their share, the wait, and the time of the others.",
     "age_ms": "Above 0 for a repeated answer: how long ago its device was last asked.",
     "nearby": "Beside a refusal: an answer for other days, another hour or other weather.",
 }

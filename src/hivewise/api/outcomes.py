@@ -5,8 +5,10 @@ from typing import Any, Final
 
 from msgspec.structs import astuple
 
-from hivewise.api.replies import Consensus, Nearby, Reply, Step
+from hivewise.api.replies import Consensus, Nearby, Reply, Step, Stops
+from hivewise.model import estimate as model
 from hivewise.model.context import describe_slot
+from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
 
 # Compiled code would look each of these up by name at every call, and each field of a struct too.
@@ -25,7 +27,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             reply.nearby = _nearby(*nearby)
     else:
         node, version, estimate = _fields(answer)
-        seconds, low_s, high_s, confidence, count, variance, entropy = _fields(estimate)
+        seconds, low_s, high_s, confidence, count, variance, entropy, stops = _fields(estimate)
         reply = _reply(
             query_id,
             "answer",
@@ -46,8 +48,9 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             None,
             None,
             vouched_by,
-            None if pooled is None else _consensus(*_fields(pooled)),
+            None if pooled is None else _pooled(pooled),
             best_confidence,
+            None if stops is None else _stops(stops),
         )
     if steps is not None:
         reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in steps]
@@ -57,4 +60,14 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
 def _nearby(slot: int, answer: Answer) -> Nearby:
     estimate = answer.estimate
     times_s = estimate.seconds, estimate.low_s, estimate.high_s
-    return Nearby(*describe_slot(slot), *times_s, answer.node, answer.version, estimate.confidence)
+    tags = answer.node, answer.version, estimate.confidence
+    return Nearby(*describe_slot(slot), *times_s, *tags, _stops(estimate.stops))
+
+
+def _pooled(pooled: model.Consensus) -> Any:
+    seconds, low_s, high_s, experts, stops, _ = _fields(pooled)
+    return _consensus(seconds, low_s, high_s, experts, None if stops is None else _stops(stops))
+
+
+def _stops(stops: model.Stops | None) -> Stops | None:
+    return Stops(*_fields(stops)) if stops is not None and is_sound(stops) else None

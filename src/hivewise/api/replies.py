@@ -8,13 +8,23 @@ import msgspec
 from hivewise.model.context import Days, Weather
 from hivewise.routing import interface as routing
 
-Reason: TypeAlias = Literal[routing.Reason, "invalid"]
+Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted"]
 WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
     ("busy", "timeout", "no_route", "expert_lost", "catching_up", "unavailable")
 )
 
 
-class Nearby(msgspec.Struct, frozen=True, gc=False):
+class Stops(msgspec.Struct, frozen=True, gc=False):
+    """Where a `share` of the trips stop and wait, as at a red light. The others keep moving."""
+
+    share: float
+    wait_s: float
+    wait_deviation_s: float
+    moving_s: float
+    moving_spread: float
+
+
+class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """An answer for another context of the same segment."""
 
     days: Days
@@ -26,6 +36,7 @@ class Nearby(msgspec.Struct, frozen=True, gc=False):
     node: str
     model_version: int
     confidence: float
+    stops: Stops | None = None
 
 
 class Step(msgspec.Struct, frozen=True, gc=False):
@@ -37,13 +48,14 @@ class Step(msgspec.Struct, frozen=True, gc=False):
     why: str
 
 
-class Consensus(msgspec.Struct, frozen=True, gc=False):
+class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The pooled time and 80% interval of up to four experts, the one that answered included."""
 
     seconds: float
     low_s: float
     high_s: float
     experts: int
+    stops: Stops | None = None
 
 
 class Reply(msgspec.Struct, omit_defaults=True, gc=False):
@@ -70,6 +82,7 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     vouched_by: str | None = None
     consensus: Consensus | None = None
     best_confidence: float | None = None
+    stops: Stops | None = None
 
     @property
     def worth_a_retry(self) -> bool:

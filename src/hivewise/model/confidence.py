@@ -8,9 +8,10 @@ from functools import lru_cache
 from math import e, erf, exp, log, pi, sqrt
 from typing import Final
 
-from hivewise.model.estimate import Estimate
+from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.posterior import PRIOR_WEIGHT, Evidence
-from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID, rounded_prior
+from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID
+from hivewise.model.stops import times_with
 
 TOLERANCE: Final = log(1.05)
 NORMAL_90: Final = 1.2816
@@ -44,8 +45,18 @@ def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
         evidence.count, _spread(evidence.count - 1, evidence.squares, prior), idle
     )
     time = round(2 * evidence.mean / TIME_GRID) / 2
-    low_s, high_s = _seconds(time - reach), _seconds(time + reach)
-    return Estimate(_seconds(time), low_s, high_s, confidence, evidence.count, variance, entropy)
+    seconds, low_s, high_s = _seconds(time), _seconds(time - reach), _seconds(time + reach)
+    stops = None
+    if waits := evidence.waits:
+        figures = waits.share, waits.mean_s, waits.deviation_s, seconds
+        stops = Stops(*map(significant, (*figures, reach * TIME_GRID / NORMAL_90)))
+        seconds, low_s, high_s = map(significant, times_with(stops))
+    return Estimate(seconds, low_s, high_s, confidence, evidence.count, variance, entropy, stops)
+
+
+def significant(value: float) -> float:
+    """To the three digits that are published."""
+    return float(f"{value:.3g}")
 
 
 def entropy_of(variance: float, count: int, idle: int = 0) -> float:
@@ -70,7 +81,7 @@ def confidence_of(entropy: float) -> float:
 def _figures(count: int, spread: int, idle: int) -> tuple[float, float, float, int]:
     """Variance, entropy, confidence, and the interval's reach each way on the time grid."""
     deviation = exp(spread * _SPREAD_GRID)
-    variance = float(f"{deviation**2:.3g}")
+    variance = significant(deviation**2)
     entropy = round(entropy_of(variance, count, idle), 3)
     # A count stands for up to twice as many trips.
     reach = NORMAL_90 * OTHER_RIDERS * deviation * sqrt(1 + 1 / (2 * count))
@@ -85,7 +96,6 @@ def _figures(count: int, spread: int, idle: int) -> tuple[float, float, float, i
 @lru_cache(maxsize=1 << 14)
 def _spread(freedom: int, squares: float, prior: float) -> int:
     """The posterior deviation's place on its grid. Each kind of road weighs by how well it fits."""
-    prior = rounded_prior(prior)  # the first release stored it exactly
     if freedom > PRIOR_WEIGHT:  # more trips tell more of this rider, but no more of the others
         freedom, squares = PRIOR_WEIGHT, squares * PRIOR_WEIGHT / freedom
     total = PRIOR_WEIGHT + freedom
@@ -101,4 +111,4 @@ def _spread(freedom: int, squares: float, prior: float) -> int:
 
 @lru_cache(maxsize=1 << 12)
 def _seconds(time: float) -> float:
-    return float(f"{exp(time * TIME_GRID):.3g}")
+    return significant(exp(time * TIME_GRID))

@@ -9,19 +9,24 @@ from collections.abc import Sequence
 from math import e, exp, fsum, log, pi, sqrt
 from typing import Final
 
-from hivewise.model.confidence import DRIFT, idle_of
+from msgspec.structs import astuple
+
+from hivewise.model.confidence import DRIFT, NORMAL_90, idle_of, significant
 from hivewise.model.estimate import Consensus as Consensus
-from hivewise.model.estimate import Estimate
+from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import HALF_LIFE_DAYS
-from hivewise.model.rounding import PERIOD_DAYS
+from hivewise.model.rounding import COUNTS, PERIOD_DAYS
+from hivewise.model.stops import is_sound, mixed, times_with
 
 # How far apart two experts must be to contradict each other: both in standard errors of their
 # difference and in log time. One expert alone must be much further off than each of two.
 TWO_AGAINST: Final[tuple[float, ...]] = (2.7, log(1.35))
 ONE_AGAINST: Final[tuple[float, ...]] = (4.0, log(1.6))
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
+_WIDER_IN_A_CROWD: Final = 1.04  # where even the pooled experts are the steadiest of many
 _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is clamped to this
+_LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on one expert's word
 
 
 class _Opinion:
@@ -39,6 +44,17 @@ class _Opinion:
         self.high: float = high
         self.doubt: float = min(max(error, _ERRORS[0]), _ERRORS[1]) ** 2
         self.idle: int = idle_of(estimate)
+        self.fade: float = 0.5 ** (self.idle * PERIOD_DAYS / HALF_LIFE_DAYS)
+        self.count: int = min(max(estimate.count, 1), COUNTS[-1])
+        stops = estimate.stops
+        self.stops: Stops | None = stops if stops is not None and is_sound(stops) else None
+        # The same three times, of the trips that met no stop.
+        self.moving: float = time
+        self.below: float = time - low
+        self.above: float = high - time
+        if self.stops is not None:
+            self.moving = log(self.stops.moving_s)
+            self.below = self.above = NORMAL_90 * self.stops.moving_spread
 
 
 def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
@@ -50,7 +66,7 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     """
     if len(estimates) == 1:
         only = estimates[0]
-        return Consensus(only.seconds, only.low_s, only.high_s, 1), 0, False
+        return Consensus(only.seconds, only.low_s, only.high_s, 1, only.stops), 0, False
     opinions = [_Opinion(estimate) for estimate in estimates]
     first = opinions[0]
     # It was chosen as the most confident, so a wide interval does not excuse it.
@@ -67,9 +83,20 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     if len(voters) == 1 or (len(voters) == 2 and _side(voters[0], voters[1], ONE_AGAINST)):
         # Nothing tells which of two is right, and a time between them would be wrong either way.
         low, high = min(o.low for o in voters), max(o.high for o in voters)
-        consensus = _consensus(voters[0].time, low, high, len(voters))
+        consensus = _consensus(voters[0].time, low, high, len(voters), voters[0].stops, False)
         return consensus, reply, disputed or len(voters) == len(opinions)
     return _pooled(voters), reply, disputed
+
+
+def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, float]:
+    """A reply's 80% interval. The steadiest of many riders has one too narrow for the rest."""
+    if consensus is None or not consensus.crowded:
+        return estimate.low_s, estimate.high_s
+    low_s, high_s = min(estimate.low_s, consensus.low_s), max(estimate.high_s, consensus.high_s)
+    if not MIN_SECONDS <= low_s <= high_s <= MAX_SECONDS:
+        return estimate.low_s, estimate.high_s
+    more = exp(log(high_s / low_s) * (_WIDER_IN_A_CROWD - 1) / 2)
+    return min(round(low_s / more, 2), low_s), max(round(high_s * more, 2), high_s)
 
 
 def pool(estimates: Sequence[Estimate]) -> tuple[Consensus, bool]:
@@ -83,6 +110,9 @@ def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
     errors, least = limits
     gap = one.time - other.time
     if abs(gap) <= max(errors * sqrt(one.doubt + other.doubt), least):
+        return 0
+    # Where about half of the trips stop, the median falls among the quick or the slow by chance.
+    if other.stops is not None and other.moving - 2 * other.below <= one.time <= other.high:
         return 0
     return 1 if gap > 0 else -1
 
@@ -116,10 +146,9 @@ def _agreed_against(one: _Opinion, opinions: list[_Opinion]) -> list[_Opinion]:
 def _pooled(opinions: list[_Opinion]) -> Consensus:
     """By inverse variance and by age. But for its age, the surest weighs no more than the next."""
     least = sorted(o.doubt - DRIFT**2 * o.idle for o in opinions)[1]
-    weights = [
-        0.5 ** (o.idle * PERIOD_DAYS / HALF_LIFE_DAYS) / max(o.doubt, least + DRIFT**2 * o.idle)
-        for o in opinions
-    ]
+    weights = [o.fade / max(o.doubt, least + DRIFT**2 * o.idle) for o in opinions]
+    # One that three others come near in trips has won by its steadiness, which is partly luck.
+    crowded = len([o for o in opinions[1:] if 2 * o.count >= opinions[0].count]) >= 3
 
     def mean(values: list[float]) -> float:
         return fsum([w * one for w, one in zip(weights, values, strict=True)]) / fsum(weights)
@@ -128,14 +157,35 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
         widest = 2 * sorted(reaches)[-2]  # so that one expert cannot make the interval useless
         return _NARROWER * mean([min(one, widest) for one in reaches])
 
-    time = mean([o.time for o in opinions])
-    below, above = (
-        reach([o.time - o.low for o in opinions]),
-        reach([o.high - o.time for o in opinions]),
-    )
-    return _consensus(time, time - below, time + above, len(opinions))
+    below, above = reach([o.below for o in opinions]), reach([o.above for o in opinions])
+    if all(o.stops is None for o in opinions):
+        time = mean([o.time for o in opinions])
+        return _consensus(time, time - below, time + above, len(opinions), None, crowded)
+    # The vote was on the whole times, so these have yet to be held near each other.
+    times, limit = [o.moving for o in opinions], ONE_AGAINST[1]
+    usual = sorted(times)[len(times) // 2] if len(times) > 2 else times[0]
+    time = mean([min(max(one, usual - limit), usual + limit) for one in times])
+    stops = _pooled_stops(opinions, exp(time), min((below + above) / (2 * NORMAL_90), 1.0))
+    seconds, low_s, high_s = times_with(stops)
+    return _consensus(log(seconds), log(low_s), log(high_s), len(opinions), stops, crowded)
 
 
-def _consensus(time: float, low: float, high: float, experts: int) -> Consensus:
-    seconds, low_s, high_s = (float(f"{exp(value):.3g}") for value in (time, low, high))
-    return Consensus(seconds, low_s, high_s, experts)
+def _pooled_stops(opinions: list[_Opinion], moving_s: float, spread: float) -> Stops:
+    """By the number of trips, of which an expert with no stops saw none stop."""
+    delays_s = [0.0 if o.stops is None else o.stops.share * o.stops.wait_s for o in opinions]
+    most_s = max(2 * sorted(delays_s)[-2], _LONE_DELAY_S)
+    most_trips = sorted(o.count for o in opinions)[-2]
+    weights = [o.fade * min(o.count, most_trips) for o in opinions]
+    parts = [
+        (weight / fsum(weights) * min(most_s / delay_s, 1.0), o.stops)
+        for o, weight, delay_s in zip(opinions, weights, delays_s, strict=True)
+        if o.stops is not None
+    ]
+    return Stops(*[significant(figure) for figure in astuple(mixed(parts, moving_s, spread))])
+
+
+def _consensus(
+    time: float, low: float, high: float, experts: int, stops: Stops | None, crowded: bool
+) -> Consensus:
+    seconds, low_s, high_s = (significant(exp(value)) for value in (time, low, high))
+    return Consensus(seconds, low_s, high_s, experts, stops, crowded)

@@ -8,6 +8,18 @@ import msgspec
 from hivewise.model.context import Context
 
 
+class Stops(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Of a road on which a share of the trips stop and wait, as at a red light."""
+
+    share: float
+    wait_s: float
+    wait_deviation_s: float
+    """With `wait_s`, the mean and the standard deviation of what a stop adds."""
+    moving_s: float
+    moving_spread: float
+    """With `moving_s`, the median of the other trips and the deviation of their log times."""
+
+
 class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     seconds: float
     """The typical travel time."""
@@ -19,6 +31,7 @@ class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     count: int
     variance: float
     entropy: float
+    stops: Stops | None = None
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -27,6 +40,9 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     high_s: float
     experts: int
     """How many were pooled. One that the others contradict is left out."""
+    stops: Stops | None = None
+    crowded: bool = False
+    """Whether the experts were picked from many. Then the reply's interval takes this one in."""
 
 
 class Published(Protocol):

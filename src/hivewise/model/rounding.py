@@ -11,12 +11,12 @@ only, which many riders share. journal/linking.md has the measurements.
 
 from bisect import bisect_right
 from functools import lru_cache
-from math import floor, frexp, ldexp, log2, sqrt
+from math import exp, floor, frexp, ldexp, log, log2, sqrt
 from typing import Final
 
-from hivewise.model.posterior import Evidence
+from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence, Waits
 
-REVISION: Final = 2
+REVISION: Final = 3
 """Raise it when the same evidence would be published differently, so that versions change too."""
 TIME_GRID: Final = 0.01
 """The finest, in log time."""
@@ -24,8 +24,6 @@ COUNTS: Final = (3, 6, 12, 24, 48, 96)
 """Every count that is ever published."""
 PERIOD_DAYS: Final = 14
 """Dates are known only by their period, so all devices' knowledge ages on the same night."""
-USUAL_SPREAD: Final = 0.215
-"""Of log times in a context, before a device knows better. Most devices' priors round to it."""
 
 _WIDTH: Final = 5.9
 """Times the share of one trip. Under 6, so that rounding moves no time by over a deviation."""
@@ -34,6 +32,8 @@ _LEAST_DEVIATION: Final = 0.1  # nothing published can show less
 _WIDEST: Final = 32  # as for 3 ordinary trips. Wilder ones are hidden as well by it, in seconds
 _DISCOUNT: Final = 1.6
 """Age and shared days lower a count only beyond this factor, or commuters would differ by them."""
+_WAIT_GRIDS: Final = (1 / 32, 1 / 2)  # the finest and the widest, in log time
+_COARSE: Final = log(2) / 2  # the grid of the odds of a stop, and of the waits' deviation
 
 
 def rounded(evidence: Evidence) -> Evidence:
@@ -41,13 +41,39 @@ def rounded(evidence: Evidence) -> Evidence:
     if not evidence.count:
         return evidence
     trips = _count(evidence.count, evidence.weight)
-    count = _count(trips, evidence.independent) if evidence.repeats else trips
+    count, waits = trips, evidence.waits
+    # Stopped trips count too, or routing would prefer riders who were lucky at the lights.
+    moving = 1 - waits.share if waits else 1
+    if waits:
+        count = _count(evidence.count + waits.count, evidence.weight / moving)
+    if evidence.repeats:
+        count = _count(count, evidence.independent / moving)
     own = max(sqrt(evidence.squares / evidence.freedom) / TIME_GRID, _LEAST_DEVIATION)
     width = _WIDTH / trips
     deviation, grid = _deviation(floor(log2(own) / _power_below(width)), width)
     time = (floor((evidence.median / TIME_GRID + 0.5) / grid) + 0.5) * grid - 0.5
     day = evidence.day - evidence.day % PERIOD_DAYS
-    return Evidence(count, count, time * TIME_GRID, (count - 1) * deviation * deviation, day)
+    squares = (count - 1) * deviation * deviation
+    return Evidence(count, count, time * TIME_GRID, squares, day, waits=waits and _waits(waits))
+
+
+def _waits(waits: Waits) -> Waits:
+    """On grids as wide as the time's. Two trips are hidden by the widest, even if they agree."""
+    finest, widest = _WAIT_GRIDS
+    spread = _middle(max(waits.deviation_s / waits.mean_s, finest), _COARSE)
+    grid = _power_below(
+        min(max(_WIDTH * spread / _count(waits.count, waits.count), finest), widest)
+    )
+    if waits.count < STEP:
+        spread, grid = widest / 2, widest
+    odds = _middle(min(max(waits.share, 0.005), 0.995) / max(1 - waits.share, 0.005), _COARSE)
+    mean_s = _middle(waits.mean_s, grid)
+    return Waits(0, odds / (1 + odds), mean_s, spread * mean_s)
+
+
+def _middle(value: float, width: float) -> float:
+    """Of the value's cell, on a logarithmic grid."""
+    return exp((floor(log(value) / width) + 0.5) * width)
 
 
 def rounded_prior(variance: float) -> float:

@@ -5,15 +5,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Final
 
 from hivewise.model.context import Context
-from hivewise.model.observation import Sample
-from hivewise.model.publishing import Model
+from hivewise.model.publishing import Model, Timed
 
 _SAMPLES_A_STEP: Final = 50_000
 
 
 def relearn(
     model: Model,
-    samples: Iterable[tuple[int, Sample]],
+    samples: Iterable[tuple[int, Timed]],
     waiting: Mapping[Context, int],
     erased: Mapping[Context, Sequence[int]],
 ) -> dict[Context, int]:
@@ -23,8 +22,8 @@ def relearn(
     They are taught last and apart, so that they go on waiting for a whole step.
     """
     ahead: dict[Context, int] = {}
-    latest: defaultdict[Context, list[tuple[int, Sample]]] = defaultdict(list)
-    step: list[Sample] = []
+    latest: defaultdict[Context, list[tuple[int, Timed]]] = defaultdict(list)
+    step: list[Timed] = []
 
     def teach() -> None:
         ahead.update(ahead_of(model, step, ahead))
@@ -53,7 +52,7 @@ def relearn(
 
 
 def ahead_of(
-    model: Model, samples: Iterable[Sample], known: Mapping[Context, int]
+    model: Model, samples: Iterable[Timed], known: Mapping[Context, int]
 ) -> dict[Context, int]:
     """For each context with a trip dated after the model's day, the first such date.
 
@@ -62,6 +61,6 @@ def ahead_of(
     """
     today, first = model.today.toordinal(), dict[Context, int]()
     for context, day, _ in samples:
-        if day > today:
-            first[context] = min(day, first.get(context) or known.get(context, day))
+        if day >= today + 1:
+            first[context] = min(int(day), first.get(context) or known.get(context, int(day)))
     return first

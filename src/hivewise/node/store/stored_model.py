@@ -11,8 +11,6 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
-from functools import cache
-from math import inf
 from typing import NamedTuple
 
 import msgspec
@@ -22,9 +20,9 @@ from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, split
 from hivewise.model.holdback import HoldBack
-from hivewise.model.observation import Observation, Sample
-from hivewise.model.plausibility import possible_s
-from hivewise.model.publishing import Cell, Model, Publication
+from hivewise.model.observation import Observation
+from hivewise.model.plausibility import is_possible
+from hivewise.model.publishing import Cell, Model, Publication, Timed
 from hivewise.model.rounding import REVISION
 from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
@@ -62,7 +60,10 @@ class StoredModel:
         self._relearn_on: dict[Context, int] = {}
         self._log_is_behind = False
         cells = self._load(today, calendar, private)
-        self.model = Model(today, state.version, cells, private, self._secret)
+        self.model = Model(state.today, state.version, cells, private, self._secret, city.segments)
+        if today != state.today:
+            self.model.apply(since := self.model.review(today, state.version))
+            self._log_is_behind |= bool(since.cells)
         if self._map_is_new() and not self._log_is_behind:
             self.follow(city)
 
@@ -78,7 +79,7 @@ class StoredModel:
             _log.warning("the stored model is damaged; learning it again from the trips")
         former = read_log(self._database, state.log, msgspec.Raw) or ()
         self.state = replace(state, revision=REVISION, calendar=calendar)
-        model = Model(today, private=private)
+        model = Model(today, private=private, roads=self.city.segments)
         samples = self._samples(self.table.scan(), self._held().keys())
         self._relearn_on = relearn(model, samples, {e.context: e.waiting for e in former}, {})
         self._log_is_behind = True
@@ -130,7 +131,7 @@ class StoredModel:
 
     def follow(self, city: CityMap) -> None:
         """Trips on a road that no map had could not be checked against it. Now they are."""
-        self.city = city
+        self.city, self.model.roads = city, city.segments
         gained = self.roads.gained(city)
         if contexts := {context for context in self.model.cells if split(context)[0] in gained}:
             self._apply(self._relearned(contexts, self.state, {}, set()), saved=False)
@@ -145,7 +146,7 @@ class StoredModel:
 
         `record` is given the trips before the commit, and last none. It returns `State.erased`.
         """
-        held, calendar = self._held(), self.state.calendar
+        held = self._held()
         unlearned, count = held.keys(), 0
         latest: defaultdict[Context, list[int]] = defaultdict(list)
         emptied: set[int] = set()
@@ -158,7 +159,7 @@ class StoredModel:
                 held.forget({trip.number for trip in trips})
                 for number, o in observations(trips):
                     if number not in unlearned:
-                        context = o.context_in(calendar)
+                        context = self._sample(o)[0]
                         latest[context].append(number)
                         del latest[context][: -self._waiting(context) - 1]
             state = replace(self.state, erased=record([]), held=held.trips)
@@ -186,7 +187,7 @@ class StoredModel:
                 self._apply(change, saved=True)
 
     def _learn(self, new: Iterable[Numbered], state: State, held: HoldBack) -> _Change:
-        samples = [o.sample(state.calendar) for _, o in new]
+        samples = [self._sample(o) for _, o in new]
         publication = self.model.learn(samples, self._next_version())
         # Figures are rounded, so some steps change none. Those keep the version.
         shown = self.model.estimates
@@ -209,7 +210,7 @@ class StoredModel:
                 emptied.difference_update(trip.segment for trip in trips)
                 yield trips
 
-        fresh = Model(self.model.today, private=self.model.private)
+        fresh = Model(self.model.today, private=self.model.private, roads=self.city.segments)
         fresh.pool = self.model.pool_without(contexts)
         samples = self._samples(remaining(), HoldBack(self._secret, state.held).keys())
         wanted = ((number, sample) for number, sample in samples if sample[0] in contexts)
@@ -219,15 +220,19 @@ class StoredModel:
         publication = self.model.review(self.model.today, self._next_version(), replace=cells)
         return _Change(state, publication, ahead)
 
-    def _samples(self, found: Iterable[list[Trip]], held: set[int]) -> Iterator[tuple[int, Sample]]:
+    def _samples(self, found: Iterable[list[Trip]], held: set[int]) -> Iterator[tuple[int, Timed]]:
         """Leaves out times that are impossible for their road, which earlier releases stored."""
-        calendar, roads = self.state.calendar, self.city.segments
-        limits = cache(lambda segment: possible_s(roads[segment]) if segment in roads else (0, inf))
+        roads = self.city.segments
         for trips in found:
             for number, o in observations(trips):
-                shortest_s, longest_s = limits(o.segment)
-                if number not in held and shortest_s <= o.seconds <= longest_s:
-                    yield number, o.sample(calendar)
+                road = roads.get(o.segment)
+                if number not in held and (road is None or is_possible(road, o.seconds)):
+                    yield number, self._sample(o)
+
+    def _sample(self, o: Observation) -> Timed:
+        context, day, seconds = o.sample(self.state.calendar)
+        time = o.time
+        return context, day + (time.hour + (time.minute + time.second / 60) / 60) / 24, seconds
 
     def _write(self, change: _Change, *, anew: bool = False) -> _Change:
         """Inside a transaction. The log starts `anew` to forget, or once it is mostly stale."""

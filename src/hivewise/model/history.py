@@ -1,0 +1,68 @@
+"""The trips that a model holds of one context: a bounded sample of all that it has learned.
+
+Whether a trip is kept depends on the other trips, and never on when it arrived. So the same trips
+leave the same history, in any order and in any batches.
+"""
+
+from collections.abc import Iterable
+from itertools import groupby
+from struct import pack, unpack
+from typing import Final, TypeAlias
+
+MOST_DAYS: Final = 96
+"""The latest days with a trip. With a trip every working day, the oldest weighs a fifth."""
+MOST_TRIPS: Final = 192
+"""Shared equally among the days. It is twice the highest count that is published."""
+_ALWAYS_FIT: Final = 24  # however they fall on days
+
+# A trip is packed into 64 bits: its day, then a random draw, then its log time in fixed point.
+_DAY_SHIFT: Final = 42
+_DRAW_SHIFT: Final = 26
+_DRAW: Final = (1 << _DAY_SHIFT - _DRAW_SHIFT) - 1
+_VALUE: Final = (1 << _DRAW_SHIFT) - 1
+_UNIT: Final = 2**-21
+_LEAST: Final = -8  # under the logarithm of the shortest time
+
+Trip: TypeAlias = tuple[int, float]
+"""A date's ordinal and the logarithm of a travel time."""
+Arrival: TypeAlias = tuple[float, float]
+"""The same, where the day's fraction tells equal times apart, so that each has its own draw."""
+
+
+def extended(history: bytes, arrivals: Iterable[Arrival]) -> bytes:
+    """Each day keeps the trips with the lowest draws. Its share only shrinks as days are added."""
+    keys = [*_keys(history), *map(_key, arrivals)]
+    keys.sort()
+    if len(keys) > _ALWAYS_FIT:
+        days = [list(own) for _, own in groupby(keys, _day)][-MOST_DAYS:]
+        most = MOST_TRIPS // len(days)
+        keys = [key for own in days for key in own[:most]]
+    return pack(f"<{len(keys)}Q", *keys)
+
+
+def trips_of(history: bytes) -> list[Trip]:
+    """Oldest first, and within a day the quickest first."""
+    return sorted(map(_trip, _keys(history)))
+
+
+def as_held(arrival: Arrival) -> Trip:
+    """As `trips_of` would give it back."""
+    return _trip(_key(arrival))
+
+
+def _trip(key: int) -> Trip:
+    return key >> _DAY_SHIFT, (key & _VALUE) * _UNIT + _LEAST
+
+
+def _keys(history: bytes) -> tuple[int, ...]:
+    return unpack(f"<{len(history) // 8}Q", history)
+
+
+def _key(arrival: Arrival) -> int:
+    day, value = arrival
+    draw = hash(arrival) >> 8 & _DRAW
+    return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | round((value - _LEAST) / _UNIT)
+
+
+def _day(key: int) -> int:
+    return key >> _DAY_SHIFT

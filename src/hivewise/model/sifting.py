@@ -1,0 +1,131 @@
+"""Sorts out a context's trips: which are out of date, which absurd, and which met a stop."""
+
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Sequence
+from itertools import accumulate
+from math import exp, log, sqrt
+from typing import Final
+
+from hivewise.model.history import Trip
+
+# Page's cumulative sum finds a lasting change. These three are in deviations.
+_ALLOWANCE: Final = 0.6  # that a day may differ by without adding to the sum
+_MOST_A_DAY: Final = 2.2  # so that no three days, however bad, are enough
+_ALARM: Final = 5.0
+_LEAST_DEVIATION: Final = 0.04  # so that on a very steady road a shift of 2% is no change
+_CLEAR_RANKS: Final = 3.2  # in deviations of the rank sum, which must confirm an alarm
+_FIRST_DAYS: Final = 6  # that set the scale before any day is judged
+
+_FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
+_ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
+
+LEAST_MOVING: Final = 3
+_LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
+_LEAST_STOPPED: Final = 2
+_LEAST_DELAY: Final = log(1.6)  # between the two groups' means
+# In log likelihood, of two groups over one. A road's ordinary incidents seldom gain as much.
+_CLEAR_GAIN: Final = 4.0
+_GAIN_A_TRIP: Final = 0.22
+_GROUP_SQUARES: Final = 0.05  # added to each group's, so that a few close times prove nothing
+
+
+def since_change(trips: list[Trip]) -> list[Trip]:
+    """Of sorted trips, those since the road last changed for good.
+
+    Each day counts once, by its median, so one bad day is no change however many saw it. A day is
+    scored by its rank among the earlier ones, so a run of red lights is no likelier to raise the
+    alarm than a run of ordinary slow days.
+    """
+    if len(trips) < 2 * _FIRST_DAYS:
+        return trips
+    starts = [n for n, (day, _) in enumerate(trips) if not n or day != trips[n - 1][0]]
+    days = [
+        (trips[(start + end) // 2][1] + trips[(start + end - 1) // 2][1]) / 2
+        for start, end in zip(starts, [*starts[1:], len(trips)], strict=True)
+    ]
+    first = 0
+    while change := _first_change(days[first:]):
+        first += change
+    return trips[starts[first] :]
+
+
+def _first_change(days: Sequence[float]) -> int:
+    """The first day of a run that raises the alarm, or 0."""
+    usual = sorted(days[:_FIRST_DAYS])
+    rise = fall = 0.0
+    rose = fell = _FIRST_DAYS
+    for end, value in enumerate(days[_FIRST_DAYS:], _FIRST_DAYS + 1):
+        rank = (bisect_left(usual, value) + bisect_right(usual, value) + 1) / (2 * len(usual) + 2)
+        most = min(abs(value - usual[len(usual) // 2]) / _LEAST_DEVIATION, _MOST_A_DAY)
+        off = 4.91 * (rank**0.14 - (1 - rank) ** 0.14)  # Tukey's form of the normal quantile
+        off = most if off > most else -most if off < -most else off
+        if (rise := rise + off - _ALLOWANCE) <= 0:
+            rise, rose = 0.0, end
+        if (fall := fall - off - _ALLOWANCE) <= 0:
+            fall, fell = 0.0, end
+        if rise >= _ALARM or fall >= _ALARM:
+            start = rose if rise > fall else fell
+            if abs(_rank_sum(days[:start], days[start:end])) >= _CLEAR_RANKS:
+                return start
+        # Days join the scale only once they are in no run, or a run would excuse itself.
+        for settled in days[len(usual) : min(rose, fell)]:
+            insort(usual, settled)
+    return 0
+
+
+def _rank_sum(before: Sequence[float], since: Sequence[float]) -> float:
+    """Mann and Whitney's statistic, in deviations."""
+    usual, pairs = sorted(before), len(before) * len(since)
+    above = sum([bisect_left(usual, value) + bisect_right(usual, value) for value in since]) / 2
+    return (above - pairs / 2) / sqrt(pairs * (len(before) + len(since) + 1) / 12)
+
+
+def credible_range(values: Sequence[float]) -> tuple[float, float]:
+    """Of sorted log times, the least and greatest that count.
+
+    One trip far from the rest is a fault, such as a timer left running. Several are the road.
+    """
+    middle = median(values)
+    low, high = middle - _FAR, middle + _FAR
+    if low <= values[0] and values[-1] <= high:
+        return low, high
+    for value in values:
+        if middle - _FAR <= value <= middle + _FAR:
+            continue
+        alike = bisect_right(values, value + _FAR / 2) - bisect_left(values, value - _FAR / 2)
+        long = exp(value) - exp(middle) > _ORDINARY_WAIT_S
+        if alike >= (max(3, len(values) / 20) if long else 2):
+            low, high = min(low, value - _FAR / 2), max(high, value + _FAR / 2)
+    return low, high
+
+
+def slowest_moving(values: Sequence[float]) -> float:
+    """Of sorted log times, the greatest that met no stop.
+
+    That is the last of all, unless the times fit a quick and a slow group far better than one.
+    """
+    count, last = len(values), values[-1]
+    if count < LEAST_MOVING + _LEAST_STOPPED or values[-_LEAST_STOPPED] - values[0] < _LEAST_DELAY:
+        return last
+    sums = list(accumulate(values))
+    squares = list(accumulate([value * value for value in values]))
+
+    def fit(size: int, total: float, square: float) -> float:
+        variance = (square - total * total / size + _GROUP_SQUARES) / size
+        return size * log(size * size / variance) / 2
+
+    best = fit(count, sums[-1], squares[-1]) + _CLEAR_GAIN + _GAIN_A_TRIP * count
+    for quick in range(
+        max(LEAST_MOVING, round(_LEAST_MOVING_SHARE * count)), count - _LEAST_STOPPED + 1
+    ):
+        slow, total, square = count - quick, sums[quick - 1], squares[quick - 1]
+        if (sums[-1] - total) / slow - total / quick >= _LEAST_DELAY:
+            both = fit(quick, total, square) + fit(slow, sums[-1] - total, squares[-1] - square)
+            if both > best and values[quick] > values[quick - 1]:
+                best, last = both, values[quick - 1]
+    return last
+
+
+def median(ordered: Sequence[float]) -> float:
+    # The statistics module would cost every node its imports: decimal and fractions.
+    return (ordered[len(ordered) // 2] + ordered[(len(ordered) - 1) // 2]) / 2

@@ -1,0 +1,80 @@
+"""Roads on which some trips stop and wait: at a red light, a level crossing or a ferry.
+
+Their times are a mixture of two log-normal groups, one that keeps moving and one that also waits.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from math import erf, exp, fsum, log, prod, sqrt
+from typing import Final
+
+from hivewise.model.estimate import Stops
+from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
+
+_LEAST_SHARE: Final = 1e-6
+_MOST_SPREAD: Final = 2.0
+_HALVINGS: Final = 20
+
+
+def is_sound(stops: Stops) -> bool:
+    """A peer may send any numbers."""
+    return (
+        _LEAST_SHARE <= stops.share <= 1
+        and MIN_SECONDS <= stops.wait_s <= MAX_SECONDS
+        and 0 <= stops.wait_deviation_s <= MAX_SECONDS
+        and MIN_SECONDS <= stops.moving_s <= MAX_SECONDS
+        and 0 <= stops.moving_spread <= _MOST_SPREAD
+    )
+
+
+@lru_cache(maxsize=1 << 10)
+def times_with(stops: Stops) -> tuple[float, float, float]:
+    """The median trip, and the ends of the 80% interval."""
+    quick, spread = log(stops.moving_s), max(stops.moving_spread, 1e-3)
+    moving_s = stops.moving_s * exp(spread**2 / 2)
+    slow_s = moving_s + stops.wait_s
+    variance = moving_s**2 * (exp(spread**2) - 1) + stops.wait_deviation_s**2
+    slow_spread = max(sqrt(log(1 + variance / slow_s**2)), 1e-3)
+    slow = log(slow_s) - slow_spread**2 / 2
+
+    def quantile(below: float) -> float:
+        low = min(quick - 2 * spread, slow - 2 * slow_spread)
+        high = max(quick + 2 * spread, slow + 2 * slow_spread)
+        for _ in range(_HALVINGS):
+            time = (low + high) / 2
+            share = (1 - stops.share) * _normal((time - quick) / spread)
+            share += stops.share * _normal((time - slow) / slow_spread)
+            low, high = (time, high) if share < below else (low, time)
+        return exp(low)
+
+    return quantile(0.5), quantile(0.1), quantile(0.9)
+
+
+def in_a_row(legs: Sequence[Stops], moving_s: float, spread: float) -> Stops:
+    """A route's stops. Whether one light is red says nothing about the next."""
+    delays_s = [leg.share * leg.wait_s for leg in legs]
+    variance = fsum(_square(leg) - delay_s**2 for leg, delay_s in zip(legs, delays_s, strict=True))
+    share = 1 - prod(1 - leg.share for leg in legs)
+    return _stops(share, fsum(delays_s), variance + fsum(delays_s) ** 2, moving_s, spread)
+
+
+def mixed(parts: Sequence[tuple[float, Stops]], moving_s: float, spread: float) -> Stops:
+    """Several views of one road, each with its weight. Any weight short of 1 saw no stops."""
+    share = fsum(weight * part.share for weight, part in parts)
+    delay_s = fsum(weight * part.share * part.wait_s for weight, part in parts)
+    square = fsum(weight * _square(part) for weight, part in parts)
+    return _stops(min(share, 1.0), delay_s, square, moving_s, spread)
+
+
+def _stops(share: float, delay_s: float, square: float, moving_s: float, spread: float) -> Stops:
+    """From the mean and mean square of the delay over all trips, stopped or not."""
+    wait_s = delay_s / share
+    return Stops(share, wait_s, sqrt(max(square / share - wait_s**2, 0)), moving_s, spread)
+
+
+def _square(stops: Stops) -> float:
+    return stops.share * (stops.wait_s**2 + stops.wait_deviation_s**2)
+
+
+def _normal(deviations: float) -> float:
+    return (1 + erf(deviations / sqrt(2))) / 2
