@@ -2,9 +2,11 @@
 
 import pytest
 
-from hivewise.links.handshake import Kind
+from hivewise.links.calls import WINDOW
+from hivewise.links.handshake import Kind, knock
 from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S
-from tests.secure.harness import ONE_WAY_S
+from tests.secure.harness import ONE_WAY_S, Device, is_kind
+from tests.secure.slow import Stampede
 
 
 def test_a_node_that_is_behind_spends_one_small_packet_on_a_caller(network, phone, fog):
@@ -68,3 +70,69 @@ def test_a_slow_call_gives_way_to_one_from_the_other_end(network, phone, fog):
     network.run(DIAL_TIMEOUT_S)
     assert len(phone.sessions) == len(fog.sessions) == 1
     assert phone.failed == [fog.address]
+
+
+def test_a_finish_for_a_welcome_that_the_hub_forgot_is_not_called_untrusted(network, phone, fog):
+    """A second HELLO and the FINISH both lie in the hub's queue until it has forgotten the dial."""
+    network.delays = lambda packet: [] if is_kind(packet, Kind.FINISH) else [ONE_WAY_S]
+    phone.wire.dial(fog.address)
+    network.run(DIAL_TIMEOUT_S + 0.5)
+    for kind in (Kind.HELLO, Kind.FINISH):
+        packet = next(packet for packet, _, _ in network.sent if is_kind(packet, kind))
+        fog.wire.receive(packet, phone.address)
+    assert network.kinds()[-1] == Kind.WELCOME
+    assert (fog.wire.counters["untrusted"], fog.wire.counters["stale"], fog.sessions) == (0, 1, [])
+
+
+def test_a_dialler_does_no_work_on_a_welcome_that_leaves_no_time(network, phone, fog):
+    network.delays = lambda _: [0.3 * DIAL_TIMEOUT_S]
+    phone.wire.dial(fog.address)
+    network.run(2 * DIAL_TIMEOUT_S)
+    assert Kind.WELCOME in network.kinds() and Kind.FINISH not in network.kinds()
+    assert (phone.failed, fog.sessions) == ([fog.address], [])
+
+
+@pytest.mark.parametrize("late_s", [0, DIAL_TIMEOUT_S])
+def test_a_caller_keeps_quiet_until_its_turn_and_routing_knows_until_then(
+    network, phone, fog, late_s
+):
+    network.agenda.waited_s = 0.2
+    for port in range(14_000):
+        fog.wire.receive(knock(bytes(8)), ("127.0.0.9", port))
+    network.delays = lambda packet: [ONE_WAY_S + late_s * is_kind(packet, Kind.BUSY)]
+    phone.wire.dial(fog.address)
+    network.run(DIAL_TIMEOUT_S + 0.1)
+    network.agenda.waited_s = 0.0
+    network.sent.clear()
+    for _ in range(3):
+        before = fog.wire.turned_away
+        phone.wire.dial(fog.address)
+        network.run(DIAL_TIMEOUT_S)
+        assert network.sent == [] and fog.wire.turned_away > before
+    for _ in range(4):
+        if not phone.sessions:
+            phone.wire.dial(fog.address)
+        network.run(DIAL_TIMEOUT_S)
+    before = fog.wire.turned_away
+    network.run(10)
+    assert len(phone.sessions) == 1 and fog.wire.turned_away == before
+
+
+def test_dials_to_the_dead_do_not_keep_a_node_from_the_living(network, phone, fog):
+    for port in range(200):
+        phone.wire.dial(("127.0.0.9", port))
+    phone.wire.dial(fog.address)
+    network.run(0.6)
+    assert len(phone.sessions) == 1 and network.kinds().count(Kind.HELLO) == WINDOW + 1
+
+
+@pytest.mark.parametrize(
+    ("boxes", "seeds", "slowdown", "within_s"), [(401, 1, 100, 100), (33, 0, 100, 15)]
+)
+def test_slow_boxes_that_all_dial_at_once_link_and_waste_little(
+    authority, boxes, seeds, slowdown, within_s
+):
+    run = Stampede(Device(authority, "box").credentials(), boxes, seeds, slowdown, seed=1)
+    run.until_linked(within_s)
+    assert len(run.linked) == run.wanted and run.key_steps < 6 * run.wanted
+    assert not any(box.wire.counters["untrusted"] for box in run.boxes)

@@ -6,10 +6,11 @@ import random
 import pytest
 from OpenSSL import SSL
 
-from hivewise.links.answering import BURST, MAX_UNPROVEN
+from hivewise.links.answering import MAX_UNPROVEN
 from hivewise.links.handshake import Kind
 from hivewise.links.secure import MAX_PACKETS, REKEY_PACKETS, REVIEW_S
 from hivewise.links.session import WINDOW
+from hivewise.links.turns import BURST
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, MAX_PAYLOAD
 from hivewise.pki.certs import DAY_S
 from tests.secure.harness import ONE_WAY_S, Device, is_kind
@@ -265,9 +266,13 @@ def test_a_crowd_over_the_handshake_limit_gets_in_by_resending(network, authorit
     for phone in phones:
         phone.wire.dial(fog.address)
     network.run(1.5 * ONE_WAY_S)
-    assert fog.wire.held == (0, 10)
+    assert (fog.wire.held, fog.wire.counters["cookie_demanded"]) == ((0, 10), 40)
+    network.delays = lambda packet: [] if is_kind(packet, Kind.FINISH) else [ONE_WAY_S]
+    network.run(2 * ONE_WAY_S)
+    assert (fog.wire.held[1], fog.wire.counters["handshakes_full"]) == (10, 40)
+    network.delays = lambda packet: [ONE_WAY_S]
     network.run(DIAL_TIMEOUT_S)
-    assert all(phone.sessions for phone in phones) and fog.wire.counters["handshakes_full"]
+    assert all(phone.sessions for phone in phones)
 
 
 def test_a_crowd_is_let_in_a_burst_at_a_time_while_links_go_on(network, authority, phone, fog):

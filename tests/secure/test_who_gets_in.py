@@ -257,8 +257,7 @@ def test_truncated_altered_and_random_packets_write_a_bounded_log(network, phone
             feed(network, network.nodes[destination], each, source)
         fed += len(bad)
     assert fed > 10_000 and fog.wire.counters["other_version"] >= 300
-    # A line from each node about the version, and one about a handshake whose id was altered.
-    assert ["version" in line for line in sorted(caplog.messages)] == [False, True, True]
+    assert ["version" in line for line in caplog.messages] == [True, True]  # one from each node
     network.run(DIAL_TIMEOUT_S + 0.2)
     assert phone.wire.held == fog.wire.held == (2, 0)
 

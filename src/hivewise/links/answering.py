@@ -4,18 +4,19 @@ import hmac
 import secrets
 from collections import deque
 from dataclasses import dataclass
-from math import inf
 from typing import Final
 
 from hivewise.links.handshake import (
     BEHIND_S,
     COOKIE_BYTES,
+    ECHO_BYTES,
     HEADER_BYTES,
     NONCE_BYTES,
     NOTE,
     SEALED_NOTE_BYTES,
     Host,
     Kind,
+    echo,
     packet,
     resume_key,
     resumed_secrets,
@@ -24,17 +25,14 @@ from hivewise.links.handshake import (
 )
 from hivewise.links.session import SecureSession
 from hivewise.links.tls import HandshakeError, Tls
+from hivewise.links.turns import Turns
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address
 from hivewise.pki.identity import Fault
 
 MAX_UNPROVEN: Final = 32
 """The most unfinished handshakes with no cookie, which bounds the cost of forged addresses."""
-BURST: Final = 64
-BURST_S: Final = 0.064
-"""At most a burst of handshakes begins in this time, or queries would wait behind a whole crowd."""
 MAX_REMEMBERED: Final = 16_384
 """Recent dials, whose packets may come again."""
-_TURN_S: Final = 1.05 * BURST_S / BURST
 _SWEEP_S: Final = 0.1
 
 
@@ -74,8 +72,7 @@ class Answerer:
     def __init__(self, host: Host, max_answering: int) -> None:
         self._host = host
         self._max_answering = max_answering
-        self._begun_at: deque[float] = deque(maxlen=BURST)
-        self._queue_ends_at = -inf
+        self._turns = Turns(host)
         self._secret = secrets.token_bytes(32)
         self._answers: dict[bytes, _Answer] = {}
         self._awaiting: dict[bytes, Tls] = {}
@@ -100,7 +97,9 @@ class Answerer:
         elif answer is None:
             self._host.count("stale", address)
         elif kind == Kind.FINISH and dial_id in self._awaiting:
-            self._finish(dial_id, answer, body)
+            if body.startswith(echo(answer.reply[HEADER_BYTES:])):
+                return self._finish(dial_id, answer, body)
+            self._host.count("stale", address)
         elif kind == answer.reply_to:
             self._reply(answer, body, address)
         else:
@@ -136,8 +135,12 @@ class Answerer:
     def _turn_away(self, dial_id: bytes, address: Address) -> bool:
         if behind := self._host.agenda.waited_s >= BEHIND_S:
             self._host.count("turned_away", address)
-            self._host.send(packet(Kind.BUSY, dial_id), address)
+            self._put_off(Kind.BUSY, dial_id, address)
         return behind
+
+    def _put_off(self, kind: Kind, dial_id: bytes, address: Address) -> None:
+        wait_ms = round(1000 * self._turns.wait_s(address))
+        self._host.send(packet(kind, dial_id, wait_ms.to_bytes(2)), address)
 
     def _send_cookie(self, dial_id: bytes, address: Address) -> None:
         cookie = self._cookie(dial_id, address, age=0)
@@ -158,9 +161,7 @@ class Answerer:
                 return self._send_cookie(dial_id, address)
             if hindrance:
                 host.count(hindrance, address)
-                return host.send(
-                    packet(Kind.LATER, dial_id, self._next_turn_ms().to_bytes(2)), address
-                )
+                return self._put_off(Kind.LATER, dial_id, address)
         elif self._turn_away(dial_id, address):
             return
         elif hindrance or len(self._unproven) >= MAX_UNPROVEN:
@@ -173,19 +174,12 @@ class Answerer:
     def _hindrance(self) -> str | None:
         if len(self._awaiting) >= self._max_answering:
             return "handshakes_full"
-        if len(self._begun_at) == BURST and self._host.agenda.now - self._begun_at[0] < BURST_S:
+        if self._turns.burst_is_spent or self._host.agenda.waited_s >= BEHIND_S:
             return "handshake_put_off"
         return None
 
-    def _next_turn_ms(self) -> int:
-        """Callers that chose their own time would come back together, and mostly in vain."""
-        now = self._host.agenda.now
-        turn_at = max(self._queue_ends_at, now + BURST_S) + _TURN_S
-        self._queue_ends_at = min(turn_at, now + DIAL_TIMEOUT_S)
-        return round(1000 * (turn_at - now))
-
     def _welcome(self, dial_id: bytes, body: bytes, address: Address) -> None:
-        self._begun_at.append(self._host.agenda.now)
+        self._turns.began()
         answer = _Answer(address, Kind.HELLO)
         self._remember(dial_id, answer)
         tls, rest = self._host.start_tls(dialler=False), body[COOKIE_BYTES:]
@@ -206,9 +200,10 @@ class Answerer:
             answer.reply_to, answer.reply = Kind.FINISH, packet(kind, dial_id, text)
             self._reply(answer, body, address)
 
+        flight_at = ECHO_BYTES + SEALED_NOTE_BYTES
         try:
-            identity, keys = self._awaiting.pop(dial_id).finish(body[SEALED_NOTE_BYTES:])
-            note = unseal(keys.control_key, Kind.FINISH, body[:SEALED_NOTE_BYTES])
+            identity, keys = self._awaiting.pop(dial_id).finish(body[flight_at:])
+            note = unseal(keys.control_key, Kind.FINISH, body[ECHO_BYTES:flight_at])
             if note is None:
                 raise HandshakeError("the flight was altered")
         except HandshakeError as error:

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Final, Protocol
 
 from hivewise.links.agenda import Timer, cancel
+from hivewise.links.calls import Calls
 from hivewise.links.handshake import (
     COOKIE_BYTES,
     HEADER_BYTES,
@@ -14,12 +15,14 @@ from hivewise.links.handshake import (
     NOTE,
     Host,
     Kind,
+    echo,
     knock,
     packet,
     resend_s,
     resume_key,
     resumed_secrets,
     seal,
+    turn_s,
     unseal,
 )
 from hivewise.links.session import SecureSession
@@ -30,10 +33,13 @@ from hivewise.pki.identity import Fault
 
 _LOST_HELLOS: Final = 4
 """So many HELLOs lost in a row, with a KNOCK answered before each, suggests a small MTU."""
+_CROWDED_RESEND_S: Final = 1.5
 _FAULTS: Final = {bytes([fault]): fault for fault in Fault}
 
 
 class DialHost(Host, Protocol):
+    calls: Calls
+
     def dial_decided(self, dial: "Dial", session: SecureSession | None, key: bytes) -> None: ...
 
     def dial_over(self, dial: "Dial") -> None: ...
@@ -58,13 +64,24 @@ class Dial:
         self._packet = b""
         self._silences = self._lost_hellos = 0
         self._decided = False
+        self._sent_at = self._began_at
+        self._round_trip_s = 0.0
+        """Of the latest reply. It includes the wait in both ends' queues."""
         self._ticket = ticket
         self._tls: Tls | None = None
         self._flight = self._nonce = self._control_key = b""
         self._session: SecureSession | None = None
 
-    def knock(self) -> None:
-        self._send(knock(self.id))
+    def start(self, *, knock_first: bool) -> None:
+        """A hub that has named a turn hears nothing before it, but a resumption."""
+        wait_s = 0.0 if self._ticket else self._host.calls.wait_s(self.address)
+        if wait_s > 0:
+            self._wait(partial(self.start, knock_first=True), wait_s)
+        elif knock_first or (self._ticket is None and self._host.calls.full):
+            if self._has_time_for(0):
+                self._send(knock(self.id))
+        else:
+            self.call()
 
     def call(self, cookie: bytes = bytes(COOKIE_BYTES)) -> None:
         if self._ticket is None:
@@ -80,11 +97,15 @@ class Dial:
         self._send(packet(Kind.RESUME, self.id, self._nonce + note + ticket.sealed))
 
     def _hello(self, cookie: bytes) -> None:
+        self._awaited = Kind.WELCOME
+        if not self._has_time_for(2):
+            return
+        if not self._host.calls.enter(self.id, partial(self._hello, cookie)):
+            return self._wait(self.fail, DIAL_TIMEOUT_S)
         if self._tls is None:
             self._tls = self._host.start_tls(dialler=True)
             self._flight = self._tls.begin()
         body = cookie + len(self._flight).to_bytes(2) + self._flight
-        self._awaited = Kind.WELCOME
         self._send(packet(Kind.HELLO, self.id, body.ljust(MAX_PACKET - HEADER_BYTES, b"\0")))
 
     def take(self, kind: int, body: bytes) -> None:
@@ -93,6 +114,7 @@ class Dial:
         if step is None or (self._decided and kind != Kind.DONE):
             self._host.count("stale", self.address)
         else:
+            self._round_trip_s = self._host.agenda.now - self._sent_at
             step(self, body)
 
     def give_way(self) -> None:
@@ -155,17 +177,27 @@ class Dial:
 
     def _later(self, body: bytes) -> None:
         self._lost_hellos = 0
-        self._wait(self._resend, int.from_bytes(body[:2]) / 1000)
+        self._host.calls.leave(self.id)
+        self._host.calls.put_off(self.address, turn_s(body))
+        self._wait(self._take_turn, turn_s(body))
+
+    def _take_turn(self) -> None:
+        if self._has_time_for(2):
+            self._send(self._packet)
 
     def _busy(self, body: bytes) -> None:
         if self._ticket is not None:
             return self.call()  # no hub is too busy to resume
+        self._host.calls.put_off(self.address, turn_s(body))
         self.fail()
 
     def _welcome(self, flight: bytes) -> None:
         tls, self._tls = self._tls, None
         if tls is None:
             return self._host.count("stale", self.address)
+        self._host.calls.leave(self.id)
+        if not self._has_time_for(1):
+            return
         try:
             identity, keys = tls.finish(flight)
         except HandshakeError as error:
@@ -182,7 +214,7 @@ class Dial:
         self._session, self._control_key, self._awaited = session, keys.control_key, Kind.DONE
         far_id = self.rekeys and self.rekeys ^ 1
         note = seal(keys.control_key, Kind.FINISH, NOTE.pack(self._host.run, far_id))
-        self._send(packet(Kind.FINISH, self.id, note + tls.flight()))
+        self._send(packet(Kind.FINISH, self.id, echo(flight) + note + tls.flight()))
 
     def _done(self, body: bytes) -> None:
         assert self._session is not None
@@ -207,19 +239,25 @@ class Dial:
 
     # Sending
 
+    def _has_time_for(self, round_trips: int) -> bool:
+        """If not, the dial runs out quietly: work that cannot finish only slows other callers."""
+        needed_s = round_trips * self._round_trip_s
+        if self._host.agenda.now + needed_s < self._began_at + DIAL_TIMEOUT_S:
+            return True
+        self._wait(self.fail, DIAL_TIMEOUT_S)
+        return False
+
     def _send(self, data: bytes) -> None:
-        self._packet, self._silences = data, 0
+        self._packet, self._silences, self._sent_at = data, 0, self._host.agenda.now
         self._wait(self._silence)
         self._host.send(data, self.address)
-
-    def _resend(self) -> None:
-        self._wait(self._silence)
-        self._host.send(self._packet, self.address)
 
     def _wait(self, then: Callable[[], None], given_s: float = 0.0) -> None:
         cancel(self._timer)
         agenda, resuming = self._host.agenda, self._awaited == Kind.RESUMED
         wait_s = given_s or resend_s(self._silences, resuming=resuming)
+        if not given_s and not resuming and self._host.calls.is_crowded(self.address):
+            wait_s = max(wait_s, _CROWDED_RESEND_S + self._round_trip_s)
         again = agenda.now + wait_s if given_s or resuming else agenda.beat(wait_s)
         self._timer = agenda.at(min(again, self._deadline()), partial(self._waited, then))
 
@@ -238,11 +276,14 @@ class Dial:
         self._silences += 1
         if self._awaited == Kind.WELCOME:
             self._packet = knock(self.id)  # a peer that is away must not cost 1,200 bytes a try
-        self._resend()
+            self._host.calls.leave(self.id)
+        self._wait(self._silence)
+        self._host.send(self._packet, self.address)
 
     def _stop(self) -> None:
         cancel(self._timer)
         self._tls = None
+        self._host.calls.leave(self.id)
         self._host.dial_over(self)
 
     def _decide(self, session: SecureSession | None) -> None:

@@ -19,6 +19,7 @@ EVENTS: Final[dict[str, str | None]] = {
     "handshake_resent": None,
     "handshake_put_off": None,
     "cookie_demanded": None,
+    "callers_waiting": None,
     "turned_away": None,
     "malformed": None,
     "stale": None,

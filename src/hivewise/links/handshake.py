@@ -2,8 +2,8 @@
 
     A full handshake: TLS 1.3
     HELLO  (cookie, flight, padding)  ->
-                                      <-    WELCOME (flight), or COOKIE, LATER (ms) or BUSY
-    FINISH (note, flight)             ->    opens
+                                      <-    WELCOME (flight), or COOKIE, LATER or BUSY
+    FINISH (echo, note, flight)       ->    opens
     opens                             <-    DONE (ticket), or REFUSED (fault)
 
     A resumption: no public-key work
@@ -12,9 +12,11 @@
     data                              ->    opens
 
 A dialler that hears nothing sends a small KNOCK, for a COOKIE. Only the dialler resends. The
-answerer sends one packet for one packet, and never a larger one.
+answerer sends one packet for one packet, and never a larger one. LATER and BUSY name the caller's
+turn, before which it sends nothing.
 """
 
+import hashlib
 import hmac
 from enum import IntEnum
 from struct import Struct
@@ -37,6 +39,7 @@ ID_BYTES: Final = 8
 HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16
 NONCE_BYTES: Final = 16
+ECHO_BYTES: Final = 8
 TAG_BYTES: Final = 16
 RUN_BYTES: Final = 12
 NOTE: Final = Struct(f"!{RUN_BYTES}sI")
@@ -78,6 +81,16 @@ def knock(dial_id: bytes) -> bytes:
 def version_of(data: bytes) -> int:
     is_knock = data[3] == Kind.KNOCK and len(data) > HEADER_BYTES
     return (is_knock and data[HEADER_BYTES]) or data[2]
+
+
+def echo(welcome: bytes) -> bytes:
+    """Says which WELCOME a FINISH answers. A hub that forgot a dial may have sent it two."""
+    return hashlib.sha256(welcome).digest()[:ECHO_BYTES]
+
+
+def turn_s(body: bytes) -> float:
+    """The wait that a LATER or a BUSY names."""
+    return int.from_bytes(body[:2]) / 1000
 
 
 def seal(key: bytes, kind: Kind, text: bytes = b"") -> bytes:

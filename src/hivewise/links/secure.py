@@ -9,6 +9,7 @@ from OpenSSL import SSL
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.answering import Answerer
+from hivewise.links.calls import Calls
 from hivewise.links.clones import Clones
 from hivewise.links.dialling import Dial
 from hivewise.links.events import Events
@@ -22,6 +23,7 @@ from hivewise.links.handshake import (
     Kind,
     knock,
     packet,
+    turn_s,
     version_of,
 )
 from hivewise.links.session import Intake, SecureSession, Send
@@ -40,7 +42,6 @@ MAX_PACKETS: Final = 1 << 27
 other half is more than a session can carry between two reviews."""
 _CONTEXT_S: Final = 10.0
 """A phone's handshakes come in bursts, and OpenSSL's context costs as much to make as one."""
-_MAX_SILENT: Final = 64
 _CALLS: Final = frozenset({Kind.KNOCK, Kind.HELLO, Kind.FINISH, Kind.RESUME})
 
 
@@ -95,8 +96,7 @@ class SecureWire:
         self._dials: dict[bytes, Dial] = {}
         self._dialling: dict[Address, Dial] = {}
         """Those of the dials whose outcome the listener awaits."""
-        self._silent: dict[Address, None] = {}
-        """Where the last dial drew no reply at all."""
+        self.calls = Calls(agenda)
         self._clones = Clones(self, credentials.name, self._sessions)
         # A phone seldom needs these, and they are most of a wire's memory.
         self._context: SSL.Context | None = None
@@ -114,11 +114,8 @@ class SecureWire:
         dial = self._dialling[address] = Dial(self, address, ticket)
         self._dials[dial.id], dial.brief = dial, brief
         # A knock costs a live peer's caller one round trip, and saves a dead one's most bytes.
-        silent = address in self._silent
-        if (brief and silent) if ticket else (brief or silent):
-            dial.knock()
-        else:
-            dial.call()
+        failed = self.calls.failed_last(address)
+        dial.start(knock_first=(brief and failed) if ticket else (brief or failed))
 
     def knock(self, address: Address) -> None:
         self.send(knock(self._knock_id), address)
@@ -148,9 +145,14 @@ class SecureWire:
 
     @property
     def turned_away(self) -> int:
-        """Rises each time that a caller is kept out, or made to wait, for lack of room."""
+        """Rises each time that a caller is kept out for lack of room, and each second until the
+        last one's turn has come."""
         return self.events.total(
-            "turned_away", "handshakes_full", "handshake_put_off", "cookie_demanded"
+            "callers_waiting",
+            "turned_away",
+            "handshakes_full",
+            "handshake_put_off",
+            "cookie_demanded",
         )
 
     @property
@@ -217,13 +219,10 @@ class SecureWire:
                 self.rekey(dial.rekeys, session, key)
             return
         del self._dialling[dial.address]
-        self._silent.pop(dial.address, None)
         if session is not None:
+            self.calls.succeeded(dial.address)
             return self.opened(session, key)
-        if not dial.heard:
-            if len(self._silent) >= _MAX_SILENT:
-                del self._silent[next(iter(self._silent))]
-            self._silent[dial.address] = None
+        self.calls.failed(dial.address, dial.id)
         self.count("dial_failed", dial.address)
         if self.listener is not None:
             self.listener.dial_failed(dial.address)
@@ -253,6 +252,8 @@ class SecureWire:
             self._dials[dial_id].take(kind, body)
         elif dial_id == self._knock_id and self.listener is not None:
             self.listener.answered(address)
+        elif kind in (Kind.BUSY, Kind.LATER) and self.calls.made(address, dial_id):
+            self.calls.put_off(address, turn_s(body))  # a hub that is far behind replies late
         else:
             self.count("stale", address)
 
@@ -321,4 +322,4 @@ class SecureWire:
         if all(dial.address != session.address for dial in self._dials.values()):
             dial = Dial(self, session.address, rekeys=session.id)
             self._dials[dial.id] = dial
-            dial.call()
+            dial.start(knock_first=False)
