@@ -6,7 +6,9 @@ from math import inf
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
+from typer.testing import CliRunner
 
+from hivewise.cli.ca import app
 from hivewise.links.agenda import Agenda
 from hivewise.links.handshake import MAGIC
 from hivewise.links.secure import SecureWire
@@ -44,6 +46,16 @@ class Device:
     def credentials(self, *trusted, revoked=None):
         roots = b"".join(each.certificate for each in trusted or [self.authority])
         return Credentials.from_pem(self.key, self.certificate, roots, revoked)
+
+
+def ca(line, status=0):
+    result = CliRunner().invoke(app, line.split(), catch_exceptions=False)
+    assert result.exit_code == status, result.output
+    return result.output
+
+
+def boxes(authority, names):
+    return [Device(authority, name, role="fog") for name in names.split()]
 
 
 class Inbox:

@@ -24,7 +24,8 @@ class Box:
         self.agenda, self.queue = Agenda(0.0), deque()
         self.free_at, self.wakes_at = 0.0, inf
         self.wire = SecureWire(credentials, self.agenda, self.send)
-        self.wire.listener, self.start_tls, self.wire.start_tls = self, self.wire.start_tls, self.tls
+        self.wire.listener = self
+        self.start_tls, self.wire.start_tls = self.wire.start_tls, self.tls
 
     def spend(self, seconds):
         self.free_at += seconds * self.run.slowdown

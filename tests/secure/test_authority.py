@@ -9,15 +9,13 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ed25519
-from typer.testing import CliRunner
 
-from hivewise.cli.ca import app
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import zone_at
 from hivewise.pki.authority import Authority, make_request, new_key
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError, Fault, read_identities
-from tests.secure.harness import Device
+from tests.secure.harness import Device, ca
 
 
 @pytest.mark.parametrize("name", ["", "a b", "a\n", "a\x1b[0m", "x" * 65, "é" * 33, "\udc80"])
@@ -125,12 +123,6 @@ def test_a_missing_revocation_list_is_an_error(authority, tmp_path):
     (tmp_path / "phone" / "revoked.pem").unlink()
     with pytest.raises(CertificateError, match=r"revoked\.pem"):
         Credentials.load(tmp_path / "phone")
-
-
-def ca(line, status=0):
-    result = CliRunner().invoke(app, line.split(), catch_exceptions=False)
-    assert result.exit_code == status, result.output
-    return result.output
 
 
 @pytest.fixture

@@ -5,10 +5,12 @@ import shutil
 import socket
 import time
 from dataclasses import replace
+from math import inf
 
 import pytest
 
 from hivewise.api.errors import BadRequest
+from hivewise.links.tickets import Tickets
 from hivewise.node.config import ConfigError, load_config, split_address
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime import kept
@@ -166,6 +168,49 @@ async def test_only_the_very_first_run_of_a_name_is_a_newcomer(town):
 async def test_credentials_that_may_be_an_old_copy_make_no_newcomer(town):
     town.authority = Authority(town.authority.folder, lambda: time.time() - 1.1 * DAY_S)
     assert not (await host_of_a_run(town.configure("box"))).settings.newcomer
+
+
+async def test_memory_has_an_age_unless_it_was_restored_or_the_clock_fell_back(town, monkeypatch):
+    config, data, now = town.configure("box"), town.folder / "box/data", time.time
+    await host_of_a_run(config)
+    assert 0 <= (await host_of_a_run(config)).memory_age_s < 60
+    for step_s, least_s in [(3600, 3600), (-3600, inf)]:
+        with monkeypatch.context() as moved:
+            moved.setattr(time, "time", lambda step_s=step_s: now() + step_s)
+            assert least_s <= (await host_of_a_run(config)).memory_age_s <= least_s + 60
+    backup = shutil.copytree(data, data.with_name("backup"))
+    shutil.rmtree(data)
+    backup.rename(data)
+    restored = await host_of_a_run(config)
+    assert restored.memory and restored.memory_age_s == inf
+    assert (await host_of_a_run(config)).memory_age_s < 60
+
+
+async def test_a_hubs_data_folder_holds_no_key_that_would_forge_a_ticket(town):
+    async with serve(load_config(town.configure("box"))) as box:
+        own, tickets = box.device.peering.credentials.identity, box.device.peering.wire.tickets
+        tickets.issue(own, None)
+        (key,) = (each.key for each in tickets._keys.values())
+    files = [path for path in (town.folder / "box/data").iterdir() if path.is_file()]
+    assert "tickets" in {path.name for path in files}
+    assert not any(key in path.read_bytes() for path in files)
+    thief = Tickets(own, time.time, kept.KeptFile(town.folder / "box/data/tickets").load())
+    assert tickets.read(thief.issue(own._replace(name="anyone"), None)[16:]) is None
+
+
+async def test_a_box_keeps_the_newest_list_that_its_credentials_ever_held(town):
+    config, file = town.configure("box"), town.folder / "box/credentials/revoked.pem"
+    first, hosts = file.read_bytes(), []
+    town.configure("second")
+    async with serve(load_config(config), router=lambda h: hosts.append(h) or Peer(h)) as box:
+        assert list(hosts[0].hubs.current.seat_of) == ["box"]
+        file.write_bytes(town.authority.revocations())
+        await box.device.peering.keep_up()
+        assert list(hosts[0].hubs.current.seat_of) == ["box", "second"]
+    file.write_bytes(first)
+    assert (await host_of_a_run(config)).hubs.current is hosts[0].hubs.current
+    phone = await host_of_a_run(town.configure("phone", seeds=(box.peer,)))
+    assert (phone.hubs.current.number, phone.hubs.at_enrolment) == (0, town.authority.hubs().number)
 
 
 async def test_a_kept_file_holds_the_latest_content_or_nothing(tmp_path, monkeypatch):

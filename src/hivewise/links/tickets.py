@@ -2,8 +2,10 @@
 
 A ticket is the dialler's identity and a secret, sealed under a key that only the hub has. Those
 keys are random and are erased, so old traffic stays safe if the device's own key is stolen later.
+Whoever has them can forge a ticket in any name, so on the disk they are locked by the device's key.
 """
 
+import hmac
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
@@ -11,6 +13,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hivewise.links.wire import Address
@@ -51,6 +54,23 @@ class _Key(NamedTuple):
 
 _Saved = tuple[str, dict[bytes, _Key], list[tuple[Address, Ticket]]]
 _decode: Final = msgspec.msgpack.Decoder(Ticket).decode
+
+
+def lock(device_key: ec.EllipticCurvePrivateKey, saved: bytes) -> bytes:
+    nonce = secrets.token_bytes(12)
+    return nonce + _file_cipher(device_key).encrypt(nonce, saved, None)
+
+
+def unlock(device_key: ec.EllipticCurvePrivateKey, locked: bytes) -> bytes:
+    """Empty unless this key locked it."""
+    with suppress(InvalidTag, ValueError):
+        return _file_cipher(device_key).decrypt(locked[:12], locked[12:], None)
+    return b""
+
+
+def _file_cipher(device_key: ec.EllipticCurvePrivateKey) -> AESGCM:
+    secret = device_key.private_numbers().private_value.to_bytes(32)
+    return AESGCM(hmac.digest(secret, b"hivewise tickets file", "sha256"))
 
 
 class Tickets:

@@ -12,6 +12,7 @@ from typing import Final
 
 import msgspec
 
+from hivewise.node.originals import is_original, note_original
 from hivewise.pki.bulletin import Bulletin, RevocationList, verify_hubs
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import sync_folder, write_new, write_over
@@ -49,14 +50,6 @@ class KeptFile:
                 return content
         return b""
 
-    @property
-    def age_s(self) -> float:
-        """Since it was written, by the wall clock. Infinite if that makes no sense."""
-        with suppress(OSError):
-            if (age_s := time.time() - self._path.stat().st_mtime) >= 0:
-                return age_s
-        return inf
-
     def save(self, content: Callable[[], bytes]) -> None:
         """Returns at once. `content` is called when its turn comes, unless a later one has."""
         self._unsaved = content
@@ -90,6 +83,33 @@ class KeptFile:
                 with suppress(OSError):
                     self._path.unlink()
                     sync_folder(self._path.parent)
+
+
+class MemoryFile(KeptFile):
+    """Routing's memory. A copy from a backup may lack a cut that came after it."""
+
+    @property
+    def restored(self) -> bool:
+        return not is_original(self._path)
+
+    @property
+    def age_s(self) -> float:
+        """Since it was written, by the wall clock. Infinite if that makes no sense."""
+        with suppress(OSError):
+            if (age_s := time.time() - self._path.stat().st_mtime) >= 0 and not self.restored:
+                return age_s
+        return inf
+
+    def load(self) -> bytes:
+        content = super().load()
+        if content and self.restored:
+            self._checksum = None  # so that the next save is written, even if it is the same
+        return content
+
+    def _write(self, checksum: bytes, content: bytes) -> None:
+        super()._write(checksum, content)
+        with suppress(OSError):  # without the note, it only counts as restored
+            note_original(self._path)
 
 
 def _digest(content: bytes) -> bytes:

@@ -14,14 +14,20 @@ from hivewise.api.errors import BadRequest
 from hivewise.links.agenda import Agenda
 from hivewise.links.handshake import MAX_ANSWERING
 from hivewise.links.secure import SecureWire
-from hivewise.links.tickets import Tickets
+from hivewise.links.tickets import Tickets, lock, unlock
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.node.config import Config, ConfigError
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
-from hivewise.node.runtime.kept import HUBS_FILE, REVOCATIONS_FILE, KeptFile, claim_first_run
+from hivewise.node.runtime.kept import (
+    HUBS_FILE,
+    REVOCATIONS_FILE,
+    KeptFile,
+    MemoryFile,
+    claim_first_run,
+)
 from hivewise.node.runtime.reactor import clock
 from hivewise.node.store.archive import Archive
 from hivewise.pki.certs import Credentials
@@ -65,11 +71,14 @@ class Peering:
         self._newcomer = False
         self._check_paths_at = 0.0
 
-        self._memory_file = KeptFile(config.data / "router-memory")
+        self._memory_file = MemoryFile(config.data / "router-memory")
         self._memory = self._memory_file.load()
         self._tickets_file = KeptFile(config.data / "tickets")
-        self._tickets = Tickets(credentials.identity, time.time, self._tickets_file.load())
-        self._tickets.on_unsaved = partial(self._tickets_file.save, self._tickets.save)
+        saved = unlock(credentials.key, self._tickets_file.load())
+        self._tickets = Tickets(credentials.identity, time.time, saved)
+        self._tickets.on_unsaved = partial(
+            self._tickets_file.save, lambda: lock(credentials.key, self._tickets.save())
+        )
         self._lists_file = KeptFile(config.data / REVOCATIONS_FILE, stale_is_useful=True)
         self._revocations = KnownRevocations(credentials, time.time, self._lists_file.load())
         self._revocations.on_unsaved = partial(self._lists_file.save, self._revocations.save)
@@ -118,6 +127,10 @@ class Peering:
             with self._driver:
                 found += self.wire.events.warnings()
         return found + self._names.warnings()
+
+    @property
+    def _restored(self) -> bool:
+        return bool(self._memory) and self._memory_file.restored
 
     # Roles
 

@@ -1,0 +1,165 @@
+"""The authority lists the hubs as it enrols, retires and revokes them."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from hivewise.pki import seating
+from hivewise.pki.authority import Authority
+from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import DAY_S, CertificateError
+from hivewise.pki.known_hubs import KnownHubs
+from tests.secure.harness import Device, boxes, ca
+
+
+def held_by(device, role="fog"):
+    return KnownHubs(device.credentials(revoked=device.authority.revocations(role)))
+
+
+def later(authority, days):
+    return Authority(authority.folder, lambda: time.time() + days * DAY_S)
+
+
+def test_a_box_is_handed_the_list_and_a_phone_only_its_number(authority):
+    _, second = boxes(authority, "a b")
+    phone, relay = (Device(authority, role, role=role) for role in ("phone", "relay"))
+    assert held_by(second).current.names == {0: "a", 1: "b"} and not held_by(second).warnings()
+    for held in (held_by(phone, "phone"), held_by(relay, "relay")):
+        assert (held.current.names, held.at_enrolment) == ({}, authority.hubs().number)
+    assert b"HUBS" not in authority.revocations("phone")
+
+
+def test_what_changes_no_seat_changes_no_number(authority):
+    box, _ = boxes(authority, "a b")
+    before = authority.hubs().signed
+    authority.enrol(box.request, role="fog")
+    authority.renew("a", role="fog")
+    Device(authority, "phone", role="phone")
+    authority.revoke("phone")
+    authority.revoke()
+    authority.revoke("a", keep_seat=True)
+    assert held_by(boxes(authority, "a")[0]).current.signed == before
+
+
+def test_a_revoked_box_is_retired_and_gets_its_seat_back_with_a_new_key(authority):
+    boxes(authority, "a b")
+    Device(authority, "phone", role="phone")
+    authority.revoke("a")
+    assert authority.hubs().names == {1: "b"}
+    boxes(authority, "c a")
+    assert authority.hubs().names == {0: "a", 1: "b", 2: "c"}
+
+
+def test_a_renewal_does_not_bring_a_retired_box_back(authority):
+    box, _ = boxes(authority, "a b")
+    authority.retire("a")
+    authority.renew("a")
+    assert authority.hubs().names == {1: "b"}
+    assert "not on the list" in held_by(box).warnings()[0]
+
+
+def test_boxes_that_are_seated_first_all_get_the_final_list(authority, tmp_path):
+    final = authority.list_hubs(f"fog-{number}" for number in range(4000))
+    for name in ("fog-0", "fog-3999"):
+        authority.provision(name, tmp_path / name, role="fog")
+    first, last = (Credentials.load(tmp_path / name).hubs for name in ("fog-0", "fog-3999"))
+    assert first is last and first.signed == final.signed
+    assert first.seat_of["fog-3999"] == 3999 and len(first.in_use) == 1
+
+
+def test_boxes_enrolled_at_once_each_get_a_seat_and_find_it_in_their_file(authority):
+    def enrol(name):
+        return name in held_by(boxes(Authority(authority.folder), name)[0]).current.seat_of
+
+    with ThreadPoolExecutor(6) as pool:
+        assert all(pool.map(enrol, [f"box-{number}" for number in range(18)]))
+    assert sorted(authority.hubs().names) == list(range(18))
+
+
+def test_a_full_list_refuses_a_box_and_records_nothing(authority, monkeypatch):
+    monkeypatch.setattr(seating, "MAX_SEATS", 2)
+    with pytest.raises(CertificateError, match="all are taken"):
+        boxes(authority, "a b c")
+    assert len(authority.issued()) == len(authority.hubs().names) == 2
+
+
+def test_phones_are_listed_until_there_is_a_box(authority):
+    relays = [Device(authority, f"r{number}", role="relay") for number in range(16)]
+    assert list(authority.hubs().seat_of) == [f"r{number}" for number in range(15)]
+    assert [len(held_by(each, "relay").current.names) for each in relays[14:]] == [15, 0]
+    boxes(authority, "box")
+    Device(authority, "late", role="relay")
+    assert authority.hubs().names == {15: "box"}
+    assert "--switched-off r0 r1 " in authority.warnings()[0]
+
+
+def test_a_listed_phone_that_becomes_a_box_keeps_its_seat(authority):
+    for name in "ab":
+        Device(authority, name, role="relay")
+    authority.renew("b", role="fog")
+    assert authority.hubs().names == {1: "b"}
+
+
+def test_old_lists_are_forgotten_at_once_until_there_is_a_phone_and_then_after_31_days(authority):
+    boxes(authority, "a b c")
+    assert authority.retire("c").in_use == [0b011]
+    Device(authority, "phone", role="phone")
+    boxes(authority, "d")
+    assert authority.retire("a").in_use == [0b011, 0b111, 0b110]
+    for days, in_use, seat in [(30, [0b011, 0b111, 0b110], 3), (32, [0b0110, 0b1110], 0)]:
+        later(authority, days).revoke()
+        assert authority.hubs().in_use == in_use
+        assert later(authority, days).list_hubs([f"day-{days}"]).seat_of[f"day-{days}"] == seat
+
+
+def test_numbers_rise_whatever_the_clock_says(authority):
+    Device(authority, "phone", role="phone")
+    numbers = [
+        later(authority, days).list_hubs([f"box-{at}"]).number
+        for at, days in enumerate([0, -3000, 0, 3000, 0, 0])
+    ]
+    assert numbers == sorted(set(numbers))
+
+
+def test_a_clock_that_was_behind_ages_no_list(authority):
+    Device(authority, "phone", role="phone")
+    boxes(authority, "a")
+    later(authority, -3000).list_hubs(["b"])
+    assert authority.list_hubs(["c"]).in_use == [0b001, 0b011, 0b111]
+
+
+def test_only_a_newer_list_from_a_trusted_authority_is_taken(authority, tmp_path):
+    held = held_by(boxes(authority, "a")[0])
+    old, new = held.current.signed, authority.list_hubs(["b"]).signed
+    alien = later(Authority.create(tmp_path / "foreign"), 1).list_hubs(["x"]).signed
+    altered = [new[:at] + bytes([new[at] ^ 4]) + new[at + 1 :] for at in range(len(new))]
+    assert not any(map(held.accept, [alien, b"", new[:-1], *altered]))
+    assert [held.accept(each) for each in (new, new, old)] == [True, False, False]
+
+
+def test_a_new_authority_keeps_the_seats_and_outranks_an_old_one_that_is_dropped(
+    authority, tmp_path
+):
+    box, _ = boxes(authority, "b a")
+    successor = Authority.create(tmp_path / "next", replaces=authority)
+    held = held_by(box)
+    held.accept(later(authority, 3000).list_hubs(["thief"]).signed)
+    box.authority, box.certificate = successor, successor.enrol(box.request, role="fog")
+    held.reload(box.credentials(revoked=successor.revocations()))
+    assert held.current.names == {0: "b", 1: "a"}
+
+
+def test_retire_says_when_labels_would_not_end_and_its_remedy_works(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    boxes(authority := Authority.create(Path("ca")), "a b c d")
+    Device(authority, "phone", role="phone")
+    assert "'e' is not on the list" in ca("retire ca a e", status=1)
+    assert "labelled" not in ca("retire ca a b")
+    warning = ca("retire ca c")
+    remedy = warning.split("`")[1].replace("hivewise ca ", "").replace("CA", "ca")
+    assert "labelled" in warning and remedy == "retire ca --switched-off a b c"
+    assert "retired  c" in ca("hubs ca") and "labelled" not in ca(remedy)
+    assert json.loads(ca("hubs ca --json"))["seats"] == [{"seat": 3, "state": "hub", "name": "d"}]

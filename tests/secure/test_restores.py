@@ -1,0 +1,200 @@
+"""No restore, wrong clock or damaged file undoes a revocation, or drops a box from the list."""
+
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from hivewise.links.wire import DIAL_TIMEOUT_S
+from hivewise.pki import ledger
+from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import Bulletin
+from hivewise.pki.identity import DAY_S, CertificateError, Fault
+from hivewise.pki.revocations import KnownRevocations
+from tests.secure.harness import Device, blocks_of, boxes, ca
+
+YEARS_S = 10 * 365 * DAY_S
+
+
+@pytest.fixture
+def box(authority):
+    return boxes(authority, "box")[0]
+
+
+def backup(authority):
+    return Authority(shutil.copytree(authority.folder, authority.folder.with_name("backup")))
+
+
+def bulletin(authority):
+    return Bulletin.read(authority.revocations(), authority.roots)
+
+
+def identity(device):
+    return device.credentials().identity
+
+
+def knowing(box, pem, clock=time.time, saved=b""):
+    return KnownRevocations(box.credentials(revoked=pem), clock, saved)
+
+
+def test_a_restored_authority_changes_no_list_until_it_has_taken_up_the_newest(authority, box):
+    Device(authority, "phone", role="phone")
+    restored = backup(authority)
+    boxes(Authority(authority.folder, lambda: time.time() + YEARS_S), "second third")
+    authority.retire("box")
+    for change in (lambda: boxes(restored, "fourth"), lambda: restored.retire("box")):
+        with pytest.raises(CertificateError, match="ca recover"):
+            change()
+    restored.revoke()
+    assert "ca recover" in restored.warnings()[0]
+    restored.recover(bulletin(restored), bulletin(authority))
+    boxes(restored, "fourth")
+    assert restored.hubs().names == {1: "second", 2: "third", 3: "fourth"}
+    assert restored.hubs().number > authority.hubs().number
+
+
+def test_an_older_list_from_a_box_undoes_nothing(authority, box):
+    old = bulletin(authority)
+    boxes(authority, "second")
+    authority.retire("box", switched_off=True)
+    authority.recover(old)
+    assert authority.hubs().names == {1: "second"}
+
+
+def test_a_rollback_that_went_unnoticed_is_mended_from_a_box(authority, box):
+    rolled_back = Authority(backup(authority).folder, lambda: time.time() + 3600)
+    rolled_back.recover()
+    boxes(authority, "second")
+    boxes(rolled_back, "third")
+    forked = rolled_back.hubs().number
+    rolled_back.recover(bulletin(authority))
+    assert rolled_back.hubs().names == {0: "box", 1: "second", 2: "third"}
+    assert rolled_back.hubs().number > forked
+
+
+def test_a_box_revoked_before_the_recovery_is_retired_by_it(authority, box):
+    boxes(authority, "stolen")
+    restored = backup(authority)
+    restored.revoke("stolen")
+    restored.recover(bulletin(authority))
+    assert restored.hubs().names == {0: "box"}
+
+
+def test_a_restored_ledger_alone_is_noticed(authority, box):
+    copy = backup(authority)
+    boxes(authority, "second")
+    shutil.copy(copy.folder / "issued.db", authority.folder)
+    assert "ca recover" in authority.warnings()[0]
+
+
+def test_a_crash_before_the_file_is_written_is_mended_by_the_next_command(
+    authority, box, monkeypatch
+):
+    with monkeypatch.context() as full, pytest.raises(ZeroDivisionError):
+        full.setattr(ledger, "write_over", lambda *_: 1 / 0)
+        authority.list_hubs(["second"])
+    assert authority.warnings() == [] and "second" in bulletin(authority).hubs.seat_of
+
+
+def test_a_key_that_was_revoked_since_the_backup_gets_no_link_again(authority, box):
+    old = Device(authority, "old", role="phone")
+    restored = backup(authority)
+    new = Device(authority, "new", role="phone")
+    hub = knowing(box, authority.revoke("old", "new"))
+    with pytest.raises(CertificateError, match="whether old has been revoked"):
+        restored.renew("old")
+    new.certificate = restored.enrol(new.request)
+    assert hub.fault(identity(new)) is Fault.REVOKED and not new.credentials().first_of_name
+    restored.recover(bulletin(authority))
+    for name in ("old", "new"):
+        with pytest.raises(CertificateError, match="revoked"):
+            restored.renew(name)
+    fresh_hub = knowing(box, restored.revocations())
+    assert all(fresh_hub.fault(identity(each)) is Fault.REVOKED for each in (old, new))
+
+
+@pytest.mark.parametrize("way", ["--key request", "--key certificate", "--ban lost", "enrol again"])
+def test_a_device_that_the_ledger_has_lost_can_be_revoked(
+    network, authority, box, monkeypatch, way
+):
+    monkeypatch.chdir(authority.folder.parent)
+    restored = backup(authority)
+    lost = Device(authority, "lost", role="phone", days=7000)
+    Path("request").write_bytes(lost.request)
+    Path("certificate").write_bytes(lost.certificate)
+    assert "--key" in ca("revoke backup lost", status=1)
+    if way == "enrol again":
+        restored.enrol(lost.request, days=1)
+        way = "lost"
+    ca(f"revoke backup {way}")
+    fog = network.add(box.credentials(revoked=restored.revocations()))
+    phone = network.add(lost.credentials())
+    phone.wire.dial(fog.address)
+    network.run(DIAL_TIMEOUT_S)
+    assert not fog.sessions and "lost is revoked" in phone.wire.revocations.warnings()[0]
+    assert fog.wire.revocations.bars(identity(lost).alias_key, "lost")
+    assert not fog.wire.revocations.bars(identity(box).alias_key, "box")
+    years_on = Authority(restored.folder, lambda: time.time() + YEARS_S).revoke()
+    assert not box.credentials(revoked=years_on).revoked.isdisjoint(identity(lost).marks)
+    with pytest.raises(CertificateError, match=r"revoked|banned"):
+        restored.enrol(lost.request)
+
+
+def test_a_new_key_under_a_revoked_name_is_not_barred(authority, box):
+    stolen = identity(Device(authority, "van"))
+    hub = knowing(box, authority.revoke("van"))
+    assert hub.bars(stolen.alias_key, "van")
+    assert not hub.bars(identity(Device(authority, "van")).alias_key, "van")
+    assert not any(stolen.alias_key in item for item in hub.missing(b"", hub=True))
+
+
+@pytest.mark.parametrize("wrong", ["hub", "authority", "both", "authority, for a new hub"])
+def test_a_clock_that_was_far_ahead_readmits_nobody(authority, box, wrong):
+    stolen, honest = (identity(Device(authority, name)) for name in ("stolen", "honest"))
+    right = authority.revoke("stolen")
+    ahead = Authority(authority.folder, lambda: time.time() + YEARS_S).revoke()
+    offset_s = YEARS_S * (wrong in ("hub", "both"))
+    hub = knowing(box, ahead if "new" in wrong else right, lambda: time.time() + offset_s)
+    hub.reload(loaded := box.credentials(revoked=right if wrong == "hub" else ahead))
+    offset_s = 0
+    for node in (hub, KnownRevocations(loaded, time.time, hub.save())):
+        assert node.fault(stolen) is not None
+        shut = wrong not in ("hub", "authority")
+        assert (
+            (node.fault(honest) is not None) == any("clock" in w for w in node.warnings()) == shut
+        )
+        node.reload(box.credentials(revoked=authority.revoke()))
+        assert (node.fault(stolen), node.fault(honest)) == (Fault.REVOKED, None)
+
+
+def test_a_clock_set_back_readmits_no_device_whose_entry_has_lapsed(authority, box):
+    stolen = identity(Device(authority, "stolen", days=2))
+    authority.revoke("stolen")
+    offset_s = 30 * DAY_S
+    clock = lambda: time.time() + offset_s  # noqa: E731
+    hub = knowing(box, Authority(authority.folder, clock).revoke(), clock)
+    offset_s = 0
+    assert len(hub) == 0 and hub.fault(stolen) is not None
+
+
+def test_a_file_that_lacks_any_part_is_refused(authority, box):
+    names = [f"d{number}" for number in range(25)]
+    for name in names:
+        Device(authority, name, role="phone")
+    boxes(authority, "second")
+    blocks = blocks_of(authority.revoke("second", *names))
+    assert len(blocks) == 6 and box.credentials(revoked=b"".join(blocks).replace(b"\n", b"\r\n"))
+    for start in range(6):
+        for end in range(start + 1, 7):
+            with pytest.raises(CertificateError, match=r"part missing|cut short"):
+                box.credentials(revoked=b"".join(blocks[:start] + blocks[end:]))
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [("recover ca", "either"), ("recover ca ca", "no data folder"), ("revoke ca", "name a device")],
+)
+def test_a_command_that_lacks_what_it_needs_says_so(authority, monkeypatch, line, cause):
+    monkeypatch.chdir(authority.folder.parent)
+    assert cause in ca(line, status=1)
