@@ -20,11 +20,11 @@ _fields: Final[Callable[[Any], tuple[Any, ...]]] = astuple
 def reply_to(query_id: int, outcome: Outcome) -> Reply:
     reply: Reply
     fields: tuple[Any, ...] = _fields(outcome)
-    path, answer, reason, age_ms, nearby, steps, vouched_by, pooled, best_confidence = fields
+    path, answer, reason, age_ms, nearby, steps, vouched_by, pooled, best, disputed = fields
     if answer is None:
         reply = Reply(query_id, "refusal", path, reason)
         if nearby is not None:
-            reply.nearby = _nearby(*nearby)
+            reply.nearby = _nearby(nearby[0], nearby[1], disputed)
     else:
         node, version, estimate = _fields(answer)
         seconds, low_s, high_s, confidence, count, variance, entropy, stops = _fields(estimate)
@@ -49,7 +49,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             None,
             vouched_by,
             None if pooled is None else _pooled(pooled),
-            best_confidence,
+            best,
             None if stops is None else _stops(stops),
         )
     if steps is not None:
@@ -57,11 +57,11 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     return reply
 
 
-def _nearby(slot: int, answer: Answer) -> Nearby:
+def _nearby(slot: int, answer: Answer, disputed: bool) -> Nearby:
     estimate = answer.estimate
     times_s = estimate.seconds, estimate.low_s, estimate.high_s
     tags = answer.node, answer.version, estimate.confidence
-    return Nearby(*describe_slot(slot), *times_s, *tags, _stops(estimate.stops))
+    return Nearby(*describe_slot(slot), *times_s, *tags, disputed, _stops(estimate.stops))
 
 
 def _pooled(pooled: model.Consensus) -> Any:

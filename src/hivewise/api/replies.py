@@ -36,6 +36,7 @@ class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     node: str
     model_version: int
     confidence: float
+    disputed: bool = False
     stops: Stops | None = None
 
 
