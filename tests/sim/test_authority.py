@@ -92,7 +92,9 @@ def test_restored_files_bring_back_their_list_and_their_age(story):
     assert (host(story, "a").memory, host(story, "a").memory_age_s) == (b"new", pytest.approx(5))
     story.restore("a", backup)
     assert (host(story, "a").memory, host(story, "a").memory_age_s) == (b"old", pytest.approx(25))
-    assert listed(story, "a") == ["a", "b"]
+    assert listed(story, "a") == ["a", "b"] and host(story, "a").settings.restored
+    story.start("a")
+    assert not host(story, "a").settings.restored
 
 
 def test_a_node_reloads_with_another_map_and_its_memory(story):

@@ -7,7 +7,7 @@ from heapq import heappop, heappush
 from itertools import count
 from math import inf
 from random import Random
-from typing import Any, Final
+from typing import Final
 
 from hivewise.lab.citylinks import Links
 from hivewise.lab.sim.authority import Authority
@@ -151,9 +151,8 @@ class Network(Medium):
             alias_key=device.alias_key,
             newcomer=device.starts == 1,
             founder=not device.settings.seeds,
+            restored=device.restored,
         )
-        if device.restored and hasattr(settings, "restored"):
-            settings = replace(settings, **dict[str, Any](restored=True))
         device.restored = False
         device.hubs = KnownList(device.hubs.current, device.hubs.verify, device.hubs.at_enrolment)
         host = Host(

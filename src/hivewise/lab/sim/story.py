@@ -35,6 +35,7 @@ from hivewise.model.context import Context, Weather, context_of, slot_of
 from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import (
     DEFAULT_CAPACITY,
+    NO_QUERY,
     Kind,
     Observer,
     Outcome,
@@ -103,9 +104,11 @@ class _Witness(Observer):
         self._story, self._name = story, name
 
     def visited(self, query_id: int, served: bool | None) -> None:
+        self._story.served[self._name] += bool(served)
+        if query_id == NO_QUERY:
+            return
         asked = self._story.asked[query_id]
         asked.visits.append(self._name)
-        self._story.served[self._name] += bool(served)
         if asked.visits.count(self._name) > 1 or len(asked.visits) > asked.hop_limit + 1:
             raise AssertionError(f"query {query_id} looped or went too far: {asked.visits}")
 
