@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from hivewise.api.device import Switches
 from hivewise.model.areas import Area
-from hivewise.node.store import database
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import Receipt, Store, StoreDamaged, StoreUnwritable
 from tests.store.trips import (
@@ -67,15 +66,15 @@ def test_its_files_can_be_imported_again_and_their_rows_erased_by_id(former, sta
 
 def test_a_crash_at_any_statement_loses_nothing(former, start, stop, data, city):
     def die_at(last):
-        statements, connect = count(), database._connect
+        statements, connect = count(), sqlite3.connect
 
-        def connect_to_die(*args):
-            connection = connect(*args)
+        def connect_to_die(*args, **named):
+            connection = connect(*args, **named)
             connection.execute("PRAGMA cache_size = 1")  # so that half a commit reaches the log
             connection.set_trace_callback(lambda _: next(statements) == last and os._exit(9))
             return connection
 
-        database._connect = connect_to_die
+        sqlite3.connect = connect_to_die
         Store(data, city, TODAY)
         os._exit(0)
 
@@ -97,7 +96,7 @@ def test_a_crash_at_any_statement_loses_nothing(former, start, stop, data, city)
 
 
 def test_an_upgrade_that_the_disk_refused_is_done_at_the_next_start(former, start):
-    with files_limited_to(40_000), pytest.raises(StoreUnwritable, match="full"):
+    with files_limited_to(30_000), pytest.raises(StoreUnwritable, match="full"):
         start()
     assert_whole(start())
 

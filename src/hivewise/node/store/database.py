@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import chain
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, TypeVar
 from zlib import crc32
 
 import msgspec
@@ -15,17 +15,20 @@ import msgspec
 from hivewise.node.store.scrub import scrub
 
 FILE_NAME: Final = "observations.db"
-FORMAT: Final = 2
+FORMAT: Final = 3
 KEY_TABLES: Final = ("keys_new", "keys_middle", "keys_old")
 SCHEMA: Final = (
-    "CREATE TABLE trips (number INTEGER PRIMARY KEY, segment INTEGER, time INTEGER,"
-    " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER)",
+    "CREATE TABLE trips (number INTEGER PRIMARY KEY, sent_as INTEGER, time INTEGER,"
+    " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER,"
+    " generation INTEGER)",
     *(
         f"CREATE TABLE {name} (key INTEGER, number INTEGER, PRIMARY KEY (key, number))"
         " WITHOUT ROWID"
         for name in KEY_TABLES
     ),
-    "CREATE TABLE roads (segment INTEGER PRIMARY KEY, place BLOB)",
+    "CREATE TABLE roads (segment INTEGER, generation INTEGER, place BLOB,"
+    " PRIMARY KEY (segment, generation)) WITHOUT ROWID",
+    "CREATE TABLE last_map (digest TEXT, value BLOB)",
     "CREATE TABLE cell_log (position INTEGER PRIMARY KEY, changes BLOB)",
     "CREATE TABLE state (copy INTEGER PRIMARY KEY, value BLOB)",
 )
@@ -42,8 +45,11 @@ _UNWRITABLE: Final = {
     sqlite3.SQLITE_READONLY: "it is read-only",
     sqlite3.SQLITE_BUSY: "another program has locked it",
 }
+_UNSUPPORTED: Final = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_TOOBIG)
+"""What a sound file gives under a SQLite that lacks a feature or has a lower limit."""
 
 Row = Sequence[Any]
+_Item = TypeVar("_Item")
 
 
 class StoreError(Exception):
@@ -68,7 +74,8 @@ class StoreDamaged(StoreError):
 class Database:
     def __init__(self, folder: Path) -> None:
         self.path = folder / FILE_NAME
-        self._log = Path(f"{self.path}-wal")
+        self._log, self._index = Path(f"{self.path}-wal"), Path(f"{self.path}-shm")
+        self._draft = self.path.with_suffix(".new")
         self._connection: sqlite3.Connection | None = None
         # A killed process may have left a commit unsynced. A retry would be told it is stored.
         with explained(self.path), suppress(FileNotFoundError):
@@ -104,21 +111,33 @@ class Database:
         with explained(self.path):
             return self.connection.execute(sql, values).fetchall()
 
+    def stream(self, sql: str) -> Iterator[list[Row]]:
+        """The rows of a statement, some at a time."""
+        with explained(self.path):
+            cursor = self.connection.execute(sql)
+            while rows := cursor.fetchmany(10 * _ROWS_A_STATEMENT):
+                yield rows
+
     def where_in(self, sql: str, values: Sequence[object]) -> Iterator[Row]:
         """Runs a statement that ends in `IN`, for any number of values."""
-        for start in range(0, len(values), _ROWS_A_STATEMENT):
-            some = values[start : start + _ROWS_A_STATEMENT]
+        for some in self._statement_sized(values, 1):
             yield from self.select(f"{sql} ({','.join('?' * len(some))})", *some)
 
     def put(self, table: str, rows: Sequence[Row]) -> None:
-        for start in range(0, len(rows), _ROWS_A_STATEMENT):
-            some = rows[start : start + _ROWS_A_STATEMENT]
+        for some in self._statement_sized(rows, len(rows[0]) if rows else 1):
             marks = ",".join([f"({','.join('?' * len(some[0]))})"] * len(some))
             self.connection.execute(
                 f"INSERT OR REPLACE INTO {table} VALUES {marks}", list(chain.from_iterable(some))
             )
 
-    def delete(self, table: str, where: str = "true", rows: Iterable[Row] = ((),)) -> None:
+    def _statement_sized(self, rows: Sequence[_Item], width: int) -> Iterator[Sequence[_Item]]:
+        """A statement may have only 999 values before SQLite 3.32, and a build may say fewer."""
+        with explained(self.path):
+            most_values = self.connection.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER)
+        size = min(_ROWS_A_STATEMENT, most_values // width)
+        return (rows[start : start + size] for start in range(0, len(rows), size))
+
+    def delete(self, table: str, where: str = "1", rows: Iterable[Row] = ((),)) -> None:
         self.connection.executemany(f"DELETE FROM {table} WHERE {where}", rows)
 
     @contextmanager
@@ -128,12 +147,22 @@ class Database:
             self.connection.execute("BEGIN IMMEDIATE")
             yield
 
-    def scrub(self) -> None:
-        """Empties the log and blanks the file's unused bytes: both keep copies of deleted rows."""
+    def empty_log(self) -> None:
+        """Moves the commits into the file itself. One bad bit in the log loses all that follow.
+
+        The log is cut to nothing, or a part of it could later be played over newer pages.
+        """
         with explained(self.path):
+            if not (self._log.exists() and self._log.stat().st_size):
+                return
             if self.select("PRAGMA wal_checkpoint(TRUNCATE)")[0][0]:
                 raise StoreUnwritable(f"another program is reading {self.path}")
             sync(self._log)
+
+    def scrub(self) -> None:
+        """Empties the log and blanks the file's unused bytes: both keep copies of deleted rows."""
+        self.empty_log()
+        with explained(self.path):
             page_bytes = self.select("PRAGMA page_size")[0][0]
             self.close()  # its cache holds the same bytes, and would write them back
             scrub(self.path, page_bytes)
@@ -147,7 +176,7 @@ class Database:
                     # Or the bytes would last for as long as another program has the file open.
                     files.callback(files.enter_context(path.open("r+b")).truncate, 0)
                     path.unlink()
-            Path(f"{self.path}-shm").unlink(missing_ok=True)
+            self._index.unlink(missing_ok=True)
             sync(self.path.parent)
 
     def close(self) -> None:
@@ -155,25 +184,50 @@ class Database:
             self._connection.close()
             self._connection = None
 
+    @contextmanager
+    def replacement(self) -> Iterator["Database"]:
+        """An empty store, which takes this one's place if the block ends well.
+
+        It is renamed only once it is finished, so an empty or partial store is a damaged one.
+        """
+        new = Database(self.path.parent)
+        try:
+            with explained(self.path):
+                self.drop_draft()
+                self._draft.touch(mode=0o600)
+                new._connection = sqlite3.connect(self._draft, isolation_level=None)
+                new._connection.executescript(f"""
+                    PRAGMA journal_mode = OFF;
+                    PRAGMA synchronous = OFF;
+                    PRAGMA temp_store = MEMORY;
+                    BEGIN;
+                    PRAGMA application_id = {_APPLICATION};
+                    PRAGMA user_version = {FORMAT};
+                    {";".join(SCHEMA)};
+                """)
+                yield new
+                new.select("COMMIT")
+                new.close()
+                sync(self._draft)
+                self.empty_log()  # or the old file's log would be played over the new file
+                self.close()
+                for path in (self._log, self._index):
+                    path.unlink(missing_ok=True)
+                self._draft.rename(self.path)
+                sync(self.path.parent)
+        finally:
+            new.close()
+            with suppress(OSError):
+                self.drop_draft()
+
+    def drop_draft(self) -> None:
+        self._draft.unlink(missing_ok=True)
+
     def _create(self) -> None:
-        """Renames a finished file into place, so that an empty or partial store is damaged."""
         if self._log.exists():
             raise StoreDamaged(self.path, "it is missing, but its log is there")
-        draft = self.path.with_suffix(".new")
-        draft.unlink(missing_ok=True)
-        draft.touch(mode=0o600)
-        with closing(sqlite3.connect(draft)) as connection:
-            connection.executescript(f"""
-                PRAGMA journal_mode = OFF;
-                PRAGMA synchronous = OFF;
-                PRAGMA application_id = {_APPLICATION};
-                PRAGMA user_version = {FORMAT};
-                {";".join(SCHEMA)};
-            """)
-        sync(draft)
-        draft.rename(self.path)
-        sync(self.path.parent)
-        sync(self.path.parent.parent)
+        with self.replacement():
+            sync(self.path.parent.parent)
 
 
 def stored_ids(folder: Path) -> set[str]:
@@ -217,8 +271,14 @@ def explained(path: Path) -> Iterator[None]:
     except sqlite3.ProgrammingError:
         raise
     except sqlite3.DatabaseError as error:
-        if cause := _UNWRITABLE.get(getattr(error, "sqlite_errorcode", 0) & 0xFF):
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if cause := _UNWRITABLE.get(code):
             raise StoreUnwritable(f"cannot write {path}: {cause}") from error
+        if code in _UNSUPPORTED:
+            raise StoreError(
+                f"SQLite {sqlite3.sqlite_version} cannot use {path}: {error}. Keep the file, which"
+                " may be sound, and try a newer SQLite"
+            ) from error
         raise StoreDamaged(path, str(error)) from error
 
 

@@ -2,61 +2,32 @@
 
 from collections.abc import Iterable, Iterator
 from datetime import datetime, tzinfo
+from itertools import chain
 from typing import Final
 
-from msgspec import msgpack
-
 from hivewise.api.device import Erasure
-from hivewise.model.citymap import CityMap, Segment
-from hivewise.node.store.database import Database, sealed, unsealed
+from hivewise.model.areas import Area
+from hivewise.model.citymap import CityMap, Segment, junctions
+from hivewise.node.store.roads import RoadKey, Roads
 from hivewise.node.store.trip_table import Trip, TripTable, microseconds
 
 _TWO_DAYS_US: Final = 2 * 86_400_000_000  # more than any two zones differ by
-_PLACE: Final = msgpack.Decoder(tuple[bool, Segment])
 
 
-class Roads:
-    """Where each road that has trips last lay, so that an area finds it after it leaves the map."""
-
-    def __init__(self, database: Database) -> None:
-        self._database = database
-
-    def note(self, segments: Iterable[int], city: CityMap) -> None:
-        """Inside a transaction."""
-        new = set(segments)
-        sql = "SELECT segment FROM roads WHERE segment IN"
-        new -= {segment for (segment,) in self._database.where_in(sql, list(new))}
-        self._database.put("roads", [(segment, _place(segment, city)) for segment in new])
-
-    def follow(self, city: CityMap) -> None:
-        """Inside a transaction, once the map has changed."""
-        noted = self._database.select("SELECT segment FROM roads")
-        self._database.put("roads", [(s, _place(s, city)) for (s,) in noted if s in city.segments])
-
-    def gained(self, city: CityMap) -> set[int]:
-        """Those that this map is the first to have."""
-        unplaced = self._database.select("SELECT segment FROM roads WHERE place IS NULL")
-        return {segment for (segment,) in unplaced if segment in city.segments}
-
-    def drop(self, segments: Iterable[int]) -> None:
-        self._database.delete("roads", "segment = ?", [(segment,) for segment in segments])
-
-    def off_map(self, city: CityMap) -> tuple[list[Segment], list[int]]:
-        """Those whose place is known in this map's coordinates, and the others."""
-        placed, unplaced = [], []
-        for segment, value in self._database.select("SELECT * FROM roads"):
-            if segment not in city.segments:
-                content = unsealed(value)
-                if content and (place := _PLACE.decode(content))[0] == city.geographic:
-                    placed.append(place[1])
-                else:
-                    unplaced.append(segment)
-        return placed, unplaced
+def unplaced(city: CityMap, roads: Roads) -> list[int]:
+    """Segments with trips that an area cannot find, as no map told where they lie on this one."""
+    return sorted({key[0] for key, places in _off_map(city, roads).items() if not places})
 
 
-def _place(segment: int, city: CityMap) -> bytes | None:
-    road = city.segments.get(segment)
-    return sealed(msgpack.encode((city.geographic, road))) if road else None
+def _off_map(city: CityMap, roads: Roads) -> dict[RoadKey, list[Segment]]:
+    """Where each road that the map lacks may lie. If the map has a new origin, it seems to lack
+    every road, so one that still joins the same junctions is looked for there too."""
+    found: dict[RoadKey, list[Segment]] = {}
+    for key, place in roads.lacking().items():
+        found[key] = [*city.joining(*junctions(place.road))] if place else []
+        if place and place.geographic == city.geographic:
+            found[key].append(place.road)
+    return found
 
 
 def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
@@ -65,7 +36,7 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
     if erasure.everything == any(value is not None for value in filters):
         raise ValueError("give either filters (ids, segments, area, since, until) or everything")
     if erasure.area is not None:
-        erasure.area.check(city, roads.off_map(city)[0])
+        erasure.area.check(city, [*chain.from_iterable(_off_map(city, roads).values())])
     if erasure.since is not None and erasure.until is not None:
         since, until = erasure.since, erasure.until
         since = since.replace(tzinfo=since.tzinfo or zone)
@@ -80,9 +51,9 @@ def matching(
     erasure: Erasure, table: TripTable, city: CityMap, roads: Roads, zone: tzinfo
 ) -> Iterator[list[Trip]]:
     segments = None if erasure.segments is None else set(erasure.segments)
-    if (area := erasure.area) is not None:
-        inside = area.segments(city) | area.segments(city, roads.off_map(city)[0])
-        segments = inside if segments is None else segments & inside
+    inside = None if erasure.area is None else _Inside(erasure.area, city, roads)
+    if inside is not None:
+        segments = inside.segments if segments is None else segments & inside.segments
     since, until = erasure.since, erasure.until
     found: Iterable[list[Trip]]
     if erasure.ids is not None:
@@ -93,9 +64,26 @@ def matching(
         last = microseconds((until or datetime.max).replace(tzinfo=None)) + _TWO_DAYS_US
         found = table.scan(segments, first, last)
     for trips in found:
+        if inside is not None:
+            trips = list(filter(inside.holds, trips))
         if since or until:
             trips = [trip for trip in trips if _within(trip, since, until, zone)]
         yield trips
+
+
+class _Inside:
+    """An id may name a road on the map and also one that it has lost, each in its own place."""
+
+    def __init__(self, area: Area, city: CityMap, roads: Roads) -> None:
+        self._on_map = area.segments(city)
+        off_map = _off_map(city, roads)
+        self._lost = {key for key, places in off_map.items() if area.segments(city, places)}
+        self.segments = self._on_map | {segment for segment, _ in self._lost}
+
+    def holds(self, trip: Trip) -> bool:
+        if trip.set_aside:
+            return (trip.sent_as, trip.generation) in self._lost
+        return trip.segment in self._on_map
 
 
 def _within(trip: Trip, since: datetime | None, until: datetime | None, zone: tzinfo) -> bool:

@@ -26,7 +26,6 @@ from hivewise.model.publishing import Cell, Model, Publication, Timed
 from hivewise.model.rounding import REVISION
 from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
-from hivewise.node.store.erasing import Roads
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.relearning import ahead_of, relearn
 from hivewise.node.store.store_state import State
@@ -53,19 +52,22 @@ class StoredModel:
         private: Callable[[int], bool],
     ) -> None:
         self.state, self.city = state, city
-        self.table, self.roads = TripTable(database), Roads(database)
+        self.table = TripTable(database, city)
+        self.roads = self.table.roads
+        changed = self.roads.follow(city)
         self.on_published: Callable[[Publication], None] = lambda _: None
         self._database, self._secret = database, state.wishes.secret
         self._saved: State | None = None
         self._relearn_on: dict[Context, int] = {}
         self._log_is_behind = False
         cells = self._load(today, calendar, private)
+        learned_afresh = self._log_is_behind
         self.model = Model(state.today, state.version, cells, private, self._secret, city.segments)
         if today != state.today:
             self.model.apply(since := self.model.review(today, state.version))
             self._log_is_behind |= bool(since.cells)
-        if self._map_is_new() and not self._log_is_behind:
-            self.follow(city)
+        if not learned_afresh:
+            self._relearn_segments(changed)
 
     def _load(
         self, today: date, calendar: Calendar, private: Callable[[int], bool]
@@ -103,7 +105,6 @@ class StoredModel:
             receipts, new = self.table.admit(batches)
             if not new:
                 return receipts, self.model.learn((), self.model.version)
-            self.roads.note((o.segment for _, o in new), self.city)
             count = self.state.count + len(new)
             if freshness is not None:
                 new, free = freshness.hold(new, held, self.city, time.time())
@@ -130,16 +131,22 @@ class StoredModel:
         self._apply(_Change(replace(self.state, today=today), publication), saved=False)
 
     def follow(self, city: CityMap) -> None:
-        """Trips on a road that no map had could not be checked against it. Now they are."""
+        """Each trip counts for its road, under the id that this map gives it, or is set aside."""
         self.city, self.model.roads = city, city.segments
-        gained = self.roads.gained(city)
-        if contexts := {context for context in self.model.cells if split(context)[0] in gained}:
-            self._apply(self._relearned(contexts, self.state, {}, set()), saved=False)
+        self._relearn_segments(self.roads.follow(city))
+
+    def _relearn_segments(self, segments: set[int]) -> None:
+        if not segments:
+            return
+        contexts = {context for context in self.model.cells if split(context)[0] in segments}
+        for trips in self.table.scan(segments):
+            contexts.update(self._sample(o)[0] for _, o in observations(trips))
+        self._apply(self._relearned(contexts, self.state, {}), saved=False)
 
     def relearn_due(self) -> None:
         today = self.model.today.toordinal()
         if due := {context for context, day in self._relearn_on.items() if day <= today}:
-            self._apply(self._relearned(due, self.state, {}, set()), saved=False)
+            self._apply(self._relearned(due, self.state, {}), saved=False)
 
     def delete(self, found: Iterable[list[Trip]], record: Callable[[list[Trip]], int]) -> int:
         """In one commit, which also learns their contexts again. Returns how many there were.
@@ -149,13 +156,11 @@ class StoredModel:
         held = self._held()
         unlearned, count = held.keys(), 0
         latest: defaultdict[Context, list[int]] = defaultdict(list)
-        emptied: set[int] = set()
         with self._database.transaction():
             for trips in filter(None, found):
                 self.table.delete(trips)
                 record(trips)
                 count += len(trips)
-                emptied.update(trip.segment for trip in trips)
                 held.forget({trip.number for trip in trips})
                 for number, o in observations(trips):
                     if number not in unlearned:
@@ -165,8 +170,8 @@ class StoredModel:
             state = replace(self.state, erased=record([]), held=held.trips)
             if count:
                 state = replace(state, count=state.count - count, scrub_due=True)
-            change = self._relearned(latest.keys(), state, latest, emptied)
-            self.roads.drop(emptied)
+                self.roads.drop_unused()
+            change = self._relearned(latest.keys(), state, latest)
             change = self._write(change, anew=count > 0)
         self._apply(change, saved=True)
         return count
@@ -201,18 +206,11 @@ class StoredModel:
         contexts: Collection[Context],
         state: State,
         erased: Mapping[Context, Sequence[int]],
-        emptied: set[int],
     ) -> _Change:
-        """Takes each segment that still has a trip out of `emptied`."""
-
-        def remaining() -> Iterator[list[Trip]]:
-            for trips in self.table.scan(emptied | {split(context)[0] for context in contexts}):
-                emptied.difference_update(trip.segment for trip in trips)
-                yield trips
-
+        remaining = self.table.scan({split(context)[0] for context in contexts})
         fresh = Model(self.model.today, private=self.model.private, roads=self.city.segments)
         fresh.pool = self.model.pool_without(contexts)
-        samples = self._samples(remaining(), HoldBack(self._secret, state.held).keys())
+        samples = self._samples(remaining, HoldBack(self._secret, state.held).keys())
         wanted = ((number, sample) for number, sample in samples if sample[0] in contexts)
         waiting = {context: self._waiting(context) for context in contexts}
         ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
@@ -245,8 +243,7 @@ class StoredModel:
             self._database.delete("cell_log")
             cells, log = {**self.model.cells, **cells}, LogEnd()
         log = append_log(self._database, log, entries_of(cells, ahead))
-        if self._map_is_new():
-            self.roads.follow(self.city)
+        self.roads.save()
         state = replace(state, version=publication.version, log=log, map_digest=self.city.digest)
         state.save(self._database)
         return change._replace(state=state)

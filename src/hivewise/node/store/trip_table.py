@@ -3,6 +3,8 @@
 Observations with equal segment, time, weather and seconds are one trip, unless one way of sending
 tells them apart: different ids, equal rows within a file, or separate sends with no id. So a row
 has a label for each of the three ways, and an observation takes a row whose label is still free.
+Two ids do not differ if one is the other with a source before it: that is one log, imported with
+its source and without.
 """
 
 import logging
@@ -16,9 +18,11 @@ from zlib import crc32
 import msgspec
 from msgspec.structs import astuple
 
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation
-from hivewise.node.store.database import KEY_TABLES, Database
+from hivewise.node.store.database import KEY_TABLES, Database, Row
+from hivewise.node.store.roads import Roads
 
 _CONTENT: Final = struct.Struct("<qqBd")
 _MICROSECOND: Final = timedelta(microseconds=1)
@@ -27,6 +31,8 @@ _MOST_KEYS: Final = (50_000, 1_000_000)
 """In the first two key tables. Keys that went straight to a large table would each rewrite a page
 of it at every commit, so they move there in sorted bulk."""
 _ROWS_A_SCAN: Final = 10_000
+_SEGMENTS_A_SCAN: Final = 5000
+"""More than this are not written into the statement, but picked out of all the rows."""
 
 _log = logging.getLogger(__name__)
 
@@ -46,7 +52,8 @@ class Trip(msgspec.Struct, gc=False):
     """One row. Numbers follow the order of arrival."""
 
     number: int
-    segment: int
+    sent_as: int
+    """Its segment's id on the map of the time."""
     time: int
     weather: int
     seconds: float
@@ -54,16 +61,22 @@ class Trip(msgspec.Struct, gc=False):
     id: str | None = None
     repeat: int = 0
     sent: bool = False
+    generation: int = 0
+    """With `sent_as`, it names the road. The fields after it are not stored."""
+    segment: int = 0
+    """The road's id on the present map, or `sent_as` if it has none."""
+    set_aside: bool = False
+    """Whether the map has lost the road, so that the trip counts for nothing."""
 
     @classmethod
     def of(cls, o: Observation) -> "Trip":
         content = o.segment, microseconds(o.time), _WEATHER_CODES[o.weather], float(o.seconds)
-        return cls(0, *content, crc32(_CONTENT.pack(*content)))
+        return cls(0, *content, crc32(_CONTENT.pack(*content)), segment=o.segment)
 
     def content(self) -> bytes:
         """Empty if the row is damaged."""
         try:
-            content = _CONTENT.pack(self.segment, self.time, self.weather, self.seconds)
+            content = _CONTENT.pack(self.sent_as, self.time, self.weather, self.seconds)
         except struct.error:
             return b""
         return content if crc32(content) == self.checksum else b""
@@ -77,11 +90,15 @@ class Trip(msgspec.Struct, gc=False):
         return self.time // 60_000_000 << 29 | self.checksum >> 3
 
 
-class TripTable:
-    """Its writes belong in a transaction, all but `tidy`."""
+_COLUMNS: Final = Trip.__struct_fields__.index("segment")
 
-    def __init__(self, database: Database) -> None:
+
+class TripTable:
+    """Its writes belong in a transaction, all but `tidy`. It reads by the map of `roads`."""
+
+    def __init__(self, database: Database, city: CityMap) -> None:
         self._database = database
+        self.roads = Roads(database, city)
 
     def admit(
         self, batches: Sequence[Sequence[Observation]]
@@ -92,18 +109,16 @@ class TripTable:
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
         admission = _Admission(self._with_keys(keys), self.last_number())
         receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
-        self.put(admission.changed.values())
+        generations = self.roads.generations(o.segment for _, o in admission.new)
+        for number, o in admission.new:
+            admission.changed[number].generation = generations[o.segment]
+        self._drop_keys(admission.former_keys)
+        put_trips(self._database, admission.changed.values(), KEY_TABLES[0])
         return receipts, admission.new
-
-    def put(self, trips: Collection[Trip]) -> None:
-        self._database.put("trips", [astuple(trip) for trip in trips])
-        self._database.put(KEY_TABLES[0], sorted(_keys(trips)))
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
-        keys = sorted(_keys([trip for trip in trips if trip.content()]))
-        for table in KEY_TABLES:
-            self._database.delete(table, "key = ? AND number = ?", keys)
+        self._drop_keys(_keys([trip for trip in trips if trip.content()]))
 
     def last_number(self) -> int:
         return self._database.select("SELECT max(number) FROM trips")[0][0] or 0
@@ -122,29 +137,41 @@ class TripTable:
 
     def numbered(self, numbers: Sequence[int]) -> list[Numbered]:
         rows = self._database.where_in("SELECT * FROM trips WHERE number IN", numbers)
-        return observations(Trip(*row) for row in rows)
+        return observations(self._read(rows))
 
     def scan(
         self, segments: Collection[int] | None = None, since: int = -(2**63), until: int = 2**63 - 1
     ) -> Iterator[list[Trip]]:
         """In order of arrival, a few at a time. The caller may delete them as it goes."""
         sql = "SELECT * FROM trips WHERE number > ? AND time BETWEEN ? AND ?"
-        values: list[object] = [since, until]
         if segments is not None:
-            sql += " AND segment IN (SELECT value FROM json_each(?))"
-            values.append(msgspec.json.encode(list(segments)).decode())
+            segments = set(segments)
+            if len(stored := self.roads.sent_as(segments)) <= _SEGMENTS_A_SCAN:
+                sql += f" AND sent_as IN ({','.join(map(str, stored))})"
         sql, after = f"{sql} ORDER BY number LIMIT {_ROWS_A_SCAN}", 0
-        while rows := self._database.select(sql, after, *values):
-            yield [Trip(*row) for row in rows]
+        while rows := self._database.select(sql, after, since, until):
+            trips = self._read(rows)
+            yield trips if segments is None else [t for t in trips if t.segment in segments]
             after = max(after + 1, rows[-1][0])
 
+    def _read(self, rows: Iterable[Row]) -> list[Trip]:
+        trips, moved = [Trip(*row) for row in rows], self.roads.moved
+        for trip in trips:
+            now = moved.get((trip.sent_as, trip.generation), trip.sent_as)
+            trip.segment, trip.set_aside = (trip.sent_as, True) if now is None else (now, False)
+        return trips
+
+    def _drop_keys(self, keys: list[tuple[int, int]]) -> None:
+        for table in KEY_TABLES:
+            self._database.delete(table, "key = ? AND number = ?", sorted(keys))
+
     def _with_keys(self, keys: Iterable[int]) -> list[Trip]:
-        wanted, found = sorted(keys), dict[int, Trip]()
+        wanted, found = sorted(keys), dict[int, Row]()
         for table in KEY_TABLES:
             if self._database.select(f"SELECT 1 FROM {table} LIMIT 1"):
                 sql = f"SELECT trips.* FROM {table} CROSS JOIN trips USING (number) WHERE key IN"
-                found |= {row[0]: Trip(*row) for row in self._database.where_in(sql, wanted)}
-        return list(found.values())
+                found |= {row[0]: row for row in self._database.where_in(sql, wanted)}
+        return self._read(found.values())
 
 
 class _Admission:
@@ -153,11 +180,15 @@ class _Admission:
     def __init__(self, known: Iterable[Trip], last_number: int) -> None:
         self.changed: dict[int, Trip] = {}
         self.new: list[Numbered] = []
+        self.former_keys: list[tuple[int, int]] = []
+        """Those of ids that were replaced."""
         self._numbers = count(last_number + 1)
         self._named: dict[str, bytes] = {}
         self._equal: dict[bytes, list[Trip]] = {}
         self._repeats: set[tuple[bytes, int]] = set()
-        self._hashed: dict[tuple[bytes, str], Trip] = {}
+        self._by_id: dict[tuple[bytes, str], Trip] = {}
+        self._sourced: set[tuple[bytes, str]] = set()
+        """The ids that stored trips would have without their source."""
         self._taken: dict[tuple[bytes, str], int] = {}
         """How many of the equal trips are known to have this label already."""
         for trip in known:
@@ -166,10 +197,11 @@ class _Admission:
                 self._repeats.add((content, trip.repeat))
                 if trip.id:
                     self._named[trip.id] = content
-                    self._hashed[content, trip.id] = trip
+                    self._by_id[content, trip.id] = trip
+                    self._sourced.update((content, id) for id in _unsourced(trip.id))
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
-        contents = [_CONTENT.pack(t.segment, t.time, t.weather, t.seconds) for t in trips]
+        contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
         named: dict[str, bytes] = {}
         conflicts = [
             place
@@ -197,11 +229,21 @@ class _Admission:
         label = "id" if o.id else "repeat" if o.repeat else "sent"
         if o.id in self._named or (label == "repeat" and (content, o.repeat) in self._repeats):
             return
-        same = self._hashed.pop((content, hashed_id(o.id)), None) if o.id else None
-        if same := same or self._without(label, content):
+        if (content, o.id) in self._sourced:
+            return
+        if same := (o.id and self._renamed(o.id, content)) or self._without(label, content):
             self._label(o, same, content)
         else:
             self._store(o, trip, content)
+
+    def _renamed(self, id: str, content: bytes) -> Trip | None:
+        """The stored trip that has this id with no source, or hashed. It takes the whole id."""
+        plain = _unsourced(id)
+        for former in (*plain, *map(hashed_id, (id, *plain))):
+            if trip := self._by_id.pop((content, former), None):
+                self.former_keys.append((_id_key(former), trip.number))
+                return trip
+        return None
 
     def _label(self, o: Observation, trip: Trip, content: bytes) -> None:
         if o.id:
@@ -221,14 +263,19 @@ class _Admission:
         return equal[place] if place < len(equal) else None
 
 
+def put_trips(database: Database, trips: Collection[Trip], key_table: str) -> None:
+    database.put("trips", [astuple(trip)[:_COLUMNS] for trip in trips])
+    database.put(key_table, sorted(_keys(trips)))
+
+
 def observations(trips: Iterable[Trip]) -> list[Numbered]:
-    """Leaves out those whose checksum fails."""
+    """Leaves out those that are set aside, and those whose checksum fails."""
     sound = []
     for trip in trips:
-        if trip.content():
-            sound.append((trip.number, trip.observation()))
-        else:
+        if not trip.content():
             _log.warning("stored trip %d is damaged, and does not count", trip.number)
+        elif not trip.set_aside:
+            sound.append((trip.number, trip.observation()))
     return sound
 
 
@@ -239,6 +286,12 @@ def microseconds(time: datetime) -> int:
 def hashed_id(id: str) -> str:
     """All that store format 1 kept of an id that came from a file."""
     return f"imported/x{crc32(id.encode()):08x}"
+
+
+def _unsourced(id: str) -> list[str]:
+    """What follows each slash, since a source's name may have slashes too."""
+    parts = id.split("/")
+    return ["/".join(parts[first:]) for first in range(1, len(parts))]
 
 
 def _id_key(id: str) -> int:

@@ -1,0 +1,134 @@
+"""Brings a store of an earlier format up to date.
+
+The new store is built in a file of its own and then takes the old one's name. So a crash or a full
+disk leaves the old store as it was, and the room that it takes is known beforehand.
+"""
+
+import logging
+import re
+import shutil
+from datetime import date, datetime
+from typing import Final
+
+import msgspec
+from msgspec import msgpack
+
+from hivewise.api.device import Switches
+from hivewise.model.areas import Area
+from hivewise.model.context import describe_slot
+from hivewise.model.observation import Observation
+from hivewise.node.store.cell_log import Entry, LogEnd, append_log
+from hivewise.node.store.controls import Wishes
+from hivewise.node.store.database import (
+    FORMAT,
+    KEY_TABLES,
+    Database,
+    Row,
+    StoreDamaged,
+    StoreUnwritable,
+    explained,
+)
+from hivewise.node.store.store_state import State
+from hivewise.node.store.trip_table import Trip, put_trips
+
+ROOM: Final = 1.6
+"""Times the old file's size. Trips with no id grow most, by about 1.4."""
+_LEAST_ROOM_BYTES: Final = 256 << 10
+"""An empty store, its log and the rider's controls."""
+
+_FILE_ROW: Final = re.compile(r"\d{4}-[-\dT:.]+/-?\d+/[crsf]/[\d.e-]+/(?:(\d+)|(x[0-9a-f]{8}))")
+"""The id that format 1 gave a file's row: its content, then its repeat or a hash of its own id."""
+_FORMER_CELLS: Final = msgpack.Decoder(list[tuple[int, int, tuple[object, float, list[object]]]])
+
+_log = logging.getLogger(__name__)
+
+
+def load_state(database: Database) -> State | None:
+    """None for a new store. One of an earlier format is converted first."""
+    with explained(database.path):
+        if (found := database.check()) < FORMAT:
+            _convert(database, found)
+        return State.load(database)
+
+
+def _convert(old: Database, found: int) -> None:
+    size = old.select("PRAGMA page_count")[0][0] * old.select("PRAGMA page_size")[0][0]
+    needed = int(ROOM * size) + _LEAST_ROOM_BYTES
+    advice = (
+        f"converting it from format {found} to {FORMAT} needs {needed / 1e6:,.1f} MB free."
+        " Nothing was changed, so the release that wrote it can still open it"
+    )
+    old.drop_draft()  # one that a crash left would count against the room
+    if (free := shutil.disk_usage(old.path.parent).free) < needed:
+        raise StoreUnwritable(f"the disk of {old.path} has {free / 1e6:,.1f} MB free, and {advice}")
+    _log.info("converting %s from format %d to %d", old.path, found, FORMAT)
+    try:
+        with old.replacement() as new:
+            (_from_format_1 if found == 1 else _from_format_2)(old, new)
+    except StoreUnwritable as error:
+        raise StoreUnwritable(f"{error}; {advice}") from error
+
+
+def _from_format_2(old: Database, new: Database) -> None:
+    """Format 2 had one generation of each road, described as on the last map that had it."""
+    for table, columns in {
+        "trips": "*, 0",
+        "roads": "segment, 0, place",
+        **dict.fromkeys((*KEY_TABLES, "cell_log", "state"), "*"),
+    }.items():
+        for rows in old.stream(f"SELECT {columns} FROM {table}"):
+            new.put(table, rows)
+
+
+class _FormerState(msgspec.Struct):
+    today: date = date.min
+    version: int = 0
+    sharing: bool = True
+    areas: tuple[Area, ...] = ()
+
+
+def _from_format_1(old: Database, new: Database) -> None:
+    """The cells are left to be learned again, so trips that an erase had retired count again."""
+    count = 0
+    for table in ("filed", "recent"):
+        for rows in old.stream(f"SELECT * FROM {table} ORDER BY rowid"):
+            trips = [_trip(old, row, count + n) for n, row in enumerate(rows, 1)]
+            put_trips(new, trips, KEY_TABLES[-1])
+            count += len(rows)
+    new.select("INSERT INTO roads SELECT DISTINCT sent_as, 0, NULL FROM trips")
+    waiting = {
+        (segment, slot): len(cell[2])
+        for rows in old.stream("SELECT changes FROM cells ORDER BY position")
+        for (blob,) in rows
+        for segment, slot, cell in _FORMER_CELLS.decode(blob)
+    }
+    log = append_log(new, LogEnd(), (Entry(*at, n, 0, None) for at, n in waiting.items() if n))
+    settings = {row[0]: row[1] for row in old.select("SELECT * FROM settings")}
+    former = msgpack.decode(settings.get("state", b"\x80"), type=_FormerState)
+    switches = msgspec.json.decode(settings.get("switches", b"{}"), type=Switches)
+    wishes = Wishes(
+        share=former.sharing,
+        relay=switches.relay,
+        suspended=bool(switches.suspended),
+        areas=former.areas,
+    )
+    State(former.today, wishes, version=former.version, count=count, log=log).save(new)
+
+
+def _trip(old: Database, row: Row, number: int) -> Trip:
+    id, segment, slot, time, seconds = row
+    try:
+        weather = describe_slot(slot)[2]
+        trip = Trip.of(Observation(segment, datetime.fromisoformat(time), weather, seconds))
+    except (ValueError, TypeError, IndexError) as error:
+        raise StoreDamaged(old.path, f"a trip cannot be read ({error})") from None
+    trip.number = number
+    if id is None:
+        trip.sent = True
+    elif not (from_file := _FILE_ROW.fullmatch(id)):
+        trip.id = id
+    elif from_file[1]:
+        trip.repeat = int(from_file[1])
+    else:
+        trip.id = f"imported/{from_file[2]}"
+    return trip
