@@ -43,6 +43,8 @@ The checker has no view of messages. What can it verify from the nodes' records?
 | A repeat younger than its wait, when no other question about its zone was open | 195 of 12,000 in that `blackout` | A warning, since a keeper may lawfully ask unprompted |
 
 The first rule alone would have passed 0.4.0 on default settings. The third sees only quiet zones.
+In a second run with the keepers instrumented, all 191 queries that it named had started an ask. 146 of
+those asks had no id, against 868 such asks in all. The other 45 had one, but their expert never recorded it.
 
 ## The exception for small groups of boxes
 
