@@ -103,7 +103,9 @@ class City:
         for index, its_rows in zip(here.tolist(), np.split(rows, firsts), strict=False):
             own = observations[its_rows]
             history, secret = own[own.is_history].samples(), self.network.devices[index].alias_key
-            model = Model.from_history(history, self.world.today, secret=secret)
+            model = Model.from_history(
+                history, self.world.today, secret=secret, roads=self.world.city.segments
+            )
             model.keep_learning({sample[0] for sample in own[~own.is_history].samples()})
             self.disks[self.network.devices[index]] = Disk(model)
 

@@ -180,7 +180,7 @@ class SimWire:
         call.flight, call.their_id, call.silences = flight, their_id, silences
         again = silences > 0 or (flight == Kind.HELLO and call.has_keys)
         call.has_keys |= flight == Kind.HELLO
-        if not silences:
+        if not silences or not self._crowd.is_crowded(call.address):
             call.sent_at = self.agenda.now
         self._send_flight(call.address, their_id, flight, call.id, again)
         wait_s = resend_s(silences, resuming=flight == Kind.RESUME)
