@@ -277,8 +277,11 @@ def test_areas_follow_a_map_that_changes_to_lon_and_lat(store):
     store.set_map(CityMap(roads, geographic=True))
     assert not shown(store) and "cannot place" in store.warnings[0]
     store.set_private_areas([Area(lon=10.008, lat=56.15, radius_m=50)])
-    assert list(shown(store)) == [OTHER_ROAD] and not store.warnings
-    assert erase(store, area=Area(lon=10.016, lat=56.15, radius_m=50)) == Erased(3)
+    assert not shown(store) and "set aside" in store.warnings[0]
+    add(store, 56, 61, 66)
+    add(store, 56, 61, 66, segment=2)
+    assert list(shown(store)) == [OTHER_ROAD]
+    assert erase(store, area=Area(lon=10.016, lat=56.15, radius_m=50)) == Erased(6)
 
 
 def test_sharing_can_be_switched_off_and_on_without_a_small_step(store, start):

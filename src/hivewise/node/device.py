@@ -18,7 +18,7 @@ import msgspec
 import hivewise
 from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Switches
 from hivewise.api.encoding import encode
-from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
+from hivewise.api.errors import BadRequest, Conflict, HivewiseError, Unavailable
 from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
 from hivewise.model.aliases import alias
@@ -122,8 +122,11 @@ class Device:
             raise BadRequest("this node is not a hub; run init on the network's first hub")
         if self.desk.router is None:
             raise Unavailable("this hub is suspended or has not started to join; try again")
-        with self.driver:
-            self.desk.router.init()
+        try:
+            with self.driver:
+                self.desk.router.init()
+        except routing.AlreadyInitialised:
+            raise Conflict("this network was initialised before; init is for once only") from None
 
     async def observe(self, observations: Sequence[Observation]) -> Receipt:
         if (today := self.config.city_today()) != self._store.today:

@@ -22,13 +22,15 @@ from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
 from hivewise.node.store import erasing
 from hivewise.node.store.controls import ControlFiles, Wishes
+from hivewise.node.store.conversion import load_state
 from hivewise.node.store.database import Database, explained, stored_ids
 from hivewise.node.store.database import StoreDamaged as StoreDamaged
 from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
 from hivewise.node.store.freshness import Freshness
-from hivewise.node.store.store_state import State, load_state
+from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
+from hivewise.node.store.tally import Tally
 from hivewise.node.store.trip_table import Receipt as Receipt
 from hivewise.node.store.trip_table import Trip
 
@@ -66,6 +68,7 @@ class Store:
         with explained(folder):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._database, self._controls = Database(folder), ControlFiles(folder, stamp)
+        self._tally = Tally(folder)
         try:
             self._open(city, today, calendar)
         except BaseException as error:
@@ -91,6 +94,7 @@ class Store:
         self._stored.adopt(on_disk)
         self._find_idle_areas()
         self.tend(today)
+        self._follow_tally()
 
     @property
     def wishes(self) -> Wishes:
@@ -140,7 +144,7 @@ class Store:
             found.append(f"erased trips are withheld, but still on the disk: {self.delay}")
         if self.unsaved:
             found.append(f"the controls hold, but a restart would stop sharing: {self.unsaved}")
-        return found
+        return found + self._tally.warnings + self._stored.roads.warnings
 
     def publish_to(self, reader: Callable[[Publication], None]) -> Snapshot:
         """A copy of all that is shared. The reader is given each change to it from now on."""
@@ -157,7 +161,9 @@ class Store:
             # An erasure that was carried out later would take these with it.
             if error := (self.delay if self._erasure_waits() else self.unsaved):
                 raise error.with_traceback(None)
-        return self._stored.add(batches, self._freshness)
+        added = self._stored.add(batches, self._freshness)
+        self._follow_tally()
+        return added
 
     def tend(self, today: date) -> None:
         """Follows the date, publishes the trips that are due, and retries what the disk refused."""
@@ -169,6 +175,8 @@ class Store:
             self._stored.relearn_due()
             self._stored.release()
         self._stored.save()
+        with suppress(StoreError):
+            self._database.empty_log()
 
     def switch(self, changes: Switches) -> None:
         before = self.wishes
@@ -221,11 +229,14 @@ class Store:
                     " room; if the node restarts before that, erase them again"
                 )
             count = count if erasure.everything else sum(map(len, self._matching(erasure)))
-        unplaced = roads.off_map(city)[1][:_MOST_UNPLACED] if erasure.area else []
+        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if erasure.area else []
         return Erased(count, str(self.delay) if self.delay else None, unplaced)
 
     def close(self) -> None:
         self._database.close()
+
+    def _follow_tally(self) -> None:
+        self._tally.follow(self.count + self._stored.state.erased)
 
     def _wish(self, wishes: Wishes) -> None:
         self._controls.change(wishes)
@@ -281,6 +292,8 @@ class Store:
     def _empty(self) -> None:
         stored, wishes = self._stored, self.wishes
         stored.forget_all()
+        stored.roads.forget_all()
+        self._tally.forget()
         self._database.destroy()
         if not wishes.erased:
             self._controls.drop_fingerprints()
