@@ -30,7 +30,7 @@ REPORTED = {
 }
 CARRIED = {
     "Answer": "node version estimate",
-    "Estimate": "seconds low_s high_s confidence count variance entropy",
+    "Estimate": "seconds low_s high_s confidence count variance entropy stops",
     "Report": "name life alias_key version homes present remember_ms zones",
 }
 """The insides of what is reported."""
@@ -40,7 +40,8 @@ PLAIN = {
     "Told": "nonce stamp visited keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps",
-    "Consensus": "seconds low_s high_s experts",
+    "Consensus": "seconds low_s high_s experts stops crowded",
+    "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
     "Working": "id",
     "Hello": "map revocations capacity address willing card",

@@ -1,10 +1,11 @@
 """Each way of breaking a promise is found, and what only resembles one is not."""
 
 import msgspec
+import polars as pl
 import pytest
 from msgspec.structs import replace
 
-from hivewise.lab.check import broken, render
+from hivewise.lab.check import broken, check_run, render
 from hivewise.lab.records import Outage
 from hivewise.routing import messages
 from tests.check.runs import context, faults
@@ -398,3 +399,12 @@ def test_a_power_cut_excuses_no_loss_unless_the_machine_never_returns(run):
     report = run.check(end_s=30, outages=[Outage(["b"], 4, 10), Outage(["c"], 4, 30)])
     assert faults(report) == {"lost": 1}
     assert "acknowledged by b" in render(report)
+
+
+@pytest.mark.parametrize(("experts", "low_s", "false"), [(4, 45, 0), (3, 45, 1), (4, 55, 1)])
+def test_only_four_pooled_experts_may_widen_an_answers_interval(run, experts, low_s, false):
+    answer = run.offer("b", 0.8)
+    run.ask(1, replace(answer, estimate=replace(answer.estimate, low_s=low_s)))
+    world, file = run.finish(), run.folder / "replies.csv"
+    pl.read_csv(file).with_columns(consensus_experts=experts).write_csv(file)
+    assert check_run(run.folder, world)["violations"]["one_reply"] == false

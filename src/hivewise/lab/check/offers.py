@@ -13,6 +13,8 @@ from hivewise.lab.check.run import CLOCK_ERROR_S, CONTEXT_COLUMNS, DEADLINE_S, R
 from hivewise.lab.world import Floats, Ints
 
 FIGURES: Final = ("confidence", "seconds", "low_s", "high_s")
+_WIDER: Final = {"low_s": np.less, "high_s": np.greater}
+"""Where four experts were pooled, a reply's interval may be wider than its node's."""
 _SPREADS: Final = ("variance", "entropy")
 _LONG_AGO_S: Final = -1e9
 
@@ -188,8 +190,11 @@ class Offers:
         newest[early] = self._models.latest(models[early], np.full(len(early), inf))
         holdings = self._run.holdings(devices, contexts, take(self.at_s, newest, inf))
         rows = self._by_turn.latest(holdings, take(self._turn, newest, -1))
+        crowd = said["consensus_experts"].to_numpy() >= 4
         for name in FIGURES:
             offered = take(self.figures[name], rows, np.nan)
             same = np.isclose(offered, said[name].to_numpy()) | np.isnan(offered)
+            if wider := _WIDER.get(name):
+                same |= wider(said[name].to_numpy(), offered) & crowd
             rows = np.where(same, rows, -1)
         return np.where(take(self.confidence, rows, 0) > 0, rows, -1)
