@@ -21,7 +21,7 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     segment: int
     time: datetime
-    """On the city's clock, so with no zone."""
+    """On the city's clock if it has no zone. A node converts one that has, as it arrives."""
     weather: Weather
     seconds: float
     id: str | None = None
@@ -35,8 +35,6 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     def __post_init__(self) -> None:
         if not -(2**63) <= self.segment < 2**63:
             raise ValueError(f"segment {self.segment} does not fit in 64 bits")
-        if self.time.tzinfo is not None:
-            raise ValueError(f"time {self.time} must first be converted to the city's clock")
         if self.weather not in WEATHERS:
             raise ValueError(f"weather {self.weather!r} is not one of {', '.join(WEATHERS)}")
         if not MIN_SECONDS <= self.seconds <= MAX_SECONDS:

@@ -130,9 +130,6 @@ class Roads:
     def forget_all(self) -> None:
         self._set_aside = ""
 
-    def off_map(self, city: CityMap) -> tuple[None, list[int]]:
-        return None, [key[0] for key, place in self.lacking().items() if place is None]
-
     def lacking(self) -> dict[RoadKey, Place | None]:
         """The roads with trips that the map lacks. None is for one that no map has described."""
         on_map = self._city.segments

@@ -42,9 +42,3 @@ class State(msgspec.Struct, frozen=True):
         if database.select("SELECT 1 FROM state UNION ALL SELECT 1 FROM trips LIMIT 1"):
             raise StoreDamaged(database.path, "its checksums do not match")
         return None
-
-
-def load_state(database: Database) -> State | None:
-    from hivewise.node.store import conversion
-
-    return conversion.load_state(database)
