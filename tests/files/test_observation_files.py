@@ -2,6 +2,7 @@
 
 import gzip
 import time
+import tracemalloc
 from datetime import datetime
 from zoneinfo import ZoneInfo
 
@@ -245,3 +246,17 @@ def test_ordering_holds_back_no_more_than_its_window_and_loses_no_row_to_a_bad_f
             ordered.append(observation)
     assert [o.time.minute for o in ordered] == [50, 10, 20, 20, 30, 5, 40, 59]
     assert len(set(ordered)) == len(minutes)
+
+
+@pytest.mark.parametrize("name", ["log.csv", "log.jsonl"])
+def test_an_endless_line_is_refused_by_its_number_in_little_memory(tmp_path, name):
+    with (path := tmp_path / name).open("wb") as file:
+        file.write(b"segment,time,weather,seconds\n" if name == "log.csv" else b"\n")
+        file.truncate(200_000_000)
+    tracemalloc.start()
+    try:
+        with pytest.raises(FileError, match="line 2: a line may have at most"):
+            list(read_rows(path, None, ZONE))
+        assert tracemalloc.get_traced_memory()[1] < 10_000_000
+    finally:
+        tracemalloc.stop()

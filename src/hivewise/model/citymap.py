@@ -144,12 +144,17 @@ class CityMap:
         return self._by_junctions.get((from_node, to_node), [])
 
     def _resembles(self, segment: Segment, road: Segment, *, exactly: bool = False) -> bool:
-        longer_m = max(_ROUNDING_M, 0 if exactly else _RESURVEY_SHARE * road.length_m)
-        away_m = max(longer_m, 0 if exactly else _RESURVEY_M)
-        return (
-            abs(segment.length_m - road.length_m) <= longer_m
-            and self.distance_m(segment, road.x, road.y) <= away_m
+        away_m = self.distance_m(segment, road.x, road.y)
+        if exactly:
+            return max(away_m, abs(segment.length_m - road.length_m)) <= _ROUNDING_M
+        return as_long(segment, road) and away_m <= max(
+            _RESURVEY_M, _RESURVEY_SHARE * road.length_m
         )
+
+
+def as_long(segment: Segment, road: Segment) -> bool:
+    longer_m = abs(segment.length_m - road.length_m)
+    return longer_m <= max(_ROUNDING_M, _RESURVEY_SHARE * road.length_m)
 
 
 def junctions(road: Segment) -> tuple[int, int]:

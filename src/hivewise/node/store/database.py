@@ -45,7 +45,7 @@ _UNWRITABLE: Final = {
     sqlite3.SQLITE_READONLY: "it is read-only",
     sqlite3.SQLITE_BUSY: "another program has locked it",
 }
-_UNSUPPORTED: Final = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_TOOBIG)
+_UNSUPPORTED: Final = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOMEM)
 """What a sound file gives under a SQLite that lacks a feature or has a lower limit."""
 
 Row = Sequence[Any]
@@ -274,7 +274,7 @@ def explained(path: Path) -> Iterator[None]:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF
         if cause := _UNWRITABLE.get(code):
             raise StoreUnwritable(f"cannot write {path}: {cause}") from error
-        if code in _UNSUPPORTED:
+        if code in _UNSUPPORTED or isinstance(error, sqlite3.DataError):
             raise StoreError(
                 f"SQLite {sqlite3.sqlite_version} cannot use {path}: {error}. Keep the file, which"
                 " may be sound, and try a newer SQLite"

@@ -4,21 +4,27 @@ A segment's id means something only on one map. So a trip is stored with the id 
 under and a generation, and the two name a row that describes the road as the map then had it.
 Each new map is searched for those roads. A road's trips count for the segment that is found, and
 are set aside while there is none. No trip is rewritten, so any change of map can be undone.
+
+A map with a new origin, or in degrees, seems to have moved every road. A sample of the last map
+tells that case from a road that did move, and the rows are then described anew.
 """
 
 from collections.abc import Collection, Iterable, Iterator
-from itertools import count
+from itertools import count, islice
 from typing import Final, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import msgpack
 
-from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.citymap import CityMap, Segment, as_long, junctions
 from hivewise.node.store.database import Database, sealed, unsealed
 
 _CUT_SHORT: Final = 0.99
 """A map with less than this share of the last one's segments draws a warning."""
 _IDS_SHOWN: Final = 5
+_LANDMARKS: Final = 32
+_LEAST_LENGTHS: Final = 8
+"""Different lengths among the landmarks. On an even grid, new ids look just like a new origin."""
 
 RoadKey: TypeAlias = tuple[int, int]
 """A segment's id as it was sent, and its generation."""
@@ -33,6 +39,7 @@ class _LastMap(msgspec.Struct, frozen=True):
     """The map under which the stored model was learned."""
 
     segments: int = 0
+    landmarks: list[Place] = []
     moved: list[tuple[int, int, int | None]] = []
 
 
@@ -51,6 +58,9 @@ class Roads:
                 self._digest, last = digest, msgpack.decode(content, type=_LastMap)
             self._in_doubt = content is None
         self._segments, self._segments_before = last.segments, 0
+        self._landmarks = last.landmarks
+        self._described: dict[RoadKey, bytes | None] = {}
+        """Rows that `follow` has described anew, for `save` to write."""
         self.moved: dict[RoadKey, int | None] = {(s, g): now for s, g, now in last.moved}
         """The roads that now have another id, and, with None, those that the map has lost."""
         self._set_aside = ""
@@ -71,33 +81,41 @@ class Roads:
         if city.digest == self._digest:
             self._city = city
             return set()
+        if self._is_saved():
+            self._described = {}
         changed: set[int | None] = set(city.segments) if self._in_doubt else set()
         moved: dict[RoadKey, int | None] = {}
+        redrawn = _is_redrawn(self._landmarks, city)
         for key, value in self._rows():
-            now: int | None = key[0]
-            if value is not None:
-                found = (place := _place(value)) and city.find(place.road, place.geographic)
+            before = now = self.moved.get(key, key[0])
+            if value is None:
+                if key[0] in city.segments:  # its trips could not be checked against it before
+                    self._described[key] = _describe(key[0], city)
+                    changed.add(now)
+            elif (place := _place(value)) is None:
+                now = None
+            elif redrawn and before is not None and _joins_alike(place.road, before, city):
+                self._described[key] = _describe(before, city)
+            else:
+                found = city.find(place.road, place.geographic)
                 now = found.segment if found else None
-            elif now in city.segments:  # its trips could not be checked against it before
-                changed.add(now)
             if now != key[0]:
                 moved[key] = now
-            if now != (before := self.moved.get(key, key[0])):
+            if now != before:
                 changed |= {before, now}
         self._city, self._digest, self.moved, self._in_doubt = city, city.digest, moved, False
         self._segments, self._segments_before = len(city.segments), self._segments
+        sample = islice(city.segments.values(), 0, None, max(1, len(city.segments) // _LANDMARKS))
+        self._landmarks = [Place(city.geographic, road) for road in sample]
         self._count_set_aside()
         return {segment for segment in changed if segment is not None}
 
     def save(self) -> None:
         """Inside the transaction that stores the model which was learned under this map."""
-        database, city = self._database, self._city
-        if database.select("SELECT digest FROM last_map") == [(self._digest,)]:
-            return
-        unplaced = database.select("SELECT segment, generation FROM roads WHERE place IS NULL")
-        rows = [(s, g, _describe(s, city)) for s, g in unplaced if s in city.segments]
-        database.put("roads", rows)
-        self._save_moved()
+        if not self._is_saved():
+            rows = [(*key, place) for key, place in self._rows() if key in self._described]
+            self._database.put("roads", rows)
+            self._save_last_map()
 
     def generations(self, segments: Iterable[int]) -> dict[int, int]:
         """Inside a transaction: for new trips on these segments of the present map."""
@@ -124,7 +142,7 @@ class Roads:
         unused = [key for key, _ in self._rows() if key not in used]
         self._database.delete("roads", "segment = ? AND generation = ?", unused)
         if self.moved:
-            self._save_moved()
+            self._save_last_map()
             self._count_set_aside()
 
     def forget_all(self) -> None:
@@ -141,24 +159,43 @@ class Roads:
 
     def _rows(self) -> Iterator[tuple[RoadKey, object]]:
         for segment, generation, value in self._database.select("SELECT * FROM roads"):
-            yield (segment, generation), value
+            yield (segment, generation), self._described.get((segment, generation), value)
 
-    def _save_moved(self) -> None:
+    def _is_saved(self) -> bool:
+        return self._database.select("SELECT digest FROM last_map") == [(self._digest,)]
+
+    def _save_last_map(self) -> None:
         moved = self.moved
         kept = [(*key, moved[key]) for key, _ in self._rows() if key in moved] if moved else []
-        value = sealed(msgpack.encode(_LastMap(self._segments, kept)))
+        value = sealed(msgpack.encode(_LastMap(self._segments, self._landmarks, kept)))
         self._database.delete("last_map")
         self._database.put("last_map", [(self._digest, value)])
 
     def _count_set_aside(self) -> None:
-        lost = [key for key, now in self.moved.items() if now is None]
-        ids = sorted({key[0] for key in set(lost) & dict(self._rows()).keys()}) if lost else []
+        lost = {key for key, now in self.moved.items() if now is None}
+        ids = sorted({key[0] for key, _ in self._rows() if key in lost}) if lost else []
         shown = ", ".join(map(str, ids[:_IDS_SHOWN])) + ", ..." * (len(ids) > _IDS_SHOWN)
         self._set_aside = shown and (
             f"the trips on {len(ids):,} of the roads are set aside, since the map no longer has"
             f" them with the same place, length and direction (their ids were {shown}). They count"
             " again under a map that does, or can be erased"
         )
+
+
+def _is_redrawn(landmarks: list[Place], city: CityMap) -> bool:
+    """Whether most roads are as they were, but for their coordinates."""
+    lengths = [
+        round(road.length_m)
+        for geographic, road in landmarks
+        if _joins_alike(road, road.segment, city) and not city.find(road, geographic)
+    ]
+    return 2 * len(lengths) > len(landmarks) and len(set(lengths)) >= _LEAST_LENGTHS
+
+
+def _joins_alike(road: Segment, segment: int, city: CityMap) -> bool:
+    """Whether a segment has this road's junctions and length, wherever it lies."""
+    now = city.segments.get(segment)
+    return now is not None and junctions(now) == junctions(road) and as_long(now, road)
 
 
 def _describe(segment: int, city: CityMap) -> bytes | None:

@@ -1,0 +1,82 @@
+"""Imports, erasures, reloads and the data folder's small files, on a running node."""
+
+import datetime as dt
+import gc
+
+import pytest
+
+from hivewise import Client, Observation
+from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.cli import observe
+from hivewise.model.citymap import CityMap
+from hivewise.node.folder import Folder
+from tests.client.test_commands import hivewise_command
+from tests.client.town import MONDAY, http
+
+HEADER = "segment,time,weather,seconds\n"
+
+
+def at(day, hour=8, minute=0, zone=None):
+    return Observation(2, dt.datetime(2026, 12, day, hour, minute, tzinfo=zone), "rain", 60)
+
+
+async def test_a_date_alone_is_erased_whole_in_python_and_over_http(box):
+    node, client = box
+    await client.observe([at(day, *time) for day in (1, 2, 3, 4) for time in ((0, 0), (23, 59))])
+    assert await client.erase(since=dt.date(2026, 12, 2), until=dt.date(2026, 12, 2)) == 2
+    period = {"since": "2026-12-03", "until": "2026-12-03"}
+    assert await http(f"{node.api}/v1/erase", "POST", node.token, json=period) == (
+        200,
+        {"erased": 2},
+    )
+    assert await client.erase(until=dt.datetime(2026, 12, 4)) == 2
+    status, failure = await http(f"{node.api}/v1/erase", "POST", node.token, json={"until": "4/12"})
+    assert (status, "like 2027-01-04" in failure["error"]) == (400, True)
+    with pytest.raises(BadRequest, match="period is empty"):
+        await client.erase(since=MONDAY + dt.timedelta(1), until=MONDAY)
+
+
+async def test_a_time_with_a_zone_is_stored_on_the_citys_clock(box):
+    await box[1].observe([at(1, 7, zone=dt.UTC)])
+    assert await box[1].erase(since=at(1, 8).time, until=at(1, 8, 1).time) == 1
+
+
+async def test_a_files_rows_on_new_roads_are_kept_wherever_they_stand(town, box, monkeypatch):
+    monkeypatch.setattr(observe, "BATCH", 2)
+    segments = [101, 101, 101, 2, 101, 102, 102, 2, 102, 102, 102]
+    rows = [f"{s},2027-01-04T08:{n:02},rain,60\n" for n, s in enumerate(segments)]
+    command = f"observe {town.folder}/log.csv --config {town.folder}/box/node.toml"
+    (town.folder / "log.csv").write_text(HEADER + "".join(rows[:3]))
+    refused = await hivewise_command(command)
+    assert (refused.exit_code, "line 4: segment 101 is not among" in refused.stderr) == (1, True)
+    (town.folder / "log.csv").write_text(HEADER + "".join(rows))
+    kept = await hivewise_command(command)
+    assert (kept.exit_code, "11 stored" in kept.stdout) == (0, True)
+    assert "count once it has them: 101 102" in kept.stderr
+
+
+async def test_a_reload_keeps_no_earlier_map_and_shows_its_warnings(town, box):
+    path = town.folder / "segments.csv"
+    header, *rows = path.read_text().splitlines(keepends=True)
+    for size in (97, 93, 89):
+        path.write_text(header + "".join(rows[:size]))
+        result = await hivewise_command(f"reload --config {town.folder}/box/node.toml")
+        assert f"the map has {size} segments" in result.stdout
+    maps = [o for o in gc.get_objects() if type(o) is CityMap]
+    assert [len(m.segments) for m in maps if len(m.segments) in (97, 93, 89)] == [89]
+
+
+@pytest.mark.parametrize("name", ["token", "ask-token", "api-url"])
+async def test_a_damaged_small_file_is_named_or_written_anew(town, name):
+    config, folder = town.configure("box"), Folder(town.folder / "box/data")
+    folder.token()
+    (folder.path / name).write_bytes(b"\xe8ttp://127.0.0.1:7401\n")
+    if name == "api-url":
+        with pytest.raises(Unavailable, match="api-url is damaged"):
+            Client.from_config(config)
+    else:
+        with pytest.raises(Unavailable, match=f"/{name} is damaged"):
+            await town.start("box")
+        (folder.path / name).unlink()
+    node, _ = await town.start("box")
+    assert (folder.url(), folder.token()) == (node.api, node.token)

@@ -1,0 +1,101 @@
+"""Folders that releases 0.3.0 and 0.4.0 really wrote open whole. See `make_former.py`."""
+
+import json
+import shutil
+import sqlite3
+import tarfile
+from contextlib import closing
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.files.maps import read_map
+from hivewise.files.observations import parse_observation, read_rows
+from hivewise.model.areas import Area
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import split
+from hivewise.node.store import conversion
+from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.store import Receipt, StoreUnwritable
+from tests.store.make_former import MAP, log, trips
+from tests.store.trips import erase, files_limited_to, shown
+
+
+@pytest.fixture
+def city(tmp_path):
+    (tmp_path / "map.csv").write_text(MAP)
+    return read_map(tmp_path / "map.csv")
+
+
+@pytest.fixture(params=[1, 2])
+def former(request, tmp_path):
+    """Unpacks it, and returns what the old release last reported."""
+    with tarfile.open(Path(__file__).with_name(f"former_{request.param}.tar.gz")) as archive:
+        for member in archive:
+            (path := tmp_path / member.name).parent.mkdir(exist_ok=True)
+            path.write_bytes(archive.extractfile(member).read())
+    return json.loads((tmp_path / "report.json").read_text()) | {"format": request.param}
+
+
+def assert_whole(store, former, without=()):
+    assert store.count == former["status"]["observations"]
+    assert store.wishes.areas == (Area(5000, 0, 10),)
+    expected = {s["segment"]: s["seconds"] for s in former["shared"] if s["segment"] not in without}
+    found = {split(context)[0]: e.seconds for context, e in shown(store).items()}
+    assert found == pytest.approx(expected, rel=0.03)
+
+
+def test_it_opens_with_every_trip_and_control(former, start, tmp_path):
+    for _ in ("converted", "again"):
+        assert_whole(store := start(stamp=tmp_path / "keys/controls-stamp"), former)
+        assert not store.warnings
+    counts = [erase(store, segments=[segment]).erased for segment in (1, 2, 3, 4, 5, 6, 7, 77)]
+    assert counts == [6, 6, 6, 6, 6, 0, *([1, 6] if former["format"] == 2 else [0, 0])]
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+def test_its_trips_are_recognised_when_they_come_again(former, start, tmp_path, source):
+    batches = [[parse_observation(fields, UTC) for fields in trips(1, named=True)]]
+    for segment, named in ((3, True), (4, False)):
+        (path := tmp_path / "log.csv").write_text(log(segment, named))
+        batches.append([o for _, o in read_rows(path, None, UTC, source=source)])
+    assert start().add(batches)[0] == [Receipt(0, 6)] * 3
+
+
+def test_its_trips_stay_with_their_roads(former, start, city):
+    if former["format"] == 1:  # which kept no places, so the map of its first start says them
+        start()
+    moved = CityMap(replace(s, y=900) if s.segment == 2 else s for s in city.segments.values())
+    assert_whole(start(city=moved), former, without=[2])
+    assert_whole(start(), former)
+
+
+def test_a_conversion_that_lacks_room_says_so_and_changes_nothing(former, start, data, monkeypatch):
+    def files():
+        return {path.name: path.read_bytes() for path in data.iterdir()}
+
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    before, nearly_full = files(), shutil.disk_usage(data)._replace(free=100_000)
+    with monkeypatch.context() as patch:
+        patch.setattr(shutil, "disk_usage", lambda _: nearly_full)
+        with pytest.raises(StoreUnwritable, match=r"has 0.1 MB free, .* needs 0.3 MB free"):
+            start()
+    assert files() == before
+    with files_limited_to(33_000), pytest.raises(StoreUnwritable, match="Nothing was changed"):
+        start()  # something else has taken the room meanwhile
+    assert files() == before
+    assert_whole(start(), former)
+
+
+@pytest.mark.parametrize("former", [1], indirect=True)
+def test_the_trips_that_grow_most_fit_in_the_stated_room(former, start, stop, data):
+    times = [datetime.fromordinal(739_000 + n * 7 % 900).isoformat() for n in range(10_000)]
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
+        connection.executemany("INSERT INTO filed VALUES (NULL, 1, 33, ?, 60)", zip(times))
+    before = (data / FILE_NAME).stat().st_size
+    assert start().count == 10_030
+    stop()
+    assert (data / FILE_NAME).stat().st_size < conversion.ROOM * before
