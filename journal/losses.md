@@ -27,11 +27,16 @@ newer pages. This supersedes the checkpoint at 16 MB in [store.md](store.md), ex
 old ones, which took up to 2.8 times its size. With the stated twice, the disk stayed full and sharing went off.
 Now the new store is a file of its own with no journal, renamed when it is finished.
 
-| 100,000 trips | Format | Before | After, times that | Most extra room | Start |
+| 100,000 trips | Format | Before | After, times that | Most extra room, times that | Start |
 | --- | ---: | ---: | ---: | ---: | ---: |
-TABLE
+| With ids, on 40 roads | 1 | 12.0 MB | 0.95 | 0.88 | 2.3 s |
+| No ids, on 40 roads | 1 | 5.3 MB | 1.28 | 1.10 | 2.2 s |
+| No ids, on 5,000 roads | 1 | 11.2 MB | 1.23 | 0.94 | 3.3 s |
+| With ids, on 40 roads | 2 | 11.0 MB | 1.05 | 0.99 | 2.1 s |
+| No ids, on 40 roads | 2 | 6.2 MB | 1.09 | 0.97 | 2.0 s |
+| No ids, on 5,000 roads | 2 | 16.0 MB | 1.01 | 1.02 | 3.2 s |
 
-The check asks for 1.6 times. Format 2 could have been altered in place in less room, but one way that never
+The start includes learning the model again. The check asks for 1.6 times. Format 2 could have been altered in place in less room, but one way that never
 touches the old file is easier to trust. A disk that fills after the check also leaves the old store whole.
 
 ## An older SQLite
