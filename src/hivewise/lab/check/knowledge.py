@@ -57,6 +57,7 @@ def accuracy(run: Run, offers: Offers, scores: Scores) -> Section:
 def _consensus(scores: Scores, judged: Bools) -> Section:
     """Both errors are for the answers with a second opinion."""
     pooled = judged & (scores.column("consensus_experts") > 1)
+    pooled &= scores.column("consensus_seconds") > 0
     actual_s = scores.actual_s[pooled]
     return {
         "pooled_share": share(pooled.sum(), judged.sum()),
