@@ -40,15 +40,15 @@ STAYS_UP_S: Final = 15
 class Size(NamedTuple):
     boxes: int
     phones: int
+    rate: int
+    """Questions a second. With fewer, devices would be slowed until even a calm reply was late."""
     after_s: int
     """How long the run goes on after the trigger has passed."""
 
 
-FULL: Final = Size(16, 1000, 60)
-SMALL: Final = Size(4, 120, 45)
+FULL: Final = Size(16, 1000, 200, 60)
+SMALL: Final = Size(4, 120, 80, 45)
 """For pytest."""
-_RATE: Final = 0.1
-"""Questions a second for each phone."""
 _ROADS_A_BOX: Final = 25
 
 
@@ -102,9 +102,8 @@ def _row(name: str, *cells: str) -> str:
 
 
 def calm_world(size: Size, seconds: float, seed: int) -> World:
-    devices, rate = size.boxes + size.phones, _RATE * size.phones
-    roads = _ROADS_A_BOX * size.boxes
-    return generate("rush-hour", devices, rate, seconds, seed, fog=size.boxes, segments=roads)
+    devices, roads = size.boxes + size.phones, _ROADS_A_BOX * size.boxes
+    return generate("rush-hour", devices, size.rate, seconds, seed, fog=size.boxes, segments=roads)
 
 
 def _slow_down(speed: float, city: City) -> list[float]:

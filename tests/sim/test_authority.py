@@ -48,7 +48,7 @@ def test_the_first_boxes_share_one_list_with_no_past_and_a_phone_holds_none(stor
     first = host(story, "a").hubs.current
     assert host(story, "b").hubs.current is first and list(first.seat_of) == ["a", "b"]
     assert first.contents.oldest == first.number and len(first.in_use) == 1
-    assert listed(story, "p") == [] and host(story, "p").hubs.at_enrolment == first.number
+    assert listed(story, "p") == []
 
 
 def test_a_later_box_alone_holds_its_list_until_it_is_passed_on(story):

@@ -192,6 +192,37 @@ def test_a_sleeping_radio_holds_up_only_the_first_packets():
     assert arrives(story, a, b)
 
 
+def test_on_mobile_links_an_idle_phone_waits_to_be_paged_and_its_nat_forgets():
+    story = Story(Probe, links="mobile")
+    box = story.fog("a").router
+    started_s = {}
+    for n in range(300):
+        started_s[story.phone(f"p{n}", dialable=False).router] = story.now
+        story.run(0.01)
+    phones = list(started_s)
+
+    def delays_s(after_s):
+        """Of one packet to each phone."""
+        story.run(after_s)
+        sent_s = story.now
+        for phone in phones:
+            phone.heard.clear()
+            box.sessions[phone.host.settings.name].send(b"")
+        story.run(2)
+        return [phone.heard[0][0] + started_s[phone] - sent_s for phone in phones if phone.heard]
+
+    assert max(delays_s(4)) < 0.15
+    paged_s = delays_s(10)
+    assert len(paged_s) > 285 and min(paged_s) > 0.11 and 1.3 < max(paged_s) < 1.5
+    assert median(paged_s) == pytest.approx(0.64 + 0.122, abs=0.12)
+    assert len(delays_s(8)) == pytest.approx(240, abs=20)
+    assert not delays_s(40)
+    sent_s = story.now
+    phones[0].sessions["a"].send(b"")
+    story.run(1)
+    assert 0.11 < box.heard[-1][0] - sent_s < 0.2
+
+
 def test_no_two_nodes_share_a_clock():
     _, a, b = pair()
     assert abs(a.began - b.began) > 1

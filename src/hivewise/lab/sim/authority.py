@@ -24,7 +24,7 @@ class Authority:
     def credentials(self, name: str) -> KnownList:
         """What a device that is enrolled now is given. Only a hub gets the list itself."""
         held = self.current if name in self.current.seat_of else NO_HUBS
-        return KnownList(held, self.verify, self.current.number)
+        return KnownList(held, self.verify)
 
     def found(self, names: Iterable[str]) -> None:
         """Issue a list that has no past."""

@@ -20,7 +20,6 @@ class Backup(NamedTuple):
     memory: bytes
     saved_at: float
     hubs: HubList
-    at_enrolment: int
     wire_disk: WireDisk
 
 
@@ -63,11 +62,10 @@ class Device(Station):
         return self.settings.relay and self.nat is None
 
     def backup(self) -> Backup:
-        hubs, wire_disk = self.hubs, deepcopy(self.wire_disk)
-        return Backup(self.memory, self.saved_at, hubs.current, hubs.at_enrolment, wire_disk)
+        return Backup(self.memory, self.saved_at, self.hubs.current, deepcopy(self.wire_disk))
 
     def restore(self, backup: Backup) -> None:
         """Its node must be down."""
         self.memory, self.saved_at = backup.memory, backup.saved_at
-        self.hubs = KnownList(backup.hubs, self.hubs.verify, backup.at_enrolment)
+        self.hubs = KnownList(backup.hubs, self.hubs.verify)
         self.wire_disk, self.restored = deepcopy(backup.wire_disk), True

@@ -11,6 +11,7 @@ from ipaddress import IPv4Address
 from math import inf
 from random import Random
 from typing import Any, Final, TypeAlias
+from zlib import crc32
 
 from hivewise.lab.citylinks import FOG_S, LOST, Links, delay_s
 from hivewise.lab.sim.processor import Processor
@@ -21,6 +22,10 @@ from hivewise.routing.interface import Kind
 
 PORT: Final = 7400
 NAT_EXPIRY_S: Final = 30.0
+MOBILE_NAT_EXPIRY_S: Final = 20.0, 60.0, 60.0, 60.0, 60.0
+"""Equally likely, on mobile links."""
+PAGING_S: Final = 1.28
+RADIO_WAKE_S: Final = 0.1
 _LOOPBACK_S: Final = 0.0001
 
 Packet: TypeAlias = tuple[float, int, int, int, int, Any, Address, Address, int]
@@ -43,11 +48,20 @@ class Conditions:
 class Radio:
     """Falls asleep when idle. The next packet, in or out, waits for it to wake."""
 
-    __slots__ = ("_awake_from", "_awake_until", "_idle_s", "_wake_s")
+    __slots__ = ("_awake_from", "_awake_until", "_idle_s", "_paged_at", "_wake_s")
 
-    def __init__(self, wake_s: float, idle_s: float = 10.0) -> None:
-        self._wake_s, self._idle_s = wake_s, idle_s
+    def __init__(self, wake_s: float, idle_s: float = 10.0, paged_at: float | None = None) -> None:
+        """With `paged_at`, it listens while idle only then, and every `PAGING_S` from then."""
+        self._wake_s, self._idle_s, self._paged_at = wake_s, idle_s, paged_at
         self._awake_from = self._awake_until = -inf
+
+    def hears_at(self, now: float) -> float:
+        """When to try again with a packet that has come for it, or `now` if it gets in."""
+        if self._paged_at is not None and now > self._awake_until:
+            until_turn_s = (self._paged_at - now) % PAGING_S
+            if 1e-6 < until_turn_s < PAGING_S - 1e-6:
+                return now + until_turn_s
+        return self.awake_at(now)
 
     def awake_at(self, now: float) -> float:
         if now > self._awake_until:
@@ -60,10 +74,10 @@ class Radio:
 class Nat:
     """A symmetric NAT: a port for each destination, which only outgoing packets keep alive."""
 
-    __slots__ = ("_host", "_last_port", "_mappings")
+    __slots__ = ("_expiry_s", "_host", "_last_port", "_mappings")
 
-    def __init__(self, host: str) -> None:
-        self._host = host
+    def __init__(self, host: str, expiry_s: float) -> None:
+        self._host, self._expiry_s = host, expiry_s
         self._last_port = 0
         self._mappings: dict[Address, list[Any]] = {}
         """Destination -> [the address that it sees, expiry]."""
@@ -75,7 +89,7 @@ class Nat:
             if self._last_port % 64 == 0:
                 self._mappings = {a: m for a, m in self._mappings.items() if m[1] >= now}
             mapping = self._mappings[to] = [(self._host, 10_000 + self._last_port % 50_000), now]
-        mapping[1] = now + NAT_EXPIRY_S
+        mapping[1] = now + self._expiry_s
         public: Address = mapping[0]
         return public
 
@@ -143,8 +157,9 @@ class Medium:
         """Given sender, receiver and payload, says whether to lose that packet."""
         self.on_send: Callable[[Station, Station, int], None] | None = None
         """Is told each packet's sender, receiver and size."""
-        self.least_delay_s = 2 * FOG_S if links == "city" else _LOOPBACK_S
-        self._flat_s = None if links == "city" else _LOOPBACK_S
+        self.least_delay_s = _LOOPBACK_S if links == "none" else 2 * FOG_S
+        self._flat_s = _LOOPBACK_S if links == "none" else None
+        self._mobile = links not in ("city", "none")
         self._at_host: dict[str, Station] = {}
         self._last_host = IPv4Address("10.0.0.0")
         self._cuts = 0
@@ -155,7 +170,12 @@ class Medium:
             self._last_host += 1
             address = (str(self._last_host), PORT)
         station.address = address
-        station.nat = None if dialable else Nat(address[0])
+        expiry_s = NAT_EXPIRY_S
+        if self._mobile and station.kind == "phone":
+            luck = crc32(station.name.encode())
+            expiry_s = MOBILE_NAT_EXPIRY_S[luck % len(MOBILE_NAT_EXPIRY_S)]
+            station.radio = Radio(RADIO_WAKE_S, paged_at=PAGING_S * luck / 2**32)
+        station.nat = None if dialable else Nat(address[0], expiry_s)
         self._at_host[address[0]] = station
 
     def partition(self, inside: Iterable[Station]) -> Callable[[], None]:
@@ -234,7 +254,7 @@ class Medium:
                 return False
         elif not receiver.nat.admits(packet[6], packet[7], self.now):
             return False
-        if receiver.radio is not None and (awake := receiver.radio.awake_at(self.now)) > self.now:
+        if receiver.radio is not None and (awake := receiver.radio.hears_at(self.now)) > self.now:
             heappush(self.queue, (awake, *packet[1:]))
             return False
         return True

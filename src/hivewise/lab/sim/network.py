@@ -82,7 +82,7 @@ class Network(Medium):
             self.authority.found(names)
         first = self.authority.current
         for device in present:
-            device.hubs.at_enrolment, held = first.number, device.hubs.current.number
+            held = device.hubs.current.number
             if held < first.number and (held or device.name in first.seat_of):
                 self.hand_list(device)
 
@@ -154,7 +154,7 @@ class Network(Medium):
             restored=device.restored,
         )
         device.restored = False
-        device.hubs = KnownList(device.hubs.current, device.hubs.verify, device.hubs.at_enrolment)
+        device.hubs = KnownList(device.hubs.current, device.hubs.verify)
         host = Host(
             settings,
             device.city or self.city,

@@ -40,9 +40,6 @@ class SimRevocations:
         """As when the operator loads a new list into this node."""
         self.accept(bytes([hub]) + name.encode())
 
-    def bars(self, alias_key: bytes, name: str) -> bool:
-        return name in self._revoked
-
     def digest(self) -> bytes:
         return self._checksum(True) + self._checksum(False) if self._revoked else b""
 

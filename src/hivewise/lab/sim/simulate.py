@@ -66,7 +66,7 @@ def simulate(
     """The run has the same rows for any number of `processes`. Raises ValueError for bad input.
 
     Each device has a processor of this `speed`: 1 is a server's core. With None work takes no time.
-    On city links nodes also act as late as a real cluster's, unless `waits` is false.
+    On links with delay nodes also act as late as a real cluster's, unless `waits` is false.
     `prepare` is called in each process before any device starts.
     `script` is called in each process at the world's time 0, to schedule further faults or
     measurements with `City.at`. What it returned is returned, as it stands at the end of the run.
@@ -74,15 +74,17 @@ def simulate(
     """
     if processes < 1 or lease_ms < 0:
         raise ValueError("processes must be at least 1, and the lease at least 0")
-    if processes > 1 and links != "city":
-        raise ValueError("several processes need city links, whose delay lets them run apart")
+    if processes > 1 and links == "none":
+        raise ValueError(
+            "several processes need city or mobile links, whose delay lets them run apart"
+        )
     if out.exists() and any(out.iterdir()):
         raise ValueError(f"{out} is not empty: choose a new folder for the run")
     say = progress or (lambda _: None)
     if world is None:
         say("reading the world")
         world = read_world(world_dir)
-    waits = waits and links == "city"
+    waits = waits and links != "none"
     run = _Run(
         world, out, seed, links, waits, speed, lease_ms, hold_back, router, prepare, script, say
     )

@@ -24,7 +24,8 @@ from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, Address, Listener
 _KNOCK_ID: Final = -1
 _WITH_COOKIE: Final = 1
 """A HELLO has this, or 0, where other flights have the receiver's id."""
-_CROWDED_RESEND_S: Final = 1.5
+
+CROWDED_RESEND_S: Final = 1.5
 
 _FLIGHT_BYTES: Final = {
     Kind.KNOCK: 28,
@@ -186,7 +187,7 @@ class SimWire:
         wait_s = resend_s(silences, resuming=flight == Kind.RESUME)
         if flight != Kind.RESUME:
             if self._crowd.is_crowded(call.address):
-                wait_s = max(wait_s, _CROWDED_RESEND_S + call.round_trip_s)
+                wait_s = max(wait_s, CROWDED_RESEND_S + call.round_trip_s)
             wait_s *= 0.5 + self.station.uniform()
         self._wait(call, wait_s, partial(self._silence, call))
 
