@@ -39,6 +39,7 @@ EVERYWHERE: Final = ("rush-hour", "churn", "dense", "storm", "storm-after-calm",
 BLOCK: Final = 50
 """Devices whose history is drawn together. Its rows then fit the processor's cache."""
 MAX_PARTS: Final = 1024
+BOX_PREFIX: Final = "fog-"
 
 
 class Recipe(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,7 +55,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     """A sum over each part's habits. Another generator would not match the census."""
 
     def name_of(self, number: int) -> str:
-        return f"fog-{number}" if number < self.fog else f"phone-{number - self.fog}"
+        return f"{BOX_PREFIX}{number}" if number < self.fog else f"phone-{number - self.fog}"
 
     def boxes(self) -> list[Device]:
         """They are the city's first devices, and none is absent."""

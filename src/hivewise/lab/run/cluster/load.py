@@ -59,7 +59,7 @@ class Apps:
         uvloop.run(self._play())
 
     async def _play(self) -> None:
-        async with _clients(self.nodes) as clients:
+        async with _clients(self.nodes, isinstance(self.work, Questions)) as clients:
             if isinstance(self.work, Questions):
                 await asyncio.gather(
                     *(c.connect() for c in clients.values()), return_exceptions=True
@@ -159,8 +159,8 @@ def preload() -> None:
 
 
 @asynccontextmanager
-async def _clients(nodes: list[Node]) -> AsyncIterator[dict[int, Client]]:
-    clients = {node.number: Client(node.api, node.token) for node in nodes}
+async def _clients(nodes: list[Node], asking: bool) -> AsyncIterator[dict[int, Client]]:
+    clients = {n.number: Client(n.api, n.ask_token if asking else n.token) for n in nodes}
     try:
         yield clients
     finally:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from datetime import date
 from functools import cached_property, partial
 from pathlib import Path
+from typing import Final
 from urllib.parse import quote
 
 from hivewise.files.maps import read_map
@@ -26,6 +27,8 @@ from hivewise.node.store.store import Store, StoreError
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
 from hivewise.routing.interface import Kind
+
+_TOKENS: Final = ("token", "ask-token")
 
 
 @dataclass(frozen=True)
@@ -57,6 +60,11 @@ class Node:
     @cached_property
     def token(self) -> str:
         return Folder(self.data).token()
+
+    @cached_property
+    def ask_token(self) -> str:
+        """With it, a phone tells its app only what it would tell others."""
+        return Folder(self.data).token("ask-token")
 
     @property
     def is_enrolled(self) -> bool:
@@ -155,9 +163,9 @@ class Site:
             raise ClusterError("the devices' disks could not be prepared; the cause is above")
 
     def wipe(self, node: Node) -> None:
-        """The token stays, so that nodes.csv and the device's apps go on working."""
+        """The tokens stay, so that nodes.csv and the device's apps go on working."""
         for path in node.data.iterdir():
-            if path.name != "token":
+            if path.name not in _TOKENS:
                 path.unlink()
         if node.is_enrolled:
             shutil.rmtree(node.credentials)
@@ -184,7 +192,8 @@ def _provision(
     for node, history in share:
         if node.number not in late:
             authority.provision(node.name, node.credentials, role=node.device.role)
-        Folder(node.data).token()
+        for name in _TOKENS:
+            Folder(node.data).token(name)
         write_history(node.data, read_map(map), today, history.records())
 
 

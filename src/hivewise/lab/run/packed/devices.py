@@ -96,8 +96,8 @@ class Devices:
         for place, (row, history) in enumerate(part.history(rows)):  # in the order of the rows
             device = Packed(int(part.numbers[row]), place, part.world.devices[row])
             self._enrol(device, first=True)
-            secret = self._random.randbytes(16)
-            model = Model.from_history(history.samples(), part.today, secret=secret)
+            secret, roads = self._random.randbytes(16), part.world.city.segments
+            model = Model.from_history(history.samples(), part.today, secret=secret, roads=roads)
             model.keep_learning(to_learn.get(row, ()))
             device.disk = Disk(model)
             self.by_row[row] = self._switch.stations[device.number] = device
@@ -139,7 +139,7 @@ class Devices:
         device.newcomer = False
         recorder = Recorder(listed.name, self.unix_s, *self._journal.tapes(device.place))
         device.recorder, recorder.has_aliases = recorder, listed.kind != "fog"
-        observer = recorder if self._part.recipe is None else Counting(recorder)
+        observer = recorder if self._part.recipe is None else Counting(recorder, device.is_fog)
         recorder.published(device.disk.model)
         self._journal.flush()
         agenda = device.agenda = Agenda(clock())

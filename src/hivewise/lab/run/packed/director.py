@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from enum import IntEnum
+from math import inf
 from typing import Final
 
 import msgspec
@@ -27,6 +28,9 @@ LEAD_S: Final = 3.0
 """For every process to hear when play begins."""
 _UNSETTLED_SHARE: Final = 0.001
 """Of the phones. A large city always has a few that are mending a link."""
+_STUCK_SHARE: Final = 0.02
+_STUCK_S: Final = 20.0
+"""So few are not waited for once none has settled for this long. The run counts them."""
 _IDLE_S_A_HUB: Final = 0.02
 _IDLE_S: Final = 0.5, 20.0
 """The least and most time for which idle hubs are measured. Many hubs have slower rounds."""
@@ -91,6 +95,8 @@ class Director:
         self._reports: dict[int, Report] = {}
         self._heard_at: dict[int, float] = {}
         self._shown_at = self._begun_at = time.monotonic()
+        self._least = inf, 0.0
+        """The fewest devices that this stage has had left, and since when."""
         self._shown_replies: Counter[str] = Counter()
         self._shown_packets = 0
 
@@ -108,7 +114,7 @@ class Director:
         now = time.monotonic()
         if self._order.stage < Stage.PLAYING and self._stage_is_over(now):
             self._show(now)
-            self._order, self._begun_at = Order(Stage(self._order.stage + 1), time.time()), now
+            self._order = Order(Stage(self._order.stage + 1), time.time())
         if now > self._shown_at + _SHOW_S:
             self._show(now)
 
@@ -118,16 +124,21 @@ class Director:
             raise ClusterError(f"the process at {self._plan.sockets[silent[0]]} has gone silent")
         reports = [report for report in self._reports.values() if report.stage == stage]
         if len(reports) < len(self._plan.sockets) or any(r.to_begin for r in reports):
-            self._begun_at = now
+            self._begun_at, self._least = now, (inf, now)
             return False
         waited_s = now - self._begun_at
         if stage == Stage.IDLING:
             least_s, most_s = _IDLE_S
             hubs = sum(report.hubs for report in reports)
             return waited_s > min(least_s + _IDLE_S_A_HUB * hubs, most_s)
-        share = 0.0 if stage == Stage.STARTING_HUBS else _UNSETTLED_SHARE
         left = sum(report.to_finish for report in reports)
-        return left <= share * sum(r.devices for r in reports) or waited_s > self._settle_s
+        if not left or waited_s > self._settle_s:
+            return True
+        if left < self._least[0]:
+            self._least = left, now
+        share = left / sum(report.devices for report in reports)
+        stuck = share <= _STUCK_SHARE and now > self._least[1] + _STUCK_S
+        return stage != Stage.STARTING_HUBS and (share <= _UNSETTLED_SHARE or stuck)
 
     def _show(self, now: float) -> None:
         order, everyone = self._order, self._reports.values()

@@ -11,6 +11,7 @@ import msgspec
 
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.records import Tapes
+from hivewise.lab.world.parts import BOX_PREFIX
 from hivewise.routing.interface import Observer
 
 JOURNAL_SUFFIX: Final = ".journal"
@@ -88,8 +89,13 @@ class Counting(Observer):
     by_type: ClassVar[Counter[type]] = Counter()
     """What all the devices of this process have sent. A wrapper counts as its `body`."""
 
-    def __init__(self, recorder: Recorder) -> None:
-        self._recorder = recorder
+    def __init__(self, recorder: Recorder, is_fog: bool) -> None:
+        self._recorder, self._is_fog = recorder, is_fog
+
+    def linked(self, peer: str, is_open: bool) -> None:
+        """One end's record is enough, so a box leaves its thousands of phones to them."""
+        if not self._is_fog or peer.startswith(BOX_PREFIX):
+            self._recorder.linked(peer, is_open)
 
     def visited(self, query_id: int, served: bool | None) -> None:
         self._recorder.visited(query_id, served)

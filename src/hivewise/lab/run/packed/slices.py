@@ -93,14 +93,22 @@ def cut(world_dir: Path, plan: Plan, machine: int, out: Path) -> None:
             groups.get((index,), rows.clear()).write_parquet(folder / f"{name}.parquet")
 
     deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
-    for name, by in (("offers", by_segment), ("visits", by_id), ("replies", by_id)):
-        deal(name, pl.read_csv(merged / f"{name}.csv", infer_schema=False), by)
+
+    def read(name: str) -> pl.DataFrame:
+        return pl.read_csv(merged / f"{name}.csv", infer_schema=False)
+
+    deal("offers", read("offers"), by_segment)
+    deal("replies", read("replies"), by_id)
+    deal("visits", visits := read("visits"), by_id)
+    visited = visits.select("device", slice=by_id).unique()
+    del visits
+    deal("link_changes", read("link_changes").join(visited, on="device"), pl.col("slice"))
     devices = pl.read_parquet(out / "devices.parquet")
     keys = pl.Series([records.names.keys[name] for name in devices["name"]])
     events = [(e.at_s, e.action, " ".join(e.names)) for e in records.events]
     summary = msgspec.json.encode(survey(machine, records, merged, devices))
     for_all = {
-        **{name: pl.read_csv(merged / f"{name}.csv", infer_schema=False) for name in _OF_APPS},
+        **{name: read(name) for name in _OF_APPS},
         "devices": devices.with_columns(keys=keys),
         "events": pl.DataFrame(
             events, {"at_s": float, "action": str, "devices": str}, orient="row"
@@ -138,7 +146,7 @@ def judge(
     with closing(RunLog(run)) as log:
         lost = outages((each for machine in machines for each in machine.lost), end_s)
         log.info(plan.info(world_dir, end_s, lost, {}))
-    for name in _OF_APPS:
+    for name in (*_OF_APPS, "link_changes"):
         table(name).write_csv(run / f"{name}.csv")
     table("events").sort("at_s", maintain_order=True).write_csv(run / "events.csv")
     offers, visits = table("offers"), table("visits")
