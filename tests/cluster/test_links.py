@@ -9,9 +9,9 @@ from random import Random
 
 import pytest
 
-from hivewise.lab.citylinks import LOST, delay_s
+from hivewise.lab.citylinks import LOST, NAT_EXPIRY_S, PAGING_S, carrier, delay_s
 from hivewise.lab.run.cluster.board import Board, Cuts
-from hivewise.lab.run.cluster.shim import NAT_EXPIRY_S, Shim, Station
+from hivewise.lab.run.cluster.shim import Shim, Station
 
 FOG, PHONE, HIDDEN, OTHER = (("127.0.0.1", port) for port in range(4))
 STATIONS = {
@@ -100,6 +100,40 @@ async def test_an_undialable_device_hears_only_those_it_sent_to_lately(board):
     assert hidden.hears(FOG)
     assert not hidden.hears(PHONE)
     assert not hidden.hears(FOG, at=time.time() + NAT_EXPIRY_S + 1)
+
+
+def test_a_fifth_of_the_phones_have_a_forgetful_nat_and_no_box_has_a_radio():
+    expiries_s = [carrier("mobile", "phone", f"phone-{n}")[1] for n in range(5000)]
+    assert set(expiries_s) == {20, 60}
+    assert expiries_s.count(20) == pytest.approx(1000, rel=0.1)
+    assert carrier("mobile", "fog", "f") == carrier("city", "phone", "p") == (None, NAT_EXPIRY_S)
+
+
+async def test_an_idle_radio_hears_only_after_its_paging_turn(board):
+    phone = End(PHONE, board, "mobile")
+
+    async def heard_at(at):
+        before = len(phone.received)
+        phone.shim.receive(b"", FOG, at)
+        while len(phone.received) == before:
+            await asyncio.sleep(0.001)
+        return phone.received[-1]
+
+    first = await heard_at(100.0)
+    assert 100.1 <= first <= 100.1 + PAGING_S
+    assert await heard_at(first + 9) == first + 9
+    assert await heard_at(first + 20) == pytest.approx(first + 16 * PAGING_S)
+
+
+async def test_an_idle_radio_holds_what_is_sent_until_it_wakes(board):
+    phone, began = End(PHONE, board, "mobile"), time.time()
+    phone.shim.send(b"", FOG)
+    while not phone.sent:
+        await asyncio.sleep(0.001)
+    assert time.time() - began > 0.098
+    await asyncio.sleep(0.002)
+    phone.shim.send(b"", FOG)
+    assert len(phone.sent) == 2
 
 
 async def test_overlapping_partitions_hold_until_each_is_healed(board):

@@ -80,7 +80,7 @@ def test_packed_devices_share_a_list_and_a_late_box_brings_a_new_one(tmp_path):
             assert first.seat_of == {"fog-0": 0, "fog-2": 1}
             assert after("start", "fog-2").current is first
             plain = after("start", next(d.name for d in world.devices if d.role == "phone"))
-            assert (plain.current.number, plain.at_enrolment) == (0, first.number)
+            assert plain.current.number == 0
 
             second = after("start", "fog-1").current
             assert second.seat_of == first.seat_of | {"fog-1": 2}

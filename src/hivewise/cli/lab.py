@@ -24,7 +24,9 @@ app = typer.Typer(help="Make worlds, play them on processes or in virtual time, 
 World = Annotated[Path, typer.Argument(help="A world's folder.")]
 Out = Annotated[Path, typer.Option(help="A new folder for the run's records.")]
 PlanFolder = Annotated[Path, typer.Option("--plan", help="The folder that `lab plan` wrote.")]
-Links = Annotated[Literal["city", "none"], typer.Option(help="Delay and loss to add to packets.")]
+Links = Annotated[
+    Literal["city", "mobile", "none"], typer.Option(help="Delay and loss to add to packets.")
+]
 LeaseMs = Annotated[int, typer.Option(min=0, max=1000, help="How long a relay may repeat answers.")]
 Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
 HoldBack = Annotated[

@@ -1,7 +1,8 @@
 """The delay and loss of city links, for the real cluster and the simulator alike.
 
 Each end of a link adds its own part, each way. A phone adds 10 ms plus a log-normal delay (median
-10 ms, sigma 0.6) and loses 1% of packets. A fog box adds 2 ms and loses none.
+10 ms, sigma 0.6) and loses 1% of packets. A fog box adds 2 ms and loses none. Mobile links are
+city links with a carrier's habits: a radio that sleeps, and a NAT with another memory.
 """
 
 from array import array
@@ -9,10 +10,11 @@ from collections.abc import Callable
 from math import exp, inf
 from statistics import NormalDist
 from typing import Final, Literal, TypeAlias
+from zlib import crc32
 
 from hivewise.routing.interface import Kind
 
-Links: TypeAlias = Literal["city", "none"]
+Links: TypeAlias = Literal["city", "mobile", "none"]
 
 LOST: Final = inf
 """The delay of a packet that never arrives."""
@@ -23,7 +25,14 @@ PHONE_MEDIAN_S: Final = 0.010
 PHONE_SIGMA: Final = 0.6
 PHONE_LOSS: Final = 0.01
 
+NAT_EXPIRY_S: Final = 30.0
+MOBILE_NAT_EXPIRY_S: Final[tuple[float, ...]] = 20.0, 60.0, 60.0, 60.0, 60.0
+"""Equally likely."""
+PAGING_S: Final = 1.28
+RADIO_WAKE_S: Final = 0.1
+
 _DRAWS: Final = 20_000
+_ROUNDING_S: Final = 1e-6
 
 
 def _phone_delays_s() -> "array[float]":
@@ -43,3 +52,36 @@ def delay_s(one: Kind, other: Kind, uniform: Callable[[], float]) -> float:
     first = _PHONE_S[int(uniform() * _DRAWS)] if one == "phone" else FOG_S
     second = _PHONE_S[int(uniform() * _DRAWS)] if other == "phone" else FOG_S
     return first + second
+
+
+class Radio:
+    """Falls asleep when idle. The next packet, in or out, waits for it to wake."""
+
+    def __init__(self, wake_s: float, idle_s: float = 10.0, paged_at: float | None = None) -> None:
+        """With `paged_at`, it listens while idle only then, and every `PAGING_S` from then."""
+        self._wake_s, self._idle_s, self._paged_at = wake_s, idle_s, paged_at
+        self._awake_from = self._awake_until = -inf
+
+    def hears_at(self, now: float) -> float:
+        """When to try again with a packet that has come for it, or `now` if it gets in."""
+        if self._paged_at is not None and now > self._awake_until:
+            until_turn_s = (self._paged_at - now) % PAGING_S
+            if _ROUNDING_S < until_turn_s < PAGING_S - _ROUNDING_S:
+                return now + until_turn_s
+        return self.awake_at(now)
+
+    def awake_at(self, now: float) -> float:
+        if now > self._awake_until:
+            self._awake_from = now + self._wake_s
+        awake = max(now, self._awake_from)
+        self._awake_until = max(self._awake_until, awake + self._idle_s)
+        return awake
+
+
+def carrier(links: Links, kind: Kind, name: str) -> tuple[Radio | None, float]:
+    """A device's radio, and how long its NAT, if it is behind one, remembers a peer."""
+    if links != "mobile" or kind != "phone":
+        return None, NAT_EXPIRY_S
+    luck = crc32(name.encode())
+    radio = Radio(RADIO_WAKE_S, paged_at=PAGING_S * luck / 2**32)
+    return radio, MOBILE_NAT_EXPIRY_S[luck % len(MOBILE_NAT_EXPIRY_S)]

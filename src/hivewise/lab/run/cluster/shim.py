@@ -20,7 +20,6 @@ from hivewise.links.wire import Address
 from hivewise.node.runtime import reactor
 from hivewise.routing.interface import Kind
 
-NAT_EXPIRY_S: Final = 30.0
 _TICKS_PER_S: Final = 1000.0  # timers are no finer, so a delay is rounded to the nearest
 _wall_clock: Final = time.time
 
@@ -34,6 +33,7 @@ class Station(NamedTuple):
     dialable: bool
     rank: int
     """Of a link's two ends, the higher in rank holds the packets."""
+    name: str = ""
 
 
 class _Way:
@@ -73,7 +73,8 @@ class Shim:
         self._kind = me.kind
         self._stations = stations
         self._board = board
-        self._city = links == "city"
+        self._city = links != "none"
+        self._radio, self._nat_expiry_s = citylinks.carrier(links, me.kind, me.name)
         self._send = send
         self._receive = receive
         self._turn = turn
@@ -95,8 +96,11 @@ class Shim:
         if (count := self._count) is not None:
             count(len(data))
         if self._nat is not None:
-            self._nat[address] = _wall_clock() + NAT_EXPIRY_S
+            self._nat[address] = _wall_clock() + self._nat_expiry_s
         delay_s, send = self._delay_s(address, True), self._send
+        if (radio := self._radio) is not None:
+            now = _wall_clock()
+            delay_s += radio.awake_at(now) - now
         if not delay_s:
             send(data, address)
         elif delay_s < LOST:
@@ -106,12 +110,19 @@ class Shim:
         """The delay counts from `arrived`, so a wait in the socket's queue is not paid twice."""
         if self._nat is not None and arrived > self._nat.get(address, 0.0):
             return
-        delay_s, receive = self._delay_s(address, False), self._receive
+        delay_s = self._delay_s(address, False)
         due = arrived + delay_s
         if not delay_s or due <= _wall_clock():
-            receive(data, address, due)
+            self._arrive(data, address, due)
         elif delay_s < LOST:
             self._hold(_Held(due, False, data, address))
+
+    def _arrive(self, data: bytes, address: AnyAddress, due: float) -> None:
+        radio, receive = self._radio, self._receive
+        if radio is not None and (later := radio.hears_at(due)) > due:
+            self._hold(_Held(later, False, data, address))
+        else:
+            receive(data, address, due)
 
     def _delay_s(self, address: AnyAddress, outbound: bool) -> float:
         """This end's part of a packet's delay, or `LOST`."""
@@ -164,13 +175,13 @@ class Shim:
 
     def _release(self, _: float) -> None:
         ticks, last = self._ticks, int(_wall_clock() * _TICKS_PER_S + 0.5)
-        send, receive = self._send, self._receive
+        send = self._send
         with self._turn:
             while ticks and ticks[0] <= last:
                 for packet in self._held.pop(heappop(ticks)):
                     if packet.outbound:
                         send(packet.data, packet.address)
                     else:
-                        receive(packet.data, packet.address, packet.due)
+                        self._arrive(packet.data, packet.address, packet.due)
         if ticks:
             self._arm()

@@ -121,10 +121,10 @@ class Site:
         devices = self._world.devices
         by_rank = sorted(range(len(devices)), key=lambda number: _strength(devices[number]))
         return {
-            self._addresses[number]: Station(
-                number, devices[number].kind, devices[number].dialable, rank
+            self._addresses[n]: Station(
+                n, devices[n].kind, devices[n].dialable, rank, devices[n].name
             )
-            for rank, number in enumerate(by_rank)
+            for rank, n in enumerate(by_rank)
         }
 
     def configure(self, node: Node, lease_ms: int, *, founding: bool = False) -> None:

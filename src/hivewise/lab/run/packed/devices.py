@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from hivewise.lab.citylinks import Links
 from hivewise.lab.disk import Disk
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.run.packed.journal import Counting, Enrolled, Happened, Journal
@@ -48,8 +49,8 @@ class Packed(Station):
     recorder: Recorder
     tickets: Tickets | None
 
-    def __init__(self, number: int, place: int, listed: Device) -> None:
-        super().__init__(number, listed.kind, listed.dialable)
+    def __init__(self, number: int, place: int, listed: Device, links: Links) -> None:
+        super().__init__(number, listed.name, listed.kind, listed.dialable, links)
         self.place, self.listed = place, listed
         self.memory, self.remembered_at = b"", 0.0
         self.newcomer = self.leaving = False
@@ -94,7 +95,9 @@ class Devices:
         for row, sample in zip(live.device.tolist(), live.samples(), strict=True):
             to_learn.setdefault(row, set()).add(sample[0])
         for place, (row, history) in enumerate(part.history(rows)):  # in the order of the rows
-            device = Packed(int(part.numbers[row]), place, part.world.devices[row])
+            device = Packed(
+                int(part.numbers[row]), place, part.world.devices[row], self._plan.links
+            )
             self._enrol(device, first=True)
             secret, roads = self._random.randbytes(16), part.world.city.segments
             model = Model.from_history(history.samples(), part.today, secret=secret, roads=roads)
@@ -113,10 +116,9 @@ class Devices:
         self._hand_list(device, self._first_list if first else self._authority.hubs().signed)
 
     def _hand_list(self, device: Packed, signed: bytes) -> None:
-        """The devices of a process share one copy. A plain phone is told only the number."""
-        hubs = self._verify(signed) or NO_HUBS
-        held = NO_HUBS if device.listed.role == "phone" else hubs
-        device.hubs = KnownList(held, self._verify, hubs.number)
+        """The devices of a process share one copy. A plain phone needs none."""
+        held = None if device.listed.role == "phone" else self._verify(signed)
+        device.hubs = KnownList(held or NO_HUBS, self._verify)
 
     def start(self, device: Packed, *, founds: bool = False) -> None:
         listed, switch = device.listed, self._switch

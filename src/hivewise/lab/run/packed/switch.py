@@ -12,12 +12,12 @@ import time
 import traceback
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from math import inf
 from random import Random
 from typing import Final
 
-from hivewise.lab.citylinks import LOST, Links, delay_s
-from hivewise.lab.run.cluster.shim import NAT_EXPIRY_S
+from hivewise.lab.citylinks import LOST, Links, carrier, delay_s
 from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
@@ -64,11 +64,12 @@ def _ignore(*_: object) -> None:
 class Station:
     """A device, as the switch sees it. It runs while it has a router."""
 
-    def __init__(self, number: int, kind: Kind, dialable: bool) -> None:
+    def __init__(self, number: int, name: str, kind: Kind, dialable: bool, links: Links) -> None:
         self.number = number
         self.kind: Kind = kind
         self.is_fog = kind == "fog"
         self.mark = _mark_of(address_of(number))
+        self.radio, self.nat_expiry_s = carrier(links, kind, name)
         self.nat: dict[int, float] | None = None if dialable else {}
         """Until when each peer's packets are let in."""
         self.router: Router | None = None
@@ -135,7 +136,7 @@ class Switch:
         self.socket = open_socket(me, False)
         self._datagrams = Datagrams(self.socket, self.counters)
         self._sockets, self._process_of, self._is_fog = list(sockets), process_of, is_fog
-        self._city, self._uniform = links == "city", Random().random
+        self._city, self._uniform = links != "none", Random().random
         # Most packets go to or from a fog box, so their addresses are worked out once.
         self._fog_addresses: dict[int, Address] = {}
         self._fog_marks: dict[str, bytes] = {}
@@ -172,10 +173,14 @@ class Switch:
         station.on_packet(len(data))
         station.sent += 1
         mark = self._fog_marks.get(address[0]) or _mark_of(address)
-        to = _number_at(mark, 0)
+        to, now = _number_at(mark, 0), station.agenda.now
         if (nat := station.nat) is not None:
-            nat[to] = station.agenda.now + NAT_EXPIRY_S
-        self._datagrams.queue(mark + station.mark + data, self._sockets[self._process_of[to]])
+            nat[to] = now + station.nat_expiry_s
+        datagram, socket = mark + station.mark + data, self._sockets[self._process_of[to]]
+        if (radio := station.radio) is not None and (awake := radio.awake_at(now)) > now:
+            self.at(awake, partial(self._datagrams.queue, datagram, socket))
+        else:
+            self._datagrams.queue(datagram, socket)
 
     def call(self, station: Station, action: Callable[[Router], None]) -> None:
         """Calls into its router: now, on resuming if it is paused, or never if it is down."""
@@ -286,6 +291,10 @@ class Switch:
         elif (station.nat is not None and station.nat.get(sender, 0.0) < event.due) or (
             self.is_cut is not None and self.is_cut(sender, station.number)
         ):
+            return
+        elif station.radio is not None and (later := station.radio.hears_at(event.due)) > event.due:
+            event.due = later
+            self._schedule(event, later + _TICK_S / 2)
             return
         elif station.backlog is not None:
             self._hold(station, station.backlog, event)
