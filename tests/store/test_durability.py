@@ -23,7 +23,17 @@ from hivewise.node.store.store import (
     StoreError,
     StoreUnwritable,
 )
-from tests.store.trips import MORNING, ROAD, TODAY, add, erase, files_limited_to, shown, trip
+from tests.store.trips import (
+    MORNING,
+    ROAD,
+    TODAY,
+    add,
+    erase,
+    files_limited_to,
+    sharing,
+    shown,
+    trip,
+)
 
 
 def test_every_commit_is_synced_before_it_returns(start):
@@ -49,7 +59,8 @@ def test_a_power_cut_at_any_point_of_a_write_keeps_all_that_was_acknowledged(sta
         (after / FILE_NAME).write_bytes(database)
         (after / log).write_bytes(written[:cut].ljust(len(written), b"\0"))
         _, ids, estimates = [state for state in acknowledged if state[0] <= cut][-1]
-        if (restarted := start(after)).count > len(ids):  # only zeros of the next commit were lost
+        restarted = sharing(start(after))
+        if restarted.count > len(ids):  # only zeros of the next commit were lost
             _, ids, estimates = next(state for state in acknowledged if state[0] > cut)
         assert (stored_ids(after), restarted.snapshot().estimates) == (ids, estimates)
 
@@ -112,7 +123,7 @@ def test_a_full_disk_refuses_and_then_recovers(start, tmp_path):
     shutil.copytree(tmp_path / "data", tmp_path / "crashed")  # with the half-written commit
     assert add(store, *many)
     assert start().count == 2003
-    assert start(tmp_path / "crashed").snapshot().estimates == before.estimates
+    assert sharing(start(tmp_path / "crashed")).snapshot().estimates == before.estimates
 
 
 def test_a_start_that_a_full_disk_cut_short_does_not_block_the_next(start):
@@ -161,7 +172,7 @@ def test_no_version_is_reused_after_a_wipe_or_a_restore(start, tmp_path, monkeyp
     shutil.copytree(tmp_path / "data", tmp_path / "backup")
     versions = []
     for disk in ("data", "backup", "wiped", "wiped-again"):
-        store = start(tmp_path / disk)
+        store = sharing(start(tmp_path / disk))
         for step in range(3):
             add(store, 70, 80, 90, segment=2 + step)
             versions.append(store.snapshot().version)

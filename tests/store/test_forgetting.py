@@ -14,7 +14,7 @@ from hivewise.model import publishing
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.store.store import Store
-from tests.store.trips import TODAY, erase, trip
+from tests.store.trips import TODAY, erase, sharing, trip
 
 SEGMENTS = range(300)
 CITY = CityMap(Segment(n, n, n + 1, 10.0 * n, 0.0, 200.0, 100.0) for n in SEGMENTS)
@@ -52,7 +52,7 @@ class Phone:
     def restart(self, folder=None, days_later=0):
         self.store.close()
         self.folder, self.today = folder or self.folder, self.today + timedelta(days_later)
-        self.store = Store(self.folder, CITY, self.today)
+        self.store = sharing(Store(self.folder, CITY, self.today))
         self.show()
 
     def wipe(self):

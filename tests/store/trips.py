@@ -2,7 +2,7 @@ import resource
 from contextlib import contextmanager
 from datetime import datetime
 
-from hivewise.api.device import Erasure
+from hivewise.api.device import Erasure, Switches
 from hivewise.model.calendar import USUAL
 from hivewise.model.observation import Observation
 
@@ -21,6 +21,12 @@ def add(store, *seconds, **where):
 
 def erase(store, **filters):
     return store.erase(Erasure(**filters or {"everything": True}))
+
+
+def sharing(store):
+    """A copy of a folder shares nothing until its rider says so."""
+    store.switch(Switches(share=True))
+    return store
 
 
 def shown(store):

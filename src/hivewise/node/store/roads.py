@@ -148,6 +148,10 @@ class Roads:
     def forget_all(self) -> None:
         self._set_aside = ""
 
+    def places(self) -> list[Place]:
+        """Of the roads with trips, as they were when those were made."""
+        return [place for _, value in self._rows() if (place := _place(value))]
+
     def lacking(self) -> dict[RoadKey, Place | None]:
         """The roads with trips that the map lacks. None is for one that no map has described."""
         on_map = self._city.segments
