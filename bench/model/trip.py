@@ -13,12 +13,15 @@ import asyncio
 import csv
 import datetime as dt
 import gc
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import product
 from pathlib import Path
 from random import Random
 from statistics import fmean, median
+from typing import NamedTuple
 
 import numpy as np
 import uvloop
@@ -31,9 +34,10 @@ from hivewise.api.trips import ask_trip
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
 from hivewise.lab.world.generate import generate, make_city
+from hivewise.model.calendar import USUAL
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
-from hivewise.model.context import Context, slot_distance, split
+from hivewise.model.context import Context, context_of, slot_distance, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Model
 from hivewise.routing.interface import Answer, Outcome
@@ -41,6 +45,26 @@ from hivewise.routing.interface import Answer, Outcome
 TRIPS = 1000
 Driven = tuple[list[Segment], dt.datetime, float]
 """A route, its departure, and the seconds that it really took."""
+
+
+class Road(NamedTuple):
+    moving_s: float
+    share: float
+    waits_s: tuple[float, float]
+
+    def drive(self, random: Random) -> float:
+        wait_s = random.uniform(*self.waits_s) if random.random() < self.share else 0
+        return self.moving_s * random.lognormvariate(0, 0.1) + wait_s
+
+
+ROADS_WITH_STOPS = {
+    "a light, 1 in 3": Road(4, 1 / 3, (20, 60)),
+    "a light, 2 in 3": Road(4, 2 / 3, (20, 60)),
+    "a light, any wait": Road(8, 0.5, (0, 60)),
+    "a long road's light": Road(36, 1 / 3, (20, 60)),
+    "a crossing": Road(20, 0.1, (90, 150)),
+    "a ferry": Road(120, 0.4, (600, 1800)),
+}
 
 
 class Oracle:
@@ -60,10 +84,11 @@ class Oracle:
         if not known:
             return Outcome([], reason="unknown")
         near = min(known, key=lambda other: slot_distance(slot, other))
-        answer = Answer("best", 1, known[near][0])
+        pooled, reply, disputed = weigh(known[near])
+        answer = Answer("best", 1, known[near][reply])
         if near == slot:
-            return Outcome([], answer, consensus=weigh(known[slot])[0])
-        return Outcome([], reason="unknown", nearby=(near, answer))
+            return Outcome([], answer, consensus=pooled)
+        return Outcome([], reason="unknown", nearby=(near, answer), nearby_disputed=disputed)
 
 
 async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -> None:
@@ -72,9 +97,11 @@ async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -
     filled = fmean((t.from_nearby + t.from_free_flow) / len(t.legs) for t in trips)
     covered = fmean(t.low_s <= s <= t.high_s for t, s in both)
     off = median(t.seconds / s for t, s in both) - 1
+    error = fmean(abs(math.log(t.seconds / s)) for t, s in both)
     plain = median(sum(leg.seconds for leg in t.legs) / s for t, s in both) - 1
     print(
-        f"{name:<40}{len(trips):6}{filled:8.1%}{covered:8.1%}{off:+8.1%}{plain:+8.1%}", flush=True
+        f"{name:<56}{len(trips):6}{filled:8.1%}{covered:8.1%}{off:+8.1%}{plain:+8.1%}{error:8.1%}",
+        flush=True,
     )
 
 
@@ -102,6 +129,32 @@ async def generated(seed: int) -> None:
         ]
         await score(
             f"seed {seed}, {legs} legs, {weather}, {known} known", oracles[known], weather, driven
+        )
+
+
+async def with_stops(seed: int) -> None:
+    """Like roads in a row, which riders have each driven on so many days."""
+    random, departs = Random(seed), dt.datetime(2027, 1, 4, 8, 10)
+    slot, day = USUAL.slot_at(departs, "clear"), departs.toordinal()
+    for (name, road), (riders, days), legs in product(
+        ROADS_WITH_STOPS.items(), [(3, 40), (1, 12), (30, 12)], (1, 20)
+    ):
+        route = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(100)]
+        offered = defaultdict(list)
+        for _ in range(riders):
+            samples = [
+                (context_of(s.segment, slot), day - ago, road.drive(random))
+                for s in route
+                for ago in range(days)
+            ]
+            for context, estimate in Model.from_history(samples, departs.date()).estimates.items():
+                offered[context].append(estimate)
+        driven = [
+            (random.sample(route, legs), departs, sum(road.drive(random) for _ in range(legs)))
+            for _ in range(TRIPS)
+        ]
+        await score(
+            f"{name}, {riders} x {days} trips, {legs} legs", Oracle(offered), "clear", driven
         )
 
 
@@ -142,12 +195,11 @@ def chains(
 
 
 async def coverage(args: argparse.Namespace) -> None:
-    print(
-        "The 80% interval's coverage, and the median error of the time and of a plain sum of legs"
-    )
-    print(f"{'':<40}{'trips':>6}{'filled':>8}{'covered':>8}{'time':>8}{'sum':>8}")
+    print("The 80% interval's coverage, the bias of the time and of a plain sum, and the error")
+    print(f"{'':<56}{'trips':>6}{'filled':>8}{'covered':>8}{'time':>8}{'sum':>8}{'error':>8}")
     for seed in args.seeds:
         await generated(seed)
+        await with_stops(seed)
     if args.observations:
         await real(args.observations, args.map)
 

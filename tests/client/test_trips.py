@@ -50,8 +50,8 @@ async def test_legs_are_asked_together_for_the_hour_and_day_that_they_fall_in():
 
 
 async def test_a_trip_far_slower_than_expected_asks_again_for_the_later_hour():
-    trip, (_, again) = await trip_where_each_leg_takes(600, legs=2)
-    assert again == [(1, "weekend", 0)]
+    trip, (_, again) = await trip_where_each_leg_takes(2400, legs=2)
+    assert again == [(1, "weekend", 1)]
     assert not trip.degraded
 
 
@@ -78,7 +78,7 @@ async def test_a_long_trip_has_the_median_and_interval_of_legs_with_rare_delays(
     trip, _ = await trip_of([Reply(1, "answer", [], None, one[2000], one[400], one[3600])] * 40)
     assert trip.seconds == pytest.approx(median(whole), rel=0.025)
     inside = sum(trip.low_s <= seconds <= trip.high_s for seconds in whole)
-    assert 0.75 < inside / 2000 < 0.85
+    assert inside / 2000 == pytest.approx(0.8, abs=0.03)
 
 
 async def test_a_trip_of_one_leg_is_that_legs_consensus():

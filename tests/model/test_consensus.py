@@ -7,10 +7,11 @@ from statistics import NormalDist, fmean
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hivewise.model.confidence import confidence_of, entropy_of, idle_of
-from hivewise.model.consensus import weigh
-from hivewise.model.estimate import Estimate
+from hivewise.model.consensus import interval, weigh
+from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.publishing import Model
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 
@@ -81,6 +82,42 @@ def test_age_is_read_from_the_figures_that_are_published_anyway(spread):
     assert ages == [0, 0, 1, 2, 4, 8, 16]
 
 
+def test_experts_whose_medians_fall_on_either_side_of_a_light_do_not_dispute():
+    green, red = (commuted(trips(n, 4, 0.1) + trips(40 - n, 44, 0.25)) for n in (24, 16))
+    assert green.seconds < 5 and red.seconds > 25
+    for experts in [green, red, red], [red, green, green], [green, red]:
+        pooled, reply, disputed = weigh(experts)
+        assert (reply, disputed) == (0, False) and 0.4 < pooled.stops.share < 0.6
+
+
+@pytest.mark.parametrize("stops", [Stops(0.4, 3000, 0, 60, 0.1), Stops(0.9, 59, 1, 1, 0.1)])
+def test_one_expert_cannot_dictate_a_road_through_its_stops(stops):
+    pooled, _, _ = weigh([expert(60), replace(expert(60, 96), stops=stops), expert(60), expert(60)])
+    assert 50 < pooled.seconds < 70 and pooled.stops.share * pooled.stops.wait_s < 10
+
+
+def test_the_steadiest_of_a_crowd_answers_with_a_wider_interval_than_its_own():
+    random, roads = Random(6), range(60)
+    riders = [(random.gauss(0, 0.05), random.lognormvariate(log(0.2), 0.15)) for _ in range(150)]
+    offers = []
+    for rider in riders:
+        days = range(3 + round(random.lognormvariate(2.2, 0.7)))
+        samples = [
+            (r, DAY - day, 60 * random.lognormvariate(*rider)) for r in roads for day in days
+        ]
+        offers.append(Model.from_history(samples, TODAY).estimates)
+    best = [sorted((o[road] for o in offers), key=lambda e: -e.confidence)[:4] for road in roads]
+    anyones = [60 * random.lognormvariate(*rider) for rider in riders * 3]
+
+    def covers(intervals):
+        return fmean(low <= s <= high for low, high in intervals for s in anyones)
+
+    alone = covers((e[0].low_s, e[0].high_s) for e in best)
+    assert alone + 0.05 < covers(interval(e[0], weigh(e)[0]) for e in best) < 0.85
+    few = [expert(60, 48), expert(66), expert(55), expert(70)]
+    assert interval(few[0], weigh(few)[0]) == (few[0].low_s, few[0].high_s)
+
+
 def test_honest_experts_are_more_accurate_together_and_seldom_disputed():
     random, roads, offers = Random(5), range(400), []
     for rider in range(6):
@@ -101,12 +138,16 @@ def test_honest_experts_are_more_accurate_together_and_seldom_disputed():
 
 
 anything = st.floats(allow_nan=False, allow_infinity=False)
+figure = anything | st.floats(0.001, 100)
+stops = st.none() | st.builds(Stops, st.floats(0, 1), *[figure] * 3, st.floats(0, 3))
 
 
-@settings(derandomize=True, database=None, deadline=None, max_examples=60)
+@settings(derandomize=True, database=None, deadline=None, max_examples=200)
 @given(
     st.lists(
-        st.builds(Estimate, *[anything] * 4, st.just(3), anything, anything), min_size=2, max_size=4
+        st.builds(Estimate, *[figure] * 4, st.integers(), figure, figure, stops),
+        min_size=2,
+        max_size=4,
     )
 )
 def test_no_figures_that_a_peer_can_send_break_the_pool(estimates):

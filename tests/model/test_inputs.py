@@ -1,4 +1,4 @@
-"""The calendar, and times that are impossible for a road."""
+"""The calendar, times that are impossible for a road, and walks."""
 
 from datetime import date, datetime
 
@@ -8,6 +8,8 @@ from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
 from hivewise.model.context import describe_slot
 from hivewise.model.plausibility import check_possible
+from hivewise.model.publishing import Model
+from tests.model.test_confidence import TODAY, daily, trips
 
 
 def test_a_city_chooses_its_weekend_and_holidays():
@@ -30,11 +32,45 @@ def test_a_wrong_unit_is_refused_with_its_cause(length_m, free_flow_s, seconds, 
         check_possible(Segment(1, 1, 2, 0, 0, length_m, free_flow_s), seconds)
 
 
-def test_jams_red_lights_and_fast_drivers_are_possible():
+def test_jams_red_lights_ferries_and_fast_drivers_are_possible():
     for length_m, free_flow_s, seconds in [
         (500, 36, 5400),
         (5, 0.4, 240),
         (333, 62, 8),
         (30, 2, 0.3),
+        (50, 4, 2400),
+        (0, 0, 5400),
     ]:
         assert check_possible(Segment(1, 1, 2, 0, 0, length_m, free_flow_s), seconds) is None
+
+
+def published(seconds, length_m=500, free_flow_s=36):
+    roads = {0: Segment(0, 1, 2, 0, 0, length_m, free_flow_s)}
+    samples = [(0, day, s) for _, day, s in daily(seconds)]
+    return Model.from_history(samples, TODAY, roads=roads).estimates.get(0)
+
+
+@pytest.mark.parametrize("count", [3, 25])
+@pytest.mark.parametrize("kmh", [3, 4.5, 7])
+def test_walking_is_not_published(kmh, count):
+    assert published(trips(count, 1800 / kmh, 0.08)) is None
+    assert published(trips(count, 180 / kmh, 0.08), 50, 4) is None
+
+
+def test_jams_ferries_and_slow_streets_are_published():
+    assert published(trips(25, 400, 0.4)) and published(trips(25, 2400, 0.05))
+    assert published(trips(25, 400, 0.08), free_flow_s=180)
+
+
+@pytest.mark.parametrize("walks", [6, 30])
+def test_a_rider_who_sometimes_walks_publishes_the_drives(walks):
+    said = published(trips(12, 60) + trips(walks, 400, 0.08))
+    assert 55 < said.seconds < 65 and said.high_s < 90 and said.stops is None
+
+
+def test_a_rider_who_took_to_walking_withdraws_the_road():
+    model = Model(TODAY, roads={0: Segment(0, 1, 2, 0, 0, 500, 36)})
+    model.apply(model.learn(daily(trips(30), TODAY.toordinal() - 12), 1))
+    assert model.estimates
+    model.apply(model.learn(daily(trips(12, 400, 0.08)), 2))
+    assert not model.estimates and model.estimate_of(0) is None

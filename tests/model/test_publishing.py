@@ -203,3 +203,11 @@ def test_rounding_moves_a_time_by_no_more_than_the_trips_own_deviation(seconds):
     exact = model_of(*seconds).cells[ROAD].evidence
     deviation = (exact.squares / exact.freedom) ** 0.5
     assert abs(rounded(exact).mean - exact.median) <= max(deviation, 0.005) + 1e-9
+
+
+def test_stops_hide_their_trips_as_the_typical_time_does():
+    moving = [4 * exp(n / 50) for n in range(-6, 7)]
+    assert model_of(*moving, 47).estimates == model_of(*moving).estimates
+    for others in [40], [30, 40, 55], [25, 30, 35, 40, 45, 50, 55, 60]:
+        shown = {model_of(*moving, *others, s / 2).estimates[ROAD].stops for s in range(60, 110)}
+        assert None not in shown and len(shown) <= 4

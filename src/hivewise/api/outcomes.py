@@ -7,6 +7,7 @@ from msgspec.structs import astuple
 
 from hivewise.api.replies import Consensus, Nearby, Reply, Step, Stops
 from hivewise.model import estimate as model
+from hivewise.model.consensus import interval
 from hivewise.model.context import describe_slot
 from hivewise.model.stops import is_sound
 from hivewise.routing.interface import Answer, Outcome
@@ -28,6 +29,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     else:
         node, version, estimate = _fields(answer)
         seconds, low_s, high_s, confidence, count, variance, entropy, stops = _fields(estimate)
+        low_s, high_s = interval(estimate, pooled)
         reply = _reply(
             query_id,
             "answer",

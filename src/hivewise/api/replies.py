@@ -114,3 +114,7 @@ class Trip(msgspec.Struct, frozen=True):
     legs: list[Leg]
     off_map: list[int] = []
     """Segments that this node's map lacks. Each is filled like the route's median one."""
+    vouched_share: float = 0.0
+    """The share of the trip's time that rests on answers with no label."""
+    also: list["Trip"] = []
+    """The same route at each further time of departure that was asked for, in that order."""

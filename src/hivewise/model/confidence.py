@@ -9,7 +9,7 @@ from math import e, erf, exp, log, pi, sqrt
 from typing import Final
 
 from hivewise.model.estimate import Estimate, Stops
-from hivewise.model.posterior import PRIOR_WEIGHT, Evidence
+from hivewise.model.posterior import PRIOR_WEIGHT, STEP, Evidence
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID
 from hivewise.model.stops import times_with
 
@@ -41,13 +41,16 @@ def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
     periods = today // PERIOD_DAYS - evidence.day // PERIOD_DAYS
     # One period is not counted, as yesterday may lie in it. The rest round to a power of 2.
     idle = min(1 << (periods - 1).bit_length() - 1, _MOST_IDLE) if periods > 1 else 0
-    variance, entropy, confidence, reach = _figures(
-        evidence.count, _spread(evidence.count - 1, evidence.squares, prior), idle
-    )
+    freedom, squares, waits = evidence.count - 1, evidence.squares, evidence.waits
+    if waits:  # only the trips that kept moving tell how much those vary
+        moving = max(round(evidence.count * (1 - waits.share)), STEP) - 1
+        freedom, squares = moving, squares * moving / freedom
+    spread = _spread(freedom, squares, prior)
+    variance, entropy, confidence, reach = _figures(evidence.count, spread, idle)
     time = round(2 * evidence.mean / TIME_GRID) / 2
     seconds, low_s, high_s = _seconds(time), _seconds(time - reach), _seconds(time + reach)
     stops = None
-    if waits := evidence.waits:
+    if waits:
         figures = waits.share, waits.mean_s, waits.deviation_s, seconds
         stops = Stops(*map(significant, (*figures, reach * TIME_GRID / NORMAL_90)))
         seconds, low_s, high_s = map(significant, times_with(stops))

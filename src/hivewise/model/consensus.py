@@ -24,8 +24,9 @@ from hivewise.model.stops import is_sound, mixed, times_with
 TWO_AGAINST: Final[tuple[float, ...]] = (2.7, log(1.35))
 ONE_AGAINST: Final[tuple[float, ...]] = (4.0, log(1.6))
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
-_WIDER_IN_A_CROWD: Final = 1.04  # where even the pooled experts are the steadiest of many
+_WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
 _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is clamped to this
+_COMMON_STOPS: Final = 0.25  # a share from which another rider may well have seen over half
 _LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on one expert's word
 
 
@@ -112,7 +113,8 @@ def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
     if abs(gap) <= max(errors * sqrt(one.doubt + other.doubt), least):
         return 0
     # Where about half of the trips stop, the median falls among the quick or the slow by chance.
-    if other.stops is not None and other.moving - 2 * other.below <= one.time <= other.high:
+    common = other.stops is not None and other.stops.share >= _COMMON_STOPS
+    if common and other.moving - 2 * other.below <= one.time <= other.high:
         return 0
     return 1 if gap > 0 else -1
 
@@ -158,7 +160,7 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
         return _NARROWER * mean([min(one, widest) for one in reaches])
 
     below, above = reach([o.below for o in opinions]), reach([o.above for o in opinions])
-    if all(o.stops is None for o in opinions):
+    if not _has_stops(opinions):
         time = mean([o.time for o in opinions])
         return _consensus(time, time - below, time + above, len(opinions), None, crowded)
     # The vote was on the whole times, so these have yet to be held near each other.
@@ -168,6 +170,12 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     stops = _pooled_stops(opinions, exp(time), min((below + above) / (2 * NORMAL_90), 1.0))
     seconds, low_s, high_s = times_with(stops)
     return _consensus(log(seconds), log(low_s), log(high_s), len(opinions), stops, crowded)
+
+
+def _has_stops(opinions: list[_Opinion]) -> bool:
+    """Short stops that few experts saw are delays that the others' intervals already allow for."""
+    seen = [o.stops for o in opinions if o.stops is not None]
+    return 2 * len(seen) > len(opinions) or any(s.wait_s > 2 * s.moving_s for s in seen)
 
 
 def _pooled_stops(opinions: list[_Opinion], moving_s: float, spread: float) -> Stops:

@@ -13,6 +13,8 @@ Context: TypeAlias = int
 WEATHERS: Final[tuple[Weather, ...]] = ("clear", "rain", "snow", "fog")
 DAYS: Final[tuple[Days, ...]] = ("weekday", "weekend")
 SLOTS: Final = len(DAYS) * 24 * len(WEATHERS)
+NIGHT_PACE, DAY_PACE, RUSH_PACE = 1.0, 1.2, 1.5
+"""Rules of thumb: a typical time in clear weather, as a multiple of the free-flow time."""
 
 
 def slot_of(days: Days, hour: int, weather: Weather) -> int:
@@ -32,9 +34,30 @@ def split(context: Context) -> tuple[int, int]:
     return context >> 8, context & 255
 
 
-def slot_distance(one: int, other: int) -> float:
-    """How poor a stand-in one slot is for another, in hours of the same day and weather."""
-    days, hour, weather = describe_slot(one)
-    other_days, other_hour, other_weather = describe_slot(other)
-    hours = abs(hour - other_hour)
-    return min(hours, 24 - hours) + 1.5 * (weather != other_weather) + 3.25 * (days != other_days)
+def usual_pace(slot: int) -> float:
+    days, hour, _ = describe_slot(slot)
+    if days == "weekday" and hour in (7, 8, 16, 17):
+        return RUSH_PACE
+    return DAY_PACE if 6 <= hour < 22 else NIGHT_PACE
+
+
+def is_next_hour(one: int, other: int) -> bool:
+    """Whether they are an hour apart on the same kind of day, in any weather."""
+    return describe_slot(one)[0] == describe_slot(other)[0] and _hours_apart(one, other) == 1
+
+
+def slot_distance(wanted: int, other: int) -> float:
+    """How poor a stand-in a slot is for the one wanted, in hours of the same day and weather.
+
+    A busier hour says little about a quieter one, unless it is the next.
+    """
+    days, _, weather = describe_slot(wanted)
+    other_days, _, other_weather = describe_slot(other)
+    busier = usual_pace(other) > usual_pace(wanted) and not is_next_hour(wanted, other)
+    unlike = 1.5 * (weather != other_weather) + 3.25 * (days != other_days) + 12 * busier
+    return _hours_apart(wanted, other) + unlike
+
+
+def _hours_apart(one: int, other: int) -> int:
+    hours = abs(describe_slot(one)[1] - describe_slot(other)[1])
+    return min(hours, 24 - hours)

@@ -23,9 +23,10 @@ LEAST_MOVING: Final = 3
 _LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
 _LEAST_STOPPED: Final = 2
 _LEAST_DELAY: Final = log(1.6)  # between the two groups' means
-# In log likelihood, of two groups over one. A road's ordinary incidents seldom gain as much.
-_CLEAR_GAIN: Final = 4.0
-_GAIN_A_TRIP: Final = 0.22
+_CLEAR_GAIN: Final = 2.5  # in log likelihood, of two groups over one
+# Slow trips as rare as this may be a road's ordinary incidents, so each trip must gain more.
+_RARE: Final = 0.2
+_GAIN_IF_RARE: Final = 0.3
 _GROUP_SQUARES: Final = 0.05  # added to each group's, so that a few close times prove nothing
 
 
@@ -114,13 +115,14 @@ def slowest_moving(values: Sequence[float]) -> float:
         variance = (square - total * total / size + _GROUP_SQUARES) / size
         return size * log(size * size / variance) / 2
 
-    best = fit(count, sums[-1], squares[-1]) + _CLEAR_GAIN + _GAIN_A_TRIP * count
+    best = fit(count, sums[-1], squares[-1]) + _CLEAR_GAIN
     for quick in range(
         max(LEAST_MOVING, round(_LEAST_MOVING_SHARE * count)), count - _LEAST_STOPPED + 1
     ):
         slow, total, square = count - quick, sums[quick - 1], squares[quick - 1]
         if (sums[-1] - total) / slow - total / quick >= _LEAST_DELAY:
             both = fit(quick, total, square) + fit(slow, sums[-1] - total, squares[-1] - square)
+            both -= _GAIN_IF_RARE * count if slow < _RARE * count else 0
             if both > best and values[quick] > values[quick - 1]:
                 best, last = both, values[quick - 1]
     return last
