@@ -8,7 +8,7 @@ from hivewise import _build as _build  # first, so that compiled modules are fou
 if TYPE_CHECKING:
     from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Withheld
     from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
-    from hivewise.api.replies import Consensus, Leg, Nearby, Reply, Step, Trip
+    from hivewise.api.replies import Consensus, Leg, Nearby, Reply, Step, Stops, Trip
     from hivewise.blocking import BlockingClient
     from hivewise.client import Client
     from hivewise.embedded import embed
@@ -35,6 +35,7 @@ __all__ = [
     "Shared",
     "Status",
     "Step",
+    "Stops",
     "Stored",
     "Trip",
     "Unavailable",

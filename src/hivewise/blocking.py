@@ -82,5 +82,6 @@ class BlockingClient:
     erase = _blocking(Client.erase)
     erase_fully = _blocking(Client.erase_fully)
     control = _blocking(Client.control)
+    notify = _blocking(Client.notify)
     reload = _blocking(Client.reload)
     init = _blocking(Client.init)

@@ -26,6 +26,7 @@ from hivewise.api.device import (
 )
 from hivewise.api.encoding import FOLDER_HEADER, Failure, encode
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
+from hivewise.api.notices import Notice
 from hivewise.api.questions import (
     DEADLINE_MS,
     HOP_LIMIT,
@@ -44,6 +45,7 @@ from hivewise.model.context import WEATHERS, Weather
 from hivewise.model.observation import Observation
 from hivewise.node.config import load_config
 from hivewise.node.folder import Folder
+from hivewise.routing.interface import Event
 
 Result = TypeVar("Result")
 _WHOLE_STORE_S = 1800
@@ -265,6 +267,13 @@ class Client:
     ) -> Controls:
         """Changes the switches that are given, and returns all of them."""
         return await self._call("PATCH", "controls", Controls, Switches(share, relay, suspended))
+
+    async def notify(self, event: Event) -> Status:
+        """Says that the phone `woke`, `will_sleep` or that its `network_changed`.
+
+        Optional. The node then mends its links at once, and not only when it has missed a reply.
+        """
+        return await self._call("POST", "notify", Status, Notice(event), timeout_s=5)
 
     async def reload(self) -> Status:
         """Has the node read its map, certificates and revocations again, as SIGHUP does."""

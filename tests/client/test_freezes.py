@@ -114,16 +114,17 @@ async def test_the_first_question_after_a_freeze_gets_its_whole_deadline(
     node, client = phone.node, phone.client
     call = {
         "ask": lambda: client.ask(1, "08:10", "rain", deadline_ms=5000),
-        "trip": lambda: client.trip([1], "08:10", "rain", deadline_ms=5000),
+        "trip": lambda: client.trip([1], "08:30", "rain", deadline_ms=5000),
         "http": lambda: http(f"{node.api}{ASK}&deadline_ms=5000", token=node.token),
     }[way]
     await call()
+    asked = len(phone.given_s)
     client.submit(2, "08:10", "rain", lambda _: None, deadline_ms=100)  # caught by the freeze
     await asyncio.sleep(0)
     await phone.freeze(frozen_s)
     await call()
-    awake_s, woken_s = phone.given_s
-    assert woken_s == pytest.approx(awake_s, abs=0.001)
+    assert phone.given_s[-1] == pytest.approx(phone.given_s[0], abs=0.001)
+    assert len(phone.given_s) == 2 * asked
 
 
 async def test_a_connection_is_not_closed_as_idle_for_time_that_the_node_was_frozen(

@@ -57,6 +57,7 @@ async def serve(
             sock = open_socket(split_address(config.bind), config.advertised() is not None)
         device = Device(config, city, credentials, archive, sock, router or Peer, hooks)
         del city  # or this frame would keep the first map after a reload
+        device.desk.admitted = lambda: device.peering.admitted
         closing.callback(device.driver.close)
         listeners = await closing.enter_async_context(AsyncExitStack())
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies

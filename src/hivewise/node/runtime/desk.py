@@ -15,7 +15,7 @@ import msgspec
 from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, time_of_day
-from hivewise.api.replies import Reply, Trip
+from hivewise.api.replies import Reason, Reply, Trip
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
@@ -26,11 +26,12 @@ from hivewise.node.runtime.withheld import better_of
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
     Answer,
+    Event,
     Observer,
     Outcome,
-    Reason,
     Router,
 )
+from hivewise.routing.interface import Reason as RoutingReason
 
 WAIT_BUCKETS_S: Final = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0]
 MAX_PENDING: Final = 20_000
@@ -63,7 +64,9 @@ class _Asked:
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
             reply = reply_to(self._query_id, outcome)
-            self._desk.ended(self._query_id, self.began, outcome)
+            if outcome.reason is not None and self._desk.is_shut_out(reply):
+                reply.reason = "not_admitted"
+            self._desk.ended(self.began, reply)
             done(reply)
 
 
@@ -82,6 +85,8 @@ class Desk:
         self.router: Router | None = None
         """None while the node is not in the network, or is leaving it."""
         self.withheld: Callable[[Context], Answer | None] = lambda context: None
+        self.admitted: Callable[[], bool] = lambda: True
+        """Whether this device's own certificate is in order."""
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
         self.waited_s = 0.0
         self._name = name
@@ -146,7 +151,7 @@ class Desk:
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
         if by_rider and hop_limit and router is not None:
             asked.own = self.withheld(context)
-        refusal: Reason
+        refusal: RoutingReason
         if router is None:
             refusal = "unavailable"
         elif left_s <= waited_s:
@@ -179,12 +184,21 @@ class Desk:
     def is_pending(self, query_id: int) -> bool:
         return query_id in self._pending
 
-    def ended(self, query_id: int, began: float, outcome: Outcome) -> None:
-        self._pending.pop(query_id, None)
-        if outcome.reason is None:
+    def is_shut_out(self, reply: Reply) -> bool:
+        """Whether what routing took for a passing fault is the network refusing this device."""
+        return len(reply.path) <= 1 and reply.worth_a_retry and not self.admitted()
+
+    def notify(self, event: Event) -> None:
+        if self.router is not None:
+            with self.driver:
+                self.router.notify(event)
+
+    def ended(self, began: float, reply: Reply) -> None:
+        self._pending.pop(reply.id, None)
+        if reply.reason is None:
             self._vouched += 1
         else:
-            self._others[outcome.answer is not None, outcome.reason] += 1
+            self._others[reply.outcome == "answer", reply.reason] += 1
         wait_s, bucket = self.driver.agenda.now - began, 0
         while bucket < len(WAIT_BUCKETS_S) and wait_s > WAIT_BUCKETS_S[bucket]:
             bucket += 1
