@@ -13,9 +13,12 @@ stops near 1,000 devices a machine. [The manual](../docs/scale.md) has the curre
 | --- | --- | --- |
 | Sockets | One a process. Each datagram carries two virtual addresses, and the receiver holds it for the city link's delay. One that is over 1 s late is dropped. | A socket a device: ports and descriptors run out. |
 | The switch | Batched reads, timers in buckets, compiled. | In plain Python it took about 45% of a process. |
-| Whose packets first | Hubs and phones take equal turns. | One unbounded queue collapsed. Hubs first collapsed sooner: starved phones go searching. |
-| Pace of joining | The director starts stages, and slows down as processes lag. | Pacing by the worst process stalls the join, since one is always pausing. |
-| Order of joining | Fog boxes, `init`, then the most confident phones first, each with four seeds out of one per 4,000 phones. | Without `init`, hubs seasoned at different moments, spans grew from 2 zones to 13, and the run collapsed. A second `init` at the end went to 220,000 links at once. |
+| Whose packets first | Hubs have processes of their own. On a machine with one process, hubs and phones take equal turns. | One unbounded queue collapsed. Hubs first collapsed sooner: starved phones go searching. Equal turns in every process, as in 0.4.0, still had a box wait behind a thousand phones. |
+| Pace of joining | None: all hubs start at once, and then all phones. | *Superseded:* 0.4.0's director started 30 to 60 boxes a second, and slowed the phones as processes lagged. That hid that the product could not pace itself. |
+| Order of joining | Hubs, an idle spell in which they are measured, `init`, then phones, each with four seeds out of one per 4,000 phones. | Without `init`, hubs seasoned at different moments, spans grew from 2 zones to 13, and the run collapsed. A second `init` at the end went to 220,000 links at once. *Superseded:* the most confident phones first, which spared the keepers work that a real city gives them. |
+| Phones that share a processor | They start at once too. `--phones-over` spreads them over a fixed time, whatever the network does. | Starting the next when the process has time to spare would be pacing again, and unseen in the command. |
+| The list of hubs | The plan's authority seats them all in one step. A process holds one decoded copy. | A list for each enrolment would start 4,000 boxes on 4,000 lists, and each machine has only a copy of the authority. |
+| One runner | Both kinds of run share the plan, the cast, the cuts, the links' model, the rule for "formed" and the record of stalls. | Their launchers, apps and gatherers stay apart: one drives real nodes through HTTP, signals and disks, and the other calls routers. |
 | The world | A map, a recipe and a census of who knows what. Each machine generates its own devices. | Everyone's habits on each machine do not fit. A sampled census would cut off the tail. |
 | Judging | The usual checker on slices of the zones, and the scores add up. | A sample of questions needs every offer for its contexts anyway. Slices score them all. |
 
@@ -27,7 +30,8 @@ census took 5.5 minutes on 5 cores, and is a few megabytes.
 ## The runs
 
 Virtual machines of 8 cores, whose speeds differed by up to a factor of two. Their network took about a
-core each, and 5 to 10% of their time was stolen. The last three used the router of `a43b833` with the
+core each, and 5 to 10% of their time was stolen. All were paced, and hubs shared processes with
+phones. The last three used the router of `a43b833` with the
 cached bars of `3efe84b`.
 
 | Devices | Machines | What happened |

@@ -10,8 +10,9 @@ from random import Random
 import pytest
 
 from hivewise.lab.citylinks import LOST, NAT_EXPIRY_S, PAGING_S, carrier, delay_s
-from hivewise.lab.run.cluster.board import Board, Cuts
+from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.shim import Shim, Station
+from hivewise.lab.run.cuts import Cuts
 
 FOG, PHONE, HIDDEN, OTHER = (("127.0.0.1", port) for port in range(4))
 STATIONS = {
@@ -137,20 +138,26 @@ async def test_an_idle_radio_holds_what_is_sent_until_it_wakes(board):
 
 
 async def test_overlapping_partitions_hold_until_each_is_healed(board):
-    cuts, phone = Cuts(board), End(PHONE, board, "none")
+    cuts, phone = Cuts({"a": 1, "b": 2, "c": 3}), End(PHONE, board, "none")
+
+    def change(action, names):
+        cuts.apply(action, names)
+        board.set_sides(cuts.side)
 
     def heard():
-        return {source for source in (FOG, HIDDEN, OTHER) if phone.hears(source)}
+        sources = {source for source in (FOG, HIDDEN, OTHER) if phone.hears(source)}
+        assert sources == {s for s in (FOG, HIDDEN, OTHER) if not cuts.loses(STATIONS[s].number, 1)}
+        return sources
 
-    cuts.partition([1, 2])
+    change("partition", ["a", "b"])
     assert heard() == {HIDDEN}
-    cuts.partition([1, 3])
+    change("partition", ["a", "c"])
     assert heard() == set()
     phone.shim.send(b"", FOG)
     assert phone.sent == []
-    cuts.heal([1, 2])
+    change("heal", ["a", "b"])
     assert heard() == {OTHER}
-    cuts.heal([1, 3])
+    change("heal", ["a", "c"])
     assert heard() == {FOG, HIDDEN, OTHER}
 
 

@@ -2,7 +2,7 @@
 
 import json
 import mmap
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -43,6 +43,11 @@ class Board:
         self.extra_delay_s[device], self.extra_loss[device] = delay_s, loss
         self.changes[0] += 1
 
+    def set_sides(self, side: Mapping[int, int]) -> None:
+        for device in range(self._devices):
+            self.side[device] = side.get(device, 0)
+        self.changes[0] += 1
+
     def set_blocks(self, blocks: Sequence[tuple[Collection[int], Collection[int]]]) -> None:
         """Replaces the one-way blocks. Each loses the packets from its senders to its receivers."""
         draft = self._blocks.with_suffix(".draft")
@@ -69,28 +74,3 @@ class Board:
     @zero.setter
     def zero(self, unix_s: float) -> None:
         self._cells[-1] = unix_s
-
-
-class Cuts:
-    """Partitions, which may overlap. A side is the devices that lie in just the same cuts."""
-
-    def __init__(self, board: Board) -> None:
-        self._board = board
-        self._cuts: list[frozenset[int]] = []
-        self._sides: dict[frozenset[frozenset[int]], int] = {frozenset(): 0}
-
-    def partition(self, devices: Iterable[int]) -> None:
-        self._cuts.append(frozenset(devices))
-        self._assign(self._cuts[-1])
-
-    def heal(self, devices: Iterable[int]) -> None:
-        """Undoes one partition of just these devices, if there is one."""
-        if (cut := frozenset(devices)) in self._cuts:
-            self._cuts.remove(cut)
-            self._assign(cut)
-
-    def _assign(self, devices: frozenset[int]) -> None:
-        for device in devices:
-            inside = frozenset(cut for cut in self._cuts if device in cut)
-            self._board.side[device] = self._sides.setdefault(inside, len(self._sides))
-        self._board.changes[0] += 1

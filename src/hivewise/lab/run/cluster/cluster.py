@@ -15,15 +15,15 @@ from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
 from hivewise.lab.records import NodeRow, RunInfo, RunLog, record_alias_key
 from hivewise.lab.run.cluster import device, load
-from hivewise.lab.run.cluster.board import Board, Cuts
+from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.fleet import Fleet
 from hivewise.lab.run.cluster.processes import fork_server, processors, raise_open_file_limit
 from hivewise.lab.run.cluster.site import Node, Site
+from hivewise.lab.run.cuts import Cuts
 from hivewise.lab.run.options import Options, refuse_if_used
 from hivewise.lab.run.plan import found_authority
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import BLOCKS, CUTS, Action, World, read_world
-from hivewise.lab.world.blocks import Block, blocks_after
 from hivewise.node.store.database import stored_ids
 
 INIT_S: Final = 1.5
@@ -46,7 +46,6 @@ class Cluster:
         self.end_s: float | None = 0.0
         """Up to when the world's questions were asked."""
         self._aliases = Names()
-        self._blocks: list[Block] = []
         self._stack = AsyncExitStack()
         self._tasks: set[asyncio.Task[None]] = set()
         self._launching: dict[str, asyncio.Task[None]] = {}
@@ -144,15 +143,11 @@ class Cluster:
             act(name)
 
     def change_cuts(self, action: Action, names: Sequence[str]) -> None:
-        def rows(group: Iterable[str]) -> list[int]:
-            return [self.world.index_of[name] for name in group]
-
+        self._cuts.apply(action, names)
         if action in BLOCKS:
-            self._blocks = blocks_after(self._blocks, action, names)
-            blocks = [(rows(senders), rows(to)) for senders, to in self._blocks]
-            self.board.set_blocks(blocks)
+            self.board.set_blocks(self._cuts.blocks)
         else:
-            (self._cuts.partition if action == "partition" else self._cuts.heal)(rows(names))
+            self.board.set_sides(self._cuts.side)
 
     def record(self, action: str, names: Collection[str]) -> None:
         if names:
@@ -186,7 +181,7 @@ class Cluster:
         self._stack.callback(self._log.close)
         self.board = Board(self.out / "board", len(self.world.devices))
         self._stack.callback(self._remove_board)
-        self._cuts = Cuts(self.board)
+        self._cuts = Cuts(self.world.index_of)
         stage = device.Stage(
             self.out,
             site.map,

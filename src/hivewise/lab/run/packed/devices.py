@@ -1,7 +1,6 @@
 """One process's devices: each has its own credentials, sessions, model and router."""
 
 import time
-from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from math import inf
@@ -15,11 +14,11 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from hivewise.lab.citylinks import Links
 from hivewise.lab.disk import Disk
 from hivewise.lab.recorder import Recorder
+from hivewise.lab.run.cuts import Cuts
 from hivewise.lab.run.packed.journal import Counting, Enrolled, Happened, Journal
 from hivewise.lab.run.packed.switch import Station, Switch, address_of, clock
 from hivewise.lab.run.plan import Plan
-from hivewise.lab.world import BLOCKS, CUTS, Action, Device, Ints
-from hivewise.lab.world.blocks import Block, blocks_after
+from hivewise.lab.world import CUTS, Action, Device, Ints
 from hivewise.lab.world.cast import SEEDS
 from hivewise.lab.world.parts import Part
 from hivewise.links.agenda import Agenda, Timer, cancel
@@ -84,8 +83,7 @@ class Devices:
         self._verify = partial(verify_hubs, self._authority.roots)
         self._first_list = self._authority.hubs().signed
         self._random = Random()
-        self._cuts: Counter[frozenset[int]] = Counter()
-        self._blocks: list[Block] = []
+        self._cuts = Cuts(part.world.index_of)
 
     def prepare(self, rows: Ints, now_and_then: Callable[[], None]) -> None:
         """Enrols these of the part's devices, and trains their models."""
@@ -209,7 +207,8 @@ class Devices:
     def apply(self, action: Action, names: tuple[str, ...], *, record_cuts: bool) -> None:
         """Every process applies a cut, and one records it."""
         if action in CUTS:
-            self._change_cuts(action, names)
+            (cuts := self._cuts).apply(action, names)
+            self._switch.is_cut = cuts.loses if cuts.side or cuts.blocks else None
             if record_cuts:
                 self._record(action, names)
             return
@@ -267,26 +266,6 @@ class Devices:
             self._record("ready", (device.listed.name,))
         else:
             self._switch.at(clock() + _READY_POLL_S, partial(self._watch_until_ready, device, life))
-
-    def _change_cuts(self, action: Action, names: tuple[str, ...]) -> None:
-        def numbers(group: Sequence[str] | frozenset[str]) -> frozenset[int]:
-            return frozenset(self._part.world.index_of[name] for name in group)
-
-        if action in BLOCKS:
-            self._blocks = blocks_after(self._blocks, action, names)
-        elif action == "partition":
-            self._cuts[numbers(names)] += 1
-        else:
-            self._cuts -= Counter([numbers(names)])
-        cuts = list(self._cuts)
-        blocks = [(numbers(senders), numbers(receivers)) for senders, receivers in self._blocks]
-
-        def is_cut(sender: int, receiver: int) -> bool:
-            return any((sender in side) != (receiver in side) for side in cuts) or any(
-                sender in senders and receiver in receivers for senders, receivers in blocks
-            )
-
-        self._switch.is_cut = is_cut if cuts or blocks else None
 
 
 def _plus(ahead_s: float) -> float:
