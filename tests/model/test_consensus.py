@@ -114,7 +114,7 @@ def test_the_steadiest_of_a_crowd_answers_with_a_wider_interval_than_its_own():
 
     alone = covers((e[0].low_s, e[0].high_s) for e in best)
     assert alone + 0.05 < covers(interval(e[0], weigh(e)[0]) for e in best) < 0.85
-    few = [expert(60, 48), expert(66), expert(55), expert(70)]
+    few = [expert(60, 48), expert(66), expert(55, 6), expert(70, 3)]
     assert interval(few[0], weigh(few)[0]) == (few[0].low_s, few[0].high_s)
 
 

@@ -149,8 +149,10 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     """By inverse variance and by age. But for its age, the surest weighs no more than the next."""
     least = sorted(o.doubt - DRIFT**2 * o.idle for o in opinions)[1]
     weights = [o.fade / max(o.doubt, least + DRIFT**2 * o.idle) for o in opinions]
-    # One that three others come near in trips has won by its steadiness, which is partly luck.
-    crowded = len([o for o in opinions[1:] if 2 * o.count >= opinions[0].count]) >= 3
+    # One that three others come near, in trips or in certainty, has won partly by luck.
+    first = opinions[0]
+    near = [o for o in opinions[1:] if 2 * o.count >= first.count or o.doubt <= 2 * first.doubt]
+    crowded = len(near) >= 3
 
     def mean(values: list[float]) -> float:
         return fsum([w * one for w, one in zip(weights, values, strict=True)]) / fsum(weights)
