@@ -1,0 +1,183 @@
+"""For how many riders of `rush-hour` can a reader name the junction where they live?
+
+    python -m bench.privacy.homes [--cities N] [--seed N] [--reach HOME OTHER] [--off]
+
+Each city is played in the simulator with `--hold-back`, or with `--off` without it. The readers are
+given more than any could gather, since every alias comes already joined to its rider. One has the
+answers of a sweep of the map. The other has every offer, as if it had watched for so many days that
+it had seen each phone answer while its betters slept. Both know the quickest routes and the rule
+that hides the ends, and have learned from another city whose homes they were told. Each names one
+junction for a rider.
+"""
+
+import argparse
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from statistics import fmean
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+from scipy.optimize import minimize
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+from scipy.spatial import KDTree
+from scipy.special import log_softmax
+
+from hivewise.lab.check import broken, check_run
+from hivewise.lab.sim.simulate import simulate
+from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import City, generate, make_city
+from hivewise.model import ends
+
+DEVICES, RATE, SECONDS = 1000, 2000, 10
+REACH_M, BLOCK_M = 1300, 250
+CONTEXT = ["segment", "hour", "weather", "days"]
+
+
+class Case(NamedTuple):
+    """One rider: what is known of each junction that may be the home, and how far each is off."""
+
+    clues: np.ndarray
+    off_m: np.ndarray
+
+
+class Streets:
+    def __init__(self, city: City) -> None:
+        self.roads = roads = city.roads
+        self.xy, size = roads.junction_xy, len(roads.junction_xy)
+        graph = csr_array((roads.free_flow_s, (roads.tail, roads.head)), shape=(size, size))
+        self.quickest_s = dijkstra(graph).astype(np.float32).clip(max=1e4)
+        self.hops = dijkstra(graph, unweighted=True).clip(max=99).astype(np.int8)
+        self.nearby = KDTree(self.xy)
+
+    def stretch(self, roads: np.ndarray, homeward: bool) -> tuple[int, int]:
+        """The junctions of a route's visible part that are nearest to home, and furthest."""
+        tail, head = self.roads.tail[roads], self.roads.head[roads]
+        firsts, lasts = np.setdiff1d(tail, head), np.setdiff1d(head, tail)
+        firsts, lasts = (some if len(some) else tail for some in (firsts, lasts))
+        apart_s = self.quickest_s[np.ix_(firsts, lasts)]
+        first, last = np.unravel_index(apart_s.argmax(), apart_s.shape)
+        return (lasts[last], firsts[first]) if homeward else (firsts[first], lasts[last])
+
+    def case(self, routes: dict[str, np.ndarray], home: int) -> Case:
+        stretches = {name: self.stretch(r, name == "evening") for name, r in routes.items()}
+        anchor = next(stretches[n][0] for n in ("morning", "evening", "errand") if n in stretches)
+        places = np.array(self.nearby.query_ball_point(self.xy[anchor], REACH_M))
+        near = {n: s for n, s in stretches.items() if self._apart_m(s[0], anchor) < 1.5 * REACH_M}
+        seen = np.concatenate(list(routes.values()))
+        away_m = np.stack([self._apart_m(places, first) for first, _ in near.values()])
+        clues = [np.isin(places, self.roads.tail[seen]), away_m.max(axis=0) > ends.HOME_REACH_M]
+        clues += [np.ptp(away_m, axis=0) / 500, np.ptp(away_m, axis=0) < BLOCK_M / 2]
+        for name in ("morning", "evening", "errand"):
+            first, last = near.get(name, (anchor, anchor))
+            quickest_s, hops = self.quickest_s, self.hops
+            if name == "evening":
+                quickest_s, hops = quickest_s.T, hops.T
+            detour_s = (
+                quickest_s[places, first] + quickest_s[first, last] - quickest_s[places, last]
+            )
+            steps = hops[places, first]
+            own = [np.log1p(detour_s.clip(0) / 10), detour_s < 1, steps.clip(0, 12) / 5]
+            own += [self._apart_m(places, first) < far_m for far_m in range(300, 1101, 200)]
+            clues += [clue * (name in near) for clue in (*own, *(steps == n for n in range(5)))]
+        return Case(np.stack(clues, axis=1), self._apart_m(places, home))
+
+    def _apart_m(self, places: np.ndarray | int, other: int) -> np.ndarray:
+        return np.linalg.norm(self.xy[places] - self.xy[other], axis=-1)
+
+
+def cases(city: City, streets: Streets, offers: pl.DataFrame) -> list[Case]:
+    routes: defaultdict[str, dict[str, np.ndarray]] = defaultdict(dict)
+    route = pl.when(pl.col("days") == "weekend").then(pl.lit("errand"))
+    route = route.when(pl.col("hour") < 12).then(pl.lit("morning")).otherwise(pl.lit("evening"))
+    grouped = offers.group_by("device", route=route).agg(pl.col("segment").unique().sort())
+    for device, name, segments in grouped.sort("device", "route").rows():
+        routes[device][name] = city.roads.numbered(np.array(segments))
+    homes = {
+        city.devices[phone].name: home for phone, home in zip(city.phones, city.homes, strict=True)
+    }
+    return [streets.case(seen, homes[name]) for name, seen in routes.items() if name in homes]
+
+
+def train(known: Iterable[Case]) -> np.ndarray:
+    """A softmax over each rider's junctions."""
+    taught = [(case.clues, case.off_m.argmin()) for case in known if case.off_m.min() == 0]
+
+    def loss(weights: np.ndarray) -> tuple[float, np.ndarray]:
+        cost, slope = weights @ weights / 10, weights / 5
+        for clues, home in taught:
+            logs = log_softmax(clues @ weights)
+            cost, slope = cost - logs[home], slope + np.exp(logs) @ clues - clues[home]
+        return cost, slope
+
+    return minimize(loss, np.zeros(taught[0][0].shape[1]), jac=True, method="L-BFGS-B").x
+
+
+def found_by_counts(city: City, offers: pl.DataFrame) -> tuple[float, float]:
+    """With no alias: junctions from which more experts leave than arrive, by `consensus.experts`.
+
+    Returns the share of those that are homes, and the share of all junctions that are.
+    """
+    roads, size = city.roads, len(city.roads.junction_xy)
+    counts = offers.filter(hour=8, weather="clear", days="weekday").group_by("segment").len()
+    road, experts = (
+        roads.numbered(counts["segment"].to_numpy()),
+        counts["len"].clip(0, 4).to_numpy(),
+    )
+    surplus = np.bincount(roads.tail[road], experts, size) - np.bincount(
+        roads.head[road], experts, size
+    )
+    surplus[roads.head[road][experts == 4]] = 0
+    return np.isin(np.flatnonzero(surplus > 0), city.homes).mean(), len(set(city.homes)) / size
+
+
+def play(seed: int, hold_back: bool) -> tuple[pl.DataFrame, float]:
+    """All that was on offer at the start of a run, and the share of its questions answered."""
+    with TemporaryDirectory() as folder:
+        world, run = Path(folder, "world"), Path(folder, "run")
+        write_world(generate("rush-hour", DEVICES, RATE, SECONDS, seed), world)
+        simulate(world, run, seed=seed, hold_back=hold_back, processes=4)
+        print(f"seed {seed}: broken promises: {broken(check_run(run)) or 'none'}", flush=True)
+        offers = pl.read_csv(run / "offers.csv").filter(
+            pl.col("at_s") <= 0, pl.col("confidence") > 0
+        )
+        outcomes = pl.read_csv(run / "replies.csv", columns=["outcome"])["outcome"]
+        return offers, (outcomes == "answer").sum() / len(outcomes)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--cities", type=int, default=3, help="after one that it learns from")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--reach", type=float, nargs=2, metavar=("HOME", "OTHER"))
+    parser.add_argument("--off", action="store_true", help="with neither defence")
+    args = parser.parse_args()
+    if args.reach:
+        ends.HOME_REACH_M, ends.REACH_M = args.reach
+    answered, counted, read = [], [], defaultdict(list)
+    for seed in range(args.seed, args.seed + args.cities + 1):
+        offers, share = play(seed, not args.off)
+        city = make_city("rush-hour", DEVICES, seed)
+        streets, best = (
+            Streets(city),
+            offers.sort("confidence", "device").unique(CONTEXT, keep="last"),
+        )
+        read["a sweep's answers"].append(cases(city, streets, best))
+        read["every offer"].append(cases(city, streets, offers))
+        answered.append(share)
+        counted.append(found_by_counts(city, offers))
+    print(f"\nAnswered: {fmean(answered):.1%}, from {min(answered):.1%} to {max(answered):.1%}.")
+    right, chance = np.mean(counted, axis=0)
+    print(f"Of the junctions named by counts, {right:.0%} are homes. By chance {chance:.0%} are.\n")
+    print(f"| The reader has | Home named | Within {BLOCK_M} m |\n" + "| --- " * 3 + "|")
+    for name, (known, *unknown) in read.items():
+        weights, riders = train(known), len(city.phones) * len(unknown)
+        off_m = np.array([c.off_m[(c.clues @ weights).argmax()] for some in unknown for c in some])
+        print(f"| {name} | {sum(off_m == 0) / riders:.1%} | {sum(off_m <= BLOCK_M) / riders:.1%} |")
+
+
+if __name__ == "__main__":
+    main()
