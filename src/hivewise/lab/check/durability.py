@@ -7,8 +7,9 @@ import numpy as np
 import polars as pl
 
 from hivewise.lab.check.findings import Finding, Findings, found, listed
+from hivewise.lab.check.held_back import OFFER_WITHIN_S
 from hivewise.lab.check.lookup import History, Section, percentile, take
-from hivewise.lab.check.observed import ENOUGH, OFFER_WITHIN_S, Observed
+from hivewise.lab.check.observed import ENOUGH, Observed
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
 from hivewise.lab.check.timeline import Start
@@ -25,7 +26,7 @@ def check(run: Run, observed: Observed) -> Findings:
         run.unchecked.append(f"durability of {nameless:,} observations: they have no id")
     named = observed.acks.drop_nulls("id")
     gone = named.join(disks, on=["device", "id"], how="anti", maintain_order="left")
-    gone = _not_erased(run, gone)
+    gone = _not_erased(observed.erased, gone)
     devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
     destroyed = [name for o in run.info.outages if o.to_s >= run.end_s for name in o.devices]
     excused = run.timeline.next_wipe(devices, at_s) < inf
@@ -38,10 +39,8 @@ def check(run: Run, observed: Observed) -> Findings:
     return {"lost": found(~excused, describe)}
 
 
-def _not_erased(run: Run, gone: pl.DataFrame) -> pl.DataFrame:
+def _not_erased(erased: pl.DataFrame, gone: pl.DataFrame) -> pl.DataFrame:
     """An erasure excuses an observation only if it has not been acknowledged again since."""
-    erased = run.read("erased.csv", {"at_s": float, "device": str, "id": str})
-    erased = erased.with_columns(device=run.devices(erased["device"], "erased.csv"))
     last = erased.group_by("device", "id").agg(erased_s=pl.col("at_s").max())
     both = gone.join(last, on=["device", "id"], how="left", maintain_order="left")
     return both.filter(pl.col("erased_s").fill_null(-inf) < pl.col("latest_s"))
@@ -65,6 +64,11 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
     limit_s = np.maximum(at_s + OFFER_WITHIN_S, held_s)
     undisturbed = (run.timeline.running_since(devices, at_s, limit_s) < inf) & (limit_s < run.end_s)
     judged = undisturbed & (stored >= ENOUGH) & ~observed.has_absurd(holdings)
+    # A phone may keep a road to itself, but not once it has it on offer.
+    standing = History(offers.holding, offers.at_s).latest(holdings, limit_s)
+    is_shown = take(offers.confidence, standing, 0) > 0
+    was_shown = take(offers.at_s, standing, inf) <= at_s
+    judged &= (is_shown & was_shown) | ~observed.ends.may_hide(devices, contexts)
     waits_s = delay_s[judged & (delay_s < inf)].clip(min=0)
     late = judged & (at_s + delay_s > limit_s)
 

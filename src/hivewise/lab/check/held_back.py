@@ -11,11 +11,12 @@ from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Observations
 
+OFFER_WITHIN_S: Final = 2.0
 SOONEST_S: Final = 300.0
 LATEST_S: Final = 1200.0
 VAGUE_S: Final = 600.0
 """An observer must not be able to place a trip's end within a window this short."""
-_STOP_S: Final = 300.0
+STOP_S: Final = 300.0
 _LONGEST_TRIP_S: Final = 7200.0
 _SAME_S: Final = 1.0
 _ENOUGH_TRIPS: Final = 60
@@ -38,8 +39,7 @@ class HeldBack:
             device=live.device, segment=live.segment, due_s=live.at_s, starts_s=starts_s
         )
         legs = legs.with_columns(ends_s=starts_s + live.seconds).filter(fresh)
-        row = pl.col("id").str.extract(r"^(?:row-)?(\d+)$").cast(pl.Int64, strict=False)
-        stored = acks.with_row_index("ack").select("ack", "at_s", row=row)
+        stored = acks.with_row_index("ack").select("ack", "at_s", "row")
         self._legs = legs = _in_trips(legs.join(stored, on="row"))
         self.free_s[legs["place"].to_numpy()] = legs["first_end_s"].to_numpy() + SOONEST_S
         self.due_s: Floats = np.full(len(acks), -np.inf)
@@ -53,7 +53,8 @@ class HeldBack:
         old = self._acks.filter(self.due_s < 0)
         handed = History(old["holding"].to_numpy(), old["at_s"].to_numpy())
         before, after = (handed.count(offers.holding, offers.at_s + s) for s in (-2.0, 2.0))
-        holdings, steps_s = offers.holding[before == after], offers.at_s[before == after]
+        is_step = (before == after) & (offers.confidence > 0)
+        holdings, steps_s = offers.holding[is_step], offers.at_s[is_step]
         steps = History(holdings, steps_s)
         first = steps.following(legs["holding"].to_numpy(), legs["due_s"].to_numpy())
         legs = legs.with_columns(
@@ -96,8 +97,8 @@ def _in_trips(legs: pl.DataFrame) -> pl.DataFrame:
     """
     due_s, starts_s = pl.col("due_s"), pl.col("starts_s")
     driven_s = pl.col("ends_s").cum_max().shift().over("device")
-    stopped = (starts_s >= driven_s + _STOP_S).fill_null(True)
-    reported_apart = (due_s.diff().abs() >= _STOP_S).fill_null(True)
+    stopped = (starts_s >= driven_s + STOP_S).fill_null(True)
+    reported_apart = (due_s.diff().abs() >= STOP_S).fill_null(True)
     is_endless = (pl.col("ends_s").max() - starts_s.min()).over("trip") > _LONGEST_TRIP_S
     return (
         legs.sort("device", "starts_s", "row")

@@ -6,19 +6,19 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.held_back import HeldBack
-from hivewise.lab.check.lookup import Bools, History, position, search
+from hivewise.lab.check.held_back import OFFER_WITHIN_S, HeldBack
+from hivewise.lab.check.lookup import Bools, History, position, search, take
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import CLOCK_ERROR_S, CONTEXT_COLUMNS, Run
+from hivewise.lab.check.trip_ends import TripEnds
 from hivewise.lab.world import Floats, Ints, Observations
 
 ENOUGH: Final = 3
 """Observations that it takes to publish a context, or to move it."""
-OFFER_WITHIN_S: Final = 2.0
 _ABSURD_RATIO: Final = 5
 _SLICE_ROWS: Final = 1 << 21
 _SLICES_AT_ONCE: Final = 6
-_SAME_COMMIT_S: Final = 0.25
+SAME_COMMIT_S: Final = 0.25
 """A publication may be recorded this long before the acknowledgement of what went into it."""
 
 
@@ -32,8 +32,9 @@ class Observed:
             run.contexts_in(acks, "acks.csv"),
         )
         holdings = run.holdings(devices, contexts, acks["at_s"].to_numpy())
+        row = pl.col("id").str.extract(r"^(?:row-)?(\d+)$").cast(pl.Int64, strict=False)
         self.acks = (
-            acks.select("at_s", "id", device=devices, context=contexts, holding=holdings)
+            acks.select("at_s", "id", row=row, device=devices, context=contexts, holding=holdings)
             .sort("at_s", maintain_order=True)
             .with_columns(latest_s=pl.col("at_s").max().over("holding", "id"))
             .filter(pl.col("id").is_null() | pl.struct("holding", "id").is_first_distinct())
@@ -50,9 +51,27 @@ class Observed:
         on_offer_s = np.maximum(self.acks["at_s"].to_numpy() + OFFER_WITHIN_S, self.held_back.due_s)
         self._overdue = History(self.acks["holding"].to_numpy(), on_offer_s)
         self._free = History(theirs, self.held_back.free_s)
+        self._follow_ends(run, rows)
+        erased = run.read("erased.csv", {"at_s": float, "device": str, "id": str})
+        self.erased = erased.with_columns(device=run.devices(erased["device"], "erased.csv"))
         known = pl.Series(np.concatenate((offers.holding, holdings)))
         self._known: Ints = known.sort().unique(maintain_order=True).to_numpy()
         self._history, self._absurd = _tally(run, self._known)
+
+    def _follow_ends(self, run: Run, live_rows: Ints) -> None:
+        """A leg that a phone may have shifted counts at most in both hours, and surely in none."""
+        observations = run.world.observations
+        stored_s = np.full(len(observations) if run.info.hold_back else 0, np.inf)
+        acks = self.acks.filter(pl.col("row") < len(stored_s))
+        stored_s[acks["row"].to_numpy()] = acks["at_s"].to_numpy()
+        self.ends = TripEnds(run, stored_s)
+        rows, shifted = self.ends.shiftable, self.ends.shifted
+        due_s, other = np.nan_to_num(shifted.at_s, nan=-np.inf), _holdings(run, shifted)
+        self._may_leave = History(_holdings(run, observations[rows]), due_s)
+        self._may_come = History(other, due_s)
+        self._may_be_free = History(
+            other, take(self.held_back.free_s, position(live_rows, rows), -np.inf)
+        )
 
     def has_absurd(self, holdings: Ints) -> Bools:
         """Where trips differ so much that some may not count toward publishing."""
@@ -60,27 +79,32 @@ class Observed:
 
     def at_least(self, holdings: Ints, at_s: Floats) -> Ints:
         """The history, and what had been acknowledged."""
-        return self._history[search(self._known, holdings)] + self._acked.count(holdings, at_s)
+        return self._kept(holdings, at_s) + self._acked.count(holdings, at_s)
 
     def acknowledged_with(self, holdings: Ints, published_s: Floats) -> Ints:
         """How many of those a publication can have taken in."""
-        return self.at_least(holdings, published_s + _SAME_COMMIT_S)
+        return self.at_least(holdings, published_s + SAME_COMMIT_S)
 
     def at_most(self, holdings: Ints, at_s: Floats) -> Ints:
         """All that were due count, as a device may store one and die before it says so."""
-        acked = self._acked.count(holdings, at_s + _SAME_COMMIT_S)
+        acked = self._acked.count(holdings, at_s + SAME_COMMIT_S)
         since = np.maximum(self._due.count(holdings, at_s), acked)
-        return self._history[search(self._known, holdings)] + since
+        shifted = self._may_come.count(holdings, at_s)
+        return self._history[search(self._known, holdings)] + since + shifted
 
     def waiting(self, holdings: Ints, at_s: Floats) -> Ints:
         """How many of those must still be held back."""
-        return self._due.count(holdings, at_s) - self._free.count(holdings, at_s + CLOCK_ERROR_S)
+        by_s = at_s + CLOCK_ERROR_S
+        shifted = self._may_come.count(holdings, at_s) - self._may_be_free.count(holdings, by_s)
+        return self._due.count(holdings, at_s) - self._free.count(holdings, by_s) + shifted
 
     def surely_in(self, holdings: Ints, published_s: Floats) -> Ints:
         """How many a publication must have taken in: the history, and all that was due on offer."""
-        return self._history[search(self._known, holdings)] + self._overdue.count(
-            holdings, published_s
-        )
+        return self._kept(holdings, published_s) + self._overdue.count(holdings, published_s)
+
+    def _kept(self, holdings: Ints, at_s: Floats) -> Ints:
+        """The history, less all that may count for another hour."""
+        return self._history[search(self._known, holdings)] - self._may_leave.count(holdings, at_s)
 
     def taken_in(self, holdings: Ints, published_s: Floats, declared: Floats) -> Ints:
         """A starved node acknowledges long after it publishes, so its own count is believed too.

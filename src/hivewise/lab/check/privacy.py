@@ -10,7 +10,7 @@ import polars as pl
 from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.findings import Finding, Findings, found, listed
 from hivewise.lab.check.lookup import Bools, History, continues
-from hivewise.lab.check.observed import ENOUGH, Observed
+from hivewise.lab.check.observed import ENOUGH, SAME_COMMIT_S, Observed
 from hivewise.lab.check.offers import Offers, read_statements
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
@@ -30,15 +30,20 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     holdings = offers.holding[rows]
     # The count that it shows is coarse, so it is only a floor.
     least = np.fmax(offers.count[rows], observed.surely_in(holdings, offers.at_s[rows]))
+    # A version that lost trips is no step, and nothing says how many it has or has left waiting.
+    undone = _after_losses(run, offers, observed, rows)
+    least = np.where(undone, offers.count[rows], least)
+    chains = np.cumsum(undone | ~continues(holdings), dtype=np.int64)
     # A change with no new observation is only confidence fading with age.
     fading = continues(holdings) & continues(held)
-    small = _small_steps(holdings, held, least, fading)
+    small = _small_steps(chains, held, least, fading)
     findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
     if run.info.hold_back:
         free = held - observed.waiting(holdings, offers.at_s[rows]).clip(min=0)
-        early = (free < np.fmax(least, ENOUGH)) | _small_steps(holdings, free, least, fading)
+        early = (free < np.fmax(least, ENOUGH)) | _small_steps(chains, free, least, fading)
         findings["early_step"] = found(early & ~small & (held >= ENOUGH), describe)
         findings |= observed.held_back.timing(offers)
+        findings |= observed.ends.leaks(offers, observed.erased["device"].unique().to_numpy())
     if run.needs("sent_answers.csv", "privacy of the messages sent"):
         opaque = run.read("opaque.csv", {"device": str, "message": str}).rows()
         findings |= {
@@ -58,13 +63,35 @@ def _distinct_versions(offers: Offers) -> Ints:
     return rows[~same]
 
 
-def _small_steps(holdings: Ints, held: Ints, least: Floats, fading: Bools) -> Bools:
+def _after_losses(run: Run, offers: Offers, observed: Observed, rows: Ints) -> Bools:
+    """The versions that are the first since trips of their context were erased, or a restore.
+
+    A restore shows as a restart after which the device is back at an earlier version.
+    """
+    holdings, devices, at_s = offers.holding[rows], offers.device[rows], offers.at_s[rows]
+    before_s = np.where(continues(holdings), np.roll(at_s, 1), at_s)
+
+    def since_the_last(events: History, keys: Ints) -> Bools:
+        return events.count(keys, at_s + SAME_COMMIT_S) > events.count(keys, before_s)
+
+    erased = observed.erased.join(observed.acks.select("device", "id", "holding"), ["device", "id"])
+    erasures = History(erased["holding"].to_numpy(), erased["at_s"].to_numpy())
+    starts = [(d, e.at_s) for e in run.timeline.events if e.action == "start" for d in e.devices]
+    started, started_s = np.array(starts, float).reshape(-1, 2).T
+    restarts = History(started.astype(np.int64), started_s)
+    figures = {name: values[rows] for name, values in offers.figures.items()}
+    said = pl.DataFrame({"holding": holdings, "count": offers.count[rows], **figures})
+    is_earlier: Bools = ~said.select(pl.struct("*").is_first_distinct()).to_series().to_numpy()
+    return since_the_last(erasures, holdings) | (is_earlier & since_the_last(restarts, devices))
+
+
+def _small_steps(chains: Ints, held: Ints, least: Floats, fading: Bools) -> Bools:
     """Versions that cannot have had `ENOUGH` new observations since the version before.
 
     Each is credited with the fewest observations that the rules and `least` allow, which
     leaves the most for the next.
     """
-    follows = continues(holdings)
+    follows = continues(chains)
     used = np.minimum(np.fmax(least, ENOUGH), held)
     small = np.zeros(len(held), bool)
     has_next = np.roll(follows, -1)

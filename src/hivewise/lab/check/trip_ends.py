@@ -1,0 +1,163 @@
+"""The ends of trips, which phones must hide in `--hold-back` runs, and the hours they may shift.
+
+The trips are found afresh from the world, by other means than a phone's. Where legs have equal
+times, or were reported far apart, one may or may not be an end. It may be hidden, but need not be.
+"""
+
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.findings import Findings, found, listed
+from hivewise.lab.check.held_back import LATEST_S, OFFER_WITHIN_S, STOP_S
+from hivewise.lab.check.lookup import Bools, continues, position, take
+from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.run import Run
+from hivewise.lab.world import Floats, Ints, Observations
+from hivewise.model.context import SLOTS
+
+FURTHEST_M: Final = 1000.0
+MOST_SHIFT_S: Final = 600
+_HOUR_S: Final = 3600
+_CLOSE_M: Final = 200.0
+_ENOUGH_ENDS: Final = 30
+_ENOUGH_TRIPS: Final = 9
+"""From one end, for its next road to be known in some hour and weather."""
+_MOSTLY: Final = 0.75
+"""A phone leaves under a third of the roads that close to an end on offer."""
+
+
+class TripEnds:
+    def __init__(self, run: Run, stored_s: Floats) -> None:
+        """`stored_s` is when each of the world's observations was acknowledged, if it was."""
+        self._run, world = run, run.world
+        rows = np.zeros(0, np.int64)
+        if run.info.hold_back:
+            rows = np.flatnonzero(~run.is_fog[world.observations.device])
+        self._legs = legs = world.observations[rows]
+        self._stored_s = np.where(legs.is_history, -np.inf, stored_s[rows])
+        self._due_s = np.where(legs.is_history, -np.inf, legs.at_s)
+        self._device = legs.device.astype(np.int64)
+        roads = sorted(world.segments, key=lambda road: road.segment)
+        self._junctions = np.array([(road.from_node, road.to_node) for road in roads])
+        self._x, self._y, self._length_m = np.array([(r.x, r.y, r.length_m) for r in roads]).T
+        self._road = position(np.array([road.segment for road in roads]), legs.segment)
+        self._join(run.timeline.disk(self._device, self._due_s))
+        self.shiftable, self.shifted = self._near_an_hour(rows)
+        """The world's rows that may count for another hour, and the same with that hour."""
+
+    def _join(self, disk: Ints) -> None:
+        """A leg has two sides, 2n and 2n + 1. Links join the sides that meet at a junction."""
+        leg = np.arange(2 * len(self._legs)) // 2
+        junction, starts_s = self._junctions[self._road].ravel(), self._legs.time.astype(np.int64)
+        keys = junction, disk[leg], self._device[leg]
+        order = np.lexsort((starts_s[leg], *keys))
+        meets = np.flatnonzero(np.logical_and.reduce([continues(key[order]) for key in keys]))
+        early, late = order[meets - 1], order[meets]
+        gap_s = starts_s[late // 2] - starts_s[early // 2]
+        near = gap_s < np.minimum(self._legs.seconds[early // 2] + STOP_S, _HOUR_S)
+        early, late, is_tie = early[near], late[near], gap_s[near] == 0
+        self._crowded = np.zeros((2, len(self._legs)), bool)
+        """Whether another leg comes just before each, and just after."""
+        self._crowded[0, late // 2] = self._crowded[1, early // 2] = True
+        self._is_tied = np.zeros(len(self._legs), bool)
+        self._is_tied[late[is_tie] // 2] = self._is_tied[early[is_tie] // 2] = True
+        self._crowded |= self._is_tied
+        is_link = ~is_tie & (self._road[early // 2] != self._road[late // 2])
+        early, late = early[is_link], late[is_link]
+        self._links = np.full((2, len(leg)), -1)
+        """The side that comes before each, and the one after."""
+        self._links[0, late], self._links[1, early] = early, late
+
+    def _near_an_hour(self, rows: Ints) -> tuple[Ints, Observations]:
+        legs = self._legs
+        hour, past_s = np.divmod(legs.time.astype(np.int64), _HOUR_S)
+        key = hour * len(self._run.names) + self._device
+        on_a_trip = np.isin(key, key[self._has_links().any(axis=0)])
+        near = on_a_trip & ((past_s <= MOST_SHIFT_S) | (past_s >= _HOUR_S - MOST_SHIFT_S - 1))
+        over_s = np.where(past_s[near] < _HOUR_S / 2, -_HOUR_S, _HOUR_S) // 2
+        moved = legs[near]
+        moved.time[:] += over_s.astype("timedelta64[s]")
+        return rows[near], moved
+
+    def _has_links(self) -> Bools:
+        return np.asarray((self._links >= 0).reshape(2, -1, 2).any(axis=2))
+
+    def may_hide(self, devices: Ints, contexts: Ints) -> Bools:
+        """Also near where a trip seemed to end, since the rest of it was reported later."""
+        before, after = self._has_links()
+        may_end = (before & ~self._crowded[1]) | (after & ~self._crowded[0])
+        may_end |= (before != after) & self._is_tied
+        early = np.flatnonzero(self._links[1] >= 0)
+        early, late = early // 2, self._links[1, early] // 2
+        patience_s = np.where(self._run.world.is_fresh(self._legs)[early], STOP_S, 1e-9)
+        stored_s = self._stored_s.clip(-1e9, 1e9)
+        apart = abs(stored_s[late] - stored_s[early]) >= patience_s
+        apart &= ~(self._legs.is_history[early] | self._legs.is_history[late])
+        may_end[early[apart]] = may_end[late[apart]] = True
+        ends = pl.DataFrame({"device": self._device[may_end], "end": self._road[may_end]}).unique()
+        asked = pl.DataFrame({"device": devices, "road": contexts // SLOTS}).with_row_index()
+        pairs = asked.join(ends, on="device")
+        end, road = pairs["end"].to_numpy(), pairs["road"].to_numpy()
+        within = self._apart_m(end, road) <= FURTHEST_M + self._length_m[end] / 2
+        return np.isin(np.arange(len(devices)), pairs["index"].to_numpy()[within])
+
+    def leaks(self, offers: Offers, erasing: Ints) -> Findings:
+        """`erasing` are the devices that erased trips, whose ends may have gone with them."""
+        run, ends = self._run, self._sure_ends()
+        ends = ends.filter(~pl.col("device").is_in(erasing.tolist()))
+        columns = {"device": offers.device, "road": offers.context // SLOTS}
+        disk = offers.holding % run.timeline.most_disks
+        shown = pl.DataFrame({**columns, "disk": disk, "until_s": offers.until_s})
+        shown = shown.with_row_index("offer").filter(offers.confidence > 0)
+
+        def on_offer(road: str) -> pl.DataFrame:
+            keys = ["device", "disk"]
+            both = ends.join(shown, left_on=[*keys, road], right_on=[*keys, "road"])
+            return both.filter(pl.col("until_s") > pl.col("hidden_s"))
+
+        def describe(row: int) -> str:
+            return run.describe(offers.device[row], offers.context[row], offers.at_s[row])
+
+        # Hiding a trip's first road alone would leave its junction one step from what is shown.
+        close = (
+            ends.filter("is_close", pl.col("trips") >= _ENOUGH_TRIPS)
+            .select("device", "end")
+            .unique()
+        )
+        beside = close.join(on_offer("next"), on=["device", "end"], how="semi")
+        is_narrow = len(close) >= _ENOUGH_ENDS and len(beside) > _MOSTLY * len(close)
+        narrow = [f"the next road is on offer at {len(beside)} of {len(close)} ends"] * is_narrow
+        leaked = np.isin(np.arange(len(offers.at_s)), on_offer("end")["offer"].to_numpy())
+        return {"end_shown": found(leaked, describe), "end_barely_hidden": listed(narrow)}
+
+    def _sure_ends(self) -> pl.DataFrame:
+        """The outer leg of three, with no other near it, and by when its device must hide it."""
+        outer, inner, third = [], [], []
+        for outward, inward in ((0, 1), (1, 0)):
+            second = self._links[inward]
+            beyond = take(second, np.where(second < 0, -1, second ^ 1), -1)
+            sides = np.flatnonzero((beyond >= 0) & ~self._crowded[outward].repeat(2))
+            outer += [sides // 2]
+            inner += [second[sides] // 2]
+            third += [beyond[sides] // 2]
+        legs = np.stack([np.concatenate(each) for each in (outer, inner, third)])
+        run, device, stored_s = self._run, self._device[legs[0]], self._stored_s[legs].max(axis=0)
+        fresh = run.world.is_fresh(self._legs) & ~self._legs.is_history
+        latest_s = np.zeros(len(run.names))
+        np.maximum.at(latest_s, self._device[fresh], self._due_s[fresh])
+        hidden_s = stored_s + OFFER_WITHIN_S
+        hidden_s = np.where(
+            fresh[legs].any(axis=0), np.fmax(hidden_s, latest_s[device] + LATEST_S), hidden_s
+        )
+        had_time = run.timeline.running_since(device, stored_s, hidden_s) < np.inf
+        end, following = self._road[legs[0]], self._road[legs[1]]
+        ends = {"device": device, "end": end, "next": following, "hidden_s": hidden_s}
+        ends["disk"] = run.timeline.disk(device, self._due_s[legs[0]])
+        ends["is_close"] = self._apart_m(end, following) <= _CLOSE_M
+        is_judged = (stored_s == -np.inf) | (had_time & (hidden_s < run.end_s))
+        return pl.DataFrame(ends).filter(is_judged).group_by(list(ends)).len("trips")
+
+    def _apart_m(self, one: Ints, other: Ints) -> Floats:
+        return np.asarray(np.hypot(self._x[one] - self._x[other], self._y[one] - self._y[other]))

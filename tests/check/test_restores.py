@@ -1,0 +1,41 @@
+"""A device that loses trips, by a restore or an erase, goes back without taking a small step."""
+
+import pytest
+
+from tests.check.runs import faults
+
+
+def learn_then_restart(run):
+    run.observe("b", 5)
+    run.publish("b", 0.5, count=3)
+    run.observe("b", 3, at_s=2)
+    run.publish("b", 0.6, at_s=2, count=3, seconds=61)
+    for at_s, action in ((3, "kill"), (4, "start"), (5, "ready")):
+        run.event(at_s, action, "b")
+
+
+@pytest.mark.parametrize("last_s", [None, 63])
+def test_an_old_disk_may_step_again_from_where_it_was_and_no_further(run, last_s):
+    learn_then_restart(run)
+    run.publish("b", 0.5, at_s=4.5, count=3)
+    for at_s, seconds in ((8, 62), (12, last_s)):
+        run.observe("b", 1, at_s=at_s)  # two others may have been waiting on the old disk
+        if seconds:
+            run.publish("b", 0.6, at_s=at_s, count=3, seconds=seconds)
+    assert faults(run.check()) == ({"small_step": 1} if last_s else {})
+
+
+def test_a_restart_alone_excuses_no_small_step(run):
+    learn_then_restart(run)
+    run.observe("b", 1, at_s=8)
+    run.publish("b", 0.6, at_s=8, count=3, seconds=62)
+    assert faults(run.check()) == {"small_step": 1}
+
+
+def test_an_erase_may_leave_trips_waiting(run):
+    learn_then_restart(run)
+    run.node("b", 6).erased(["7"])
+    run.publish("b", 0.5, at_s=6, count=3, seconds=59)
+    run.observe("b", 1, at_s=8)
+    run.publish("b", 0.6, at_s=8, count=3, seconds=62)
+    assert faults(run.check()) == {}

@@ -1,0 +1,75 @@
+"""Under `--hold-back`, a phone that shows the ends of its trips is caught, and no other."""
+
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import pytest
+
+from hivewise.lab.check import check_run
+from hivewise.lab.merge import merge
+from hivewise.lab.names import Names
+from hivewise.lab.records import ReplyLog, RunInfo, RunLog
+from hivewise.lab.world import Observations
+from hivewise.lab.world.generate import generate
+from hivewise.model import ends
+from tests.check.test_traces import END_S, Phone
+from tests.store.commutes import STREET
+
+
+@cache
+def town():
+    """Its phones have history, hand over last week's trips, and are on the road."""
+    world = generate("rush-hour", devices=25, rate=1, seconds=240, seed=5, fog=0, segments=12_000)
+    return replace(world, questions=world.questions[:0])
+
+
+@pytest.fixture
+def play(tmp_path):
+    def play(world=None):
+        world, log = world or town(), RunLog(tmp_path)
+        phones = [Phone(world, rider) for rider in range(len(world.devices))]
+        log.info(RunInfo(world="world", hold_back=True, end_s=END_S))
+        log.close()
+        ReplyLog(tmp_path).close()
+        names = Names({phone.name: [phone.name.encode()] for phone in phones})
+        merge(tmp_path, 0.0, {p.name: p.disk.tapes for p in phones}, world=world, names=names)
+        report = check_run(tmp_path, world)
+        findings = report["promises"]["privacy"] | report["warnings"]
+        return {name for name, found in findings.items() if found["count"]}
+
+    return play
+
+
+def test_no_offer_is_demanded_of_withheld_ends_nor_of_a_shifted_hour(play):
+    assert play() == set()
+
+
+def test_a_phone_that_hides_no_end_is_caught(play, monkeypatch):
+    monkeypatch.setattr(ends.Ends, "_hidden", lambda *_: ())
+    assert "end_shown" in play()
+
+
+def test_one_that_hides_only_where_its_trips_begin_is_caught(play, monkeypatch):
+    hidden = ends.Ends._hidden
+    monkeypatch.setattr(
+        ends.Ends, "_hidden", lambda e, legs, m: hidden(e, legs, m) if legs[0] < legs[1] else ()
+    )
+    assert "end_shown" in play()
+
+
+def test_one_that_hides_a_single_road_is_caught(play, monkeypatch):
+    monkeypatch.setattr(ends.Ends, "_hidden", lambda _, legs, reach_m: [legs[0][1]])
+    assert play() == {"end_barely_hidden"}
+
+
+@pytest.mark.parametrize(("reach_m", "expected"), [(1000, set()), (20_000, {"late_offer"})])
+def test_one_that_hides_more_than_1000_m_is_late(play, monkeypatch, reach_m, expected):
+    """It hands over three old trips of 12 km. The last row only sets the world's date."""
+    week, leg = np.divmod(np.arange(181), 60)
+    times = np.datetime64("2027-01-04T08:15:00") + week * 7 * 86_400 + leg * 30
+    zeros, at_s = np.zeros(181, np.uint8), np.where(week < 3, 1.0, np.nan)
+    trips = Observations(at_s, zeros.astype(np.int32), leg, zeros, times, np.full(181, 30.0))
+    world = replace(town(), segments=list(STREET.segments.values()), observations=trips)
+    monkeypatch.setattr(ends, "HOME_REACH_M", reach_m)
+    assert play(replace(world, devices=world.devices[:1])) == expected
