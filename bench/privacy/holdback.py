@@ -43,9 +43,9 @@ def a_wait_for_each_zone(legs: list[Leg], random: Random) -> list[float]:
 def the_hold_back(legs: list[Leg], random: Random) -> list[float]:
     held, out, now = HoldBack(random.randbytes(32)), {}, 0.0
     for leg in legs:
-        out |= dict.fromkeys(held.add([leg], leg.ends_at), leg.ends_at)
+        held.add([leg], leg.ends_at)
     while (now := held.next_at(now)) < inf:
-        out |= dict.fromkeys(held.release(now), now)
+        out |= dict.fromkeys(held.release(now).free, now)
     return [out[leg.key] for leg in legs]
 
 

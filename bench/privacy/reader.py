@@ -174,10 +174,10 @@ def drive(
     held = holdback.HoldBack(rider.model.secret)
     for context in contexts[:: -1 if evening else 1]:
         zone, starts_at, now = town.city.zone_of[context >> 8], now, now + seconds[context]
-        held.add([holdback.Leg(context, zone, starts_at, now, hour_at)], now)
+        held.add([holdback.Leg(context, zone, starts_at, now, hour_at)], now, now)
     trip = Trip(now, seconds)
     while (now := held.next_at(now)) < inf:
-        yield from ((now, context, trip) for context in held.release(now))
+        yield from ((now, context, trip) for context in held.release(now).free)
 
 
 def working_days(town: Town, pieces: list[Piece], days: int) -> tuple[Clues, list[Trip]]:

@@ -72,8 +72,8 @@ class Phone:
         self.name, self.now = world.devices[rider].name, -1.0
         rows = np.flatnonzero(world.observations.device == rider)
         own = world.observations[rows]
-        history = own[own.is_history].samples()
-        self.disk = Disk(Model.from_history(history, world.today, secret=self.name.encode()))
+        history, live = own[own.is_history], rows[~own.is_history]
+        self.disk = Disk.trained(world, world.today, history, live, self.name.encode(), True)
         recorder = Recorder.in_memory(self.disk.tapes, self.name, lambda: self.now)
         recorder.published(self.disk.model)
         self.first = dict(self.disk.model.estimates)
@@ -81,7 +81,6 @@ class Phone:
             Answer(self.name, self.disk.model.version_of(context), estimate)
             for context, estimate in self.first.items()
         ]
-        live = rows[~own.is_history]
         fresh, due = fresh_legs(world, live), world.observations[live]
         for row, at_s, sample in zip(live.tolist(), due.at_s, due.samples(), strict=True):
             self.release_until(float(at_s), recorder)
@@ -192,14 +191,19 @@ def test_a_wrong_wait_is_caught(play, monkeypatch, setting, value, finding):
 
 
 def test_a_wait_that_counts_from_each_leg_gives_the_legs_times_away(play, monkeypatch):
-    due_at = HoldBack._due_at
+    due_at, add, ends_at = HoldBack._due_at, HoldBack.add, {}
+
+    def noting(self, legs, now):
+        legs = list(legs)
+        ends_at.update((leg.key, leg.ends_at) for leg in legs)
+        add(self, legs, now)
 
     def by_leg(self, trip):
-        last_s = max(due_at(self, replace_legs(trip)).values())
-        return {leg.zone: last_s + leg.ends_at - trip.ends_at for leg in trip.legs}
+        (last_s,) = due_at(self, msgspec.structs.replace(trip, keys={0: []})).values()
+        return {
+            zone: last_s + ends_at[key] - trip.last.ends_at for zone, (key,) in trip.keys.items()
+        }
 
-    def replace_legs(trip):
-        return msgspec.structs.replace(trip, legs=[holdback.Leg(0, 0, 0, 0)])
-
+    monkeypatch.setattr(HoldBack, "add", noting)
     monkeypatch.setattr(HoldBack, "_due_at", by_leg)
     assert "timing_gives_legs" in play()

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime as dt
+import shutil
 import sqlite3
 from contextlib import closing
 from zoneinfo import ZoneInfo
@@ -12,7 +13,11 @@ from typer.testing import CliRunner
 from hivewise import Area, BadRequest, Client, Controls, Observation, embed
 from hivewise.cli.app import app
 from hivewise.model import holdback
+from hivewise.model.estimate import Estimate
+from hivewise.node.runtime.withheld import better_of
+from hivewise.routing.interface import Answer, Outcome
 from tests.client.town import answered, eventually, http, trips
+from tests.store.commutes import drive
 from tests.store.trips import files_of
 
 
@@ -44,6 +49,52 @@ async def test_a_private_area_is_withdrawn_and_the_rest_stays(box, rider):
     assert [shared.segment for shared in await rider.shared()] == [50]
     await gone(asker, 10)
     await answered(asker, 50)
+
+
+async def test_only_the_rider_s_own_questions_use_what_is_withheld(town, box, rider):
+    monday = dt.datetime(2020, 1, 6, 8, 15)
+    await rider.observe(
+        [o for n in range(3) for o in drive(range(60, 95), monday - dt.timedelta(7 * n))]
+    )
+    await rider.set_private_areas([Area(x=1000, y=0, radius_m=150)])
+    why = {road.segment: road.why for road in await rider.withheld()}
+    assert (why[10], why[60], why[94]) == ("private_area", "trip_end", "trip_end")
+    await answered(box[1], 80)
+    await gone(box[1], 10)
+    ask_only = (town.folder / "ann/data/ask-token").read_text().strip()
+    async with Client(rider.url, ask_only) as stranger:
+        for segment in (10, 60, 94):
+            assert (await answered(rider, segment)).node == "ann"
+            assert (await rider.ask(segment, "08:10", "rain", hop_limit=0)).outcome == "refusal"
+            for other in (stranger, box[1]):
+                await gone(other, segment)
+        for client, sources in ((rider, {"answer"}), (stranger, {"free_flow"})):
+            trip = await client.trip([60], "08:10", "rain", deadline_ms=3000)
+            assert {leg.source for leg in trip.legs} == sources
+    words = ["shared", "--config", str(town.folder / "ann/node.toml")]
+    assert (
+        "at the ends of trips: 60 "
+        in (await asyncio.to_thread(CliRunner().invoke, app, words)).output
+    )
+
+
+@pytest.mark.parametrize(
+    ("found", "reason", "is_own", "label"),
+    [
+        (None, "unknown", True, None),
+        (0.4, None, True, None),
+        (0.6, None, False, None),
+        (None, "timeout", True, "timeout"),
+        (0.4, "expert_lost", True, "expert_lost"),
+        (0.4, "disputed", False, "disputed"),
+    ],
+)
+def test_the_rider_gets_the_better_answer_and_an_honest_label(found, reason, is_own, label):
+    def answer(name, confidence):
+        return confidence and Answer(name, 1, Estimate(60, 50, 70, confidence, 3, 0.1, 0.1))
+
+    outcome = better_of(Outcome(["ann"], answer("bob", found), reason), answer("ann", 0.5))
+    assert (outcome.answer.node == "ann", outcome.reason) == (is_own, label)
 
 
 async def test_erased_observations_leave_the_disk_and_the_network(town, box, rider):
@@ -83,6 +134,23 @@ async def test_a_phone_relays_only_if_allowed_and_switches_outlast_a_restart(tow
         status = await bob.status()
     assert status.controls == Controls(share=False, relay=True, suspended=True)
     assert status.neighbours == []
+
+
+async def test_a_restored_phone_neither_shares_nor_relays_until_it_is_told_to(town, box, tmp_path):
+    config = town.configure("bob", seeds=(box[0].peer,), advertise="127.0.0.1:0", relay=True)
+    async with embed(config) as bob:
+        await bob.observe(trips(10))
+    backup = shutil.copytree(town.folder / "bob", tmp_path / "bob's backup")
+    async with embed(config) as bob:
+        await bob.control(relay=False, share=False)
+    shutil.rmtree(town.folder / "bob")
+    shutil.copytree(backup, town.folder / "bob")
+    async with embed(config) as bob:
+        status = await bob.status()
+        assert status.controls == Controls(share=False, relay=False, suspended=False)
+        assert "control --share" in status.warnings[0] and await bob.shared() == []
+        assert await bob.control(share=True) == Controls(share=True, relay=True, suspended=False)
+        await answered(box[1], 10)
 
 
 async def test_a_revoked_device_is_dropped_on_reload_and_a_bad_list_changes_nothing(

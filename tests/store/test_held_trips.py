@@ -5,9 +5,11 @@ from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.node.store.freshness import Freshness
+from tests.store.commutes import STREET, drive, roads_of
 from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, shown, trip
 
 ENDED = MORNING.replace(tzinfo=UTC).timestamp() + 65
@@ -16,7 +18,16 @@ LAST_WEEK = MORNING - timedelta(7)
 
 @pytest.fixture
 def set_clock(monkeypatch):
-    return lambda now: monkeypatch.setattr(time, "time", lambda: now)
+    """Lets time pass until then. With `by_hand`, only the wall clock moves."""
+    clocks = {"wall": 0.0, "up": 0.0}
+    monkeypatch.setattr(time, "time", lambda: clocks["wall"])
+    monkeypatch.setattr(time, "clock_gettime", lambda _: clocks["up"])
+
+    def set_clock(now, by_hand=False):
+        clocks["up"] += 0 if by_hand or not clocks["wall"] else now - clocks["wall"]
+        clocks["wall"] = now
+
+    return set_clock
 
 
 @pytest.fixture
@@ -33,12 +44,13 @@ def phone(start, set_clock):
 
 
 def test_it_comes_out_between_5_and_20_minutes_whatever_the_restarts(phone, set_clock):
-    due = phone().next_release_at
+    due = ENDED + phone().next_release_in_s
     assert 300 <= due - ENDED < 1200
     set_clock(due - 1)
     store = phone()
-    assert (store.count, store.held_back, shown(store), store.next_release_at) == (3, 1, {}, due)
-    set_clock(due)
+    assert (store.count, store.held_back, shown(store)) == (3, 1, {})
+    assert store.next_release_in_s == pytest.approx(1, abs=1e-3)
+    set_clock(due + 1e-3)
     store.tend(TODAY)
     assert list(shown(store)) == list(shown(phone())) == [ROAD] and not store.held_back
 
@@ -76,15 +88,106 @@ def test_the_hour_that_bounds_a_wait_is_the_city_s(start, set_clock):
     zone = ZoneInfo("Asia/Kathmandu")
     for segment, minute, waits in ((1, 0, range(1020, 1200)), (2, 58, range(300, 480))):
         began = MORNING.replace(minute=minute)
-        set_clock(ended := began.replace(tzinfo=zone).timestamp() + 60)
+        set_clock(began.replace(tzinfo=zone).timestamp() + 60)
         (store := start(freshness=Freshness(zone))).tend(TODAY)
         add(store, 60, segment=segment, time=began)
-        assert int(store.next_release_at - ended) in waits
+        assert int(store.next_release_in_s) in waits
 
 
 def test_in_a_time_lapse_todays_trips_end_as_they_arrive(start, set_clock):
-    set_clock(now := ENDED + 1e7)
+    set_clock(ENDED + 1e7)
     store = start(freshness=Freshness(UTC, TODAY, time_lapse=True))
     assert not add(store, 55, 60, 65)
     assert list(add(store, 55, 60, 65, segment=2, time=LAST_WEEK)) == [OTHER_ROAD]
-    assert 300 <= store.next_release_at - now < 1200
+    assert 300 <= store.next_release_in_s < 1200
+
+
+@pytest.mark.parametrize("step_s", [1800, 10**8, -1800])
+@pytest.mark.parametrize("restart", [False, True])
+def test_setting_the_clock_leaves_the_wait_as_it_was(phone, set_clock, step_s, restart):
+    store = phone()
+    wait_s = store.next_release_in_s
+    set_clock(ENDED + step_s, by_hand=True)
+    (store := phone() if restart else store).tend(TODAY)
+    assert not shown(store) and store.next_release_in_s == wait_s
+    set_clock(ENDED + step_s + wait_s + 1e-3)
+    store.tend(TODAY)
+    assert list(shown(store)) == [ROAD]
+
+
+@pytest.mark.parametrize("step_s", [1800, 10**8])
+def test_a_trip_that_was_timed_before_the_clock_was_set_is_fresh(start, set_clock, step_s):
+    set_clock(ENDED)
+    store = start(freshness=Freshness(UTC))
+    set_clock(ENDED + step_s, by_hand=True)
+    add(store, 55, 60, 65)
+    assert store.held_back == 3 and store.next_release_in_s >= 300
+
+
+LEG_S, LEGS = 60, 40
+"""From 08:10 to 08:50, so that no shift changes an hour."""
+ARRIVED = MORNING.replace(tzinfo=UTC).timestamp() + LEGS * LEG_S
+
+
+@pytest.fixture
+def commuter(start, set_clock):
+    """Knows a trip of 40 minutes. One more would put each of its roads on offer."""
+
+    def commuter(now):
+        set_clock(now)
+        store = start(city=STREET, freshness=Freshness(UTC))
+        store.add([drive(range(LEGS), MORNING - timedelta(7 * n), LEG_S) for n in range(1, 3)])
+        return store
+
+    return commuter
+
+
+def wait(store, set_clock, seconds):
+    set_clock(time.time() + seconds)
+    store.tend(TODAY)
+
+
+@pytest.mark.parametrize(("size", "gap_s"), [(1, 0.5), (15, 0), (15, 100), (-15, 100)])
+def test_a_trip_that_is_uploaded_in_pieces_waits_as_one(commuter, set_clock, size, gap_s):
+    store, legs = commuter(ARRIVED), drive(range(LEGS), MORNING, LEG_S)
+    firsts = range(0, LEGS, abs(size))
+    for first in firsts if size > 0 else reversed(firsts):
+        store.add([legs[first : first + abs(size)]])
+        wait(store, set_clock, min(gap_s, ARRIVED + 299 - time.time()))
+        assert not shown(store)
+    wait(store, set_clock, ARRIVED + 299 - time.time())
+    assert not shown(store)
+    wait(store, set_clock, 900)
+    assert roads_of(store) >= set(range(5, LEGS - 5))
+
+
+def test_a_whole_trip_that_ended_long_enough_ago_is_on_offer_within_2_s(commuter, set_clock):
+    store = commuter(ARRIVED + 1200)
+    store.add([drive(range(LEGS), MORNING, LEG_S)])
+    wait(store, set_clock, 1.5)
+    assert roads_of(store) >= set(range(5, LEGS - 5))
+
+
+def test_a_clock_that_is_set_on_the_way_does_not_cut_the_trip_in_two(commuter, set_clock):
+    store, ahead = commuter(ARRIVED - LEGS * LEG_S), timedelta()
+    for n, leg in enumerate(drive(range(LEGS), MORNING, LEG_S)):
+        wait(store, set_clock, LEG_S)
+        store.add([[replace(leg, time=leg.time + ahead)]])
+        if n == 10:
+            set_clock(time.time() + 1800, by_hand=True)
+            ahead = timedelta(seconds=1800)
+    assert not shown(store)
+
+
+def test_the_ends_of_a_fresh_trip_are_withdrawn_no_sooner_than_it_comes_out(
+    commuter, set_clock, start
+):
+    store = commuter(ARRIVED)
+    store.add([drive(range(LEGS), MORNING - timedelta(21), LEG_S)])
+    before = roads_of(store)
+    store.add([drive(range(20), MORNING + timedelta(minutes=20), LEG_S)])
+    assert roads_of(store) == before and 19 in before
+    store = start(city=STREET, freshness=Freshness(UTC))
+    assert roads_of(store) == before
+    wait(store, set_clock, 1200)
+    assert 19 not in roads_of(store)

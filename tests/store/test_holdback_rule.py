@@ -4,6 +4,7 @@ from math import inf
 from random import Random
 
 import pytest
+from msgspec import msgpack
 
 from hivewise.model.holdback import HoldBack, Leg
 
@@ -22,9 +23,9 @@ def play(held, arrivals):
     out, now = {}, 0
     for arrives, legs in [*arrivals, (inf, [])]:
         while (due := held.next_at(now)) < arrives:
-            out |= dict.fromkeys(held.release(now := due), due)
+            out |= dict.fromkeys(held.release(now := due).free, due)
         if legs:
-            out |= dict.fromkeys(held.add(legs, now := arrives), arrives)
+            held.add(legs, now := arrives, now)
     return out
 
 
@@ -66,9 +67,19 @@ def test_a_step_and_its_context_s_hour_together_leave_over_ten_minutes_for_the_e
         assert min(step_at - 300, NOON + 3600) - max(step_at - 1200, NOON) > 600
 
 
+@pytest.mark.parametrize("shift_s", [-590, 200])
+def test_so_they_do_where_the_shift_has_moved_that_hour(shift_s):
+    for secret in range(100):
+        ends_at = NOON - shift_s + 30
+        legs = [Leg(n, 0, ends_at - 20, ends_at, NOON, shift_s) for n in range(3)]
+        step_at = play(HoldBack(bytes([secret])), at_the_end(legs))[0]
+        assert step_at - 300 - (NOON - shift_s) > 600
+
+
 def test_an_older_trip_does_not_wait_for_a_fresh_one():
     old, fresh = Leg(1, 0, NOON - 1300, NOON - 1200), Leg(2, 0, NOON - 60, NOON)
-    assert HoldBack(b"s").add([fresh, old], NOON) == [1]
+    out = play(HoldBack(b"s"), [(NOON, [fresh, old])])
+    assert out[1] < NOON + 2 and out[2] >= NOON + 300
 
 
 def test_a_vehicle_that_never_stops_still_publishes():
@@ -80,11 +91,20 @@ def test_a_vehicle_that_never_stops_still_publishes():
 def test_a_wrong_clock_neither_shows_a_fresh_trip_nor_keeps_one_for_ever():
     last_week, fresh = Leg(1, 0, NOON - 600_000, NOON - 599_900), Leg(2, 0, NOON - 60, NOON)
     behind = HoldBack(b"s")
-    assert behind.add([last_week, fresh], 100.0) == [1]
-    assert 400 <= behind.next_at(100.0) < 1300
-    assert behind.release(NOON + 299) == []  # the clock has been put right
-    assert behind.release(NOON + 1200) == [2]
+    behind.add([last_week, fresh], 50_000, app_now=100.0)
+    assert behind.release(50_000).free == [1]
+    assert 50_300 <= behind.next_at(50_000) < 51_200
 
-    set_back = HoldBack(b"s")
-    assert set_back.add([fresh], NOON) == set_back.release(100.0) == []
-    assert set_back.release(1300.0) == [2]
+
+def test_a_wait_starts_again_with_the_machine():
+    held = HoldBack(b"s")
+    held.add([Leg(2, 0, NOON - 60, NOON)], 50_000, NOON)
+    assert held.release(100.0).free == held.release(399.0).free == []
+    assert held.release(1300.0).free == [2]
+
+
+def test_what_is_stored_of_a_held_leg_is_its_key():
+    """All of it is written in every commit, so more would make a long import quadratic."""
+    held = HoldBack(b"s")
+    held.add((Leg(n, n % 9, NOON + n / 100, NOON + n / 100 + 5) for n in range(20_000)), 0)
+    assert len(msgpack.encode(held.trips)) < 3.1 * 20_000

@@ -3,6 +3,7 @@
 import shutil
 import sqlite3
 import struct
+import time
 from contextlib import closing
 from datetime import datetime, timedelta
 from math import log
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from hivewise.api.device import Erased, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
+from hivewise.model.context import split
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.trips import (
@@ -205,6 +207,34 @@ def test_an_old_copy_of_the_whole_folder_shares_nothing(store, start, stop, data
     assert not store.warnings and len(shown(start(copy, stamp=stamp))) == 2
 
 
+@pytest.mark.parametrize("name", CONTROLS)
+@pytest.mark.parametrize("in_place", [False, True])
+def test_restoring_the_stamp_as_well_undoes_no_control(start, stop, data, tmp_path, name, in_place):
+    add(start(stamp=(stamp := data / "stamp")), 55, 60, 65)
+    stop()
+    backup = shutil.copytree(data, tmp_path / "backup")
+    CONTROLS[name][0](start(stamp=stamp))
+    stop()
+    time.sleep(0.02)  # the kernel stamps files by a clock that moves in ticks
+    if not in_place:
+        shutil.rmtree(data)
+    shutil.copytree(backup, data, dirs_exist_ok=True)
+    for _ in ("first start", "second"):
+        store = start(stamp=stamp)
+        assert not shown(store) and "restored" in store.warnings[0]
+        assert store.withheld_model(ROAD) is None
+    store.switch(Switches(share=True))
+    store = start(stamp=stamp)
+    assert list(shown(store)) == [ROAD] and not store.wishes.lost
+
+
+def test_a_folder_that_is_moved_with_no_control_lost_goes_on_sharing(start, stop, data, tmp_path):
+    add(start(stamp=tmp_path / "stamp"), 55, 60, 65)
+    stop()
+    store = start(shutil.copytree(data, tmp_path / "new disk"), stamp=tmp_path / "stamp")
+    assert list(shown(store)) == [ROAD] and not store.warnings
+
+
 def test_a_new_folder_shares_only_if_the_last_one_withheld_nothing(store, start, tmp_path):
     erase(start(stamp=tmp_path / "stamp"))
     store = start(tmp_path / "second", stamp=tmp_path / "stamp")
@@ -282,6 +312,32 @@ def test_areas_follow_a_map_that_changes_to_lon_and_lat(store):
     add(store, 56, 61, 66, segment=2)
     assert list(shown(store)) == [OTHER_ROAD]
     assert erase(store, area=Area(lon=10.016, lat=56.15, radius_m=50)) == Erased(6)
+
+
+@pytest.mark.parametrize("east_m", [60, 3000, -50_000])
+@pytest.mark.parametrize("running", [False, True])
+def test_a_map_with_another_origin_shares_nothing_until_the_area_is_given_again(
+    store, start, city, east_m, running
+):
+    store.set_private_areas([HOME])
+    moved = CityMap(replace(road, x=road.x + east_m) for road in city.segments.values())
+    if running:
+        store.set_map(moved)
+    else:
+        store = start(city=moved)
+    add(store, 56, 61, 66)
+    add(store, 56, 61, 66, segment=2)
+    store.set_private_areas([HOME, again := replace(HOME, x=HOME.x + east_m)])
+    assert not shown(store) and "cannot place the private area" in store.warnings[0]
+    store.set_private_areas([again])
+    assert list(shown(store)) == [OTHER_ROAD]
+
+
+def test_an_area_stays_through_new_ids_and_a_rebuilt_road(store, city):
+    store.set_private_areas([HOME])
+    roads = [replace(s, segment=s.segment + 100) for s in city.segments.values()]
+    store.set_map(CityMap([*roads[:2], replace(roads[2], y=400), *roads[3:]]))
+    assert [split(context)[0] for context in shown(store)] == [102] and not store.warnings
 
 
 def test_sharing_can_be_switched_off_and_on_without_a_small_step(store, start):

@@ -1,10 +1,10 @@
 """The rider's controls: `hivewise shared`, `private`, `erase` and `control`."""
 
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
-from hivewise.api.device import Erasure
+from hivewise.api.device import Erasure, Withheld
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
@@ -16,6 +16,12 @@ from hivewise.cli.connect import (
 from hivewise.cli.status import describe_controls
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
+
+_WHY: Final = {
+    "private_area": "in private areas",
+    "trip_end": "at the ends of trips",
+    "not_sharing": "since sharing is off",
+}
 
 Circle = Annotated[
     tuple[float, float, float] | None,
@@ -38,23 +44,37 @@ def _areas(
     return [*areas, Area(lon=place[0], lat=place[1], radius_m=place[2])] if place else areas
 
 
+def _reasons(withheld: list[Withheld]) -> list[str]:
+    segments = {why: [str(w.segment) for w in withheld if w.why == why] for why in _WHY}
+    return [
+        f"{len(some):,} segments are withheld {_WHY[why]}: {' '.join(some)}"
+        for why, some in segments.items()
+        if some
+    ]
+
+
 def shared(
+    withheld: Annotated[
+        bool, typer.Option("--withheld", help="List only the roads that are not shared.")
+    ] = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,
     token: TokenOption = None,
 ) -> None:
-    """List everything that other devices can learn from this one."""
+    """List everything that other devices can learn from this one, and what it withholds."""
     with connect(config, api, token) as client:
-        contexts = client.shared()
+        contexts, roads = [] if withheld else client.shared(), client.withheld()
     if as_json:
-        return print_json(contexts)
+        return print_json(roads if withheld else contexts)
+    if withheld:
+        return typer.echo("\n".join(_reasons(roads)) or "No road is withheld.")
     lines = [
         f"segment {c.segment:<8} {c.days} {c.hour:02}:00 {c.weather:5} {c.seconds:7.1f} s  "
         f"confidence {c.confidence:.2f} from {c.count} or more observations, as {c.alias}"
         for c in contexts
     ]
-    typer.echo("\n".join([*lines, f"{len(contexts):,} contexts are shared."]))
+    typer.echo("\n".join([*lines, *_reasons(roads), f"{len(contexts):,} contexts are shared."]))
 
 
 def private(
@@ -77,12 +97,15 @@ def private(
             areas.remove(area)
         if added or removed:
             areas = client.set_private_areas(dict.fromkeys(areas + added))
+        ends = [] if as_json else [road for road in client.withheld() if road.why == "trip_end"]
     if as_json:
         return print_json(areas)
     for area in areas:
         typer.echo(str(area))
     if not areas:
         typer.echo("No area is private.")
+    for line in _reasons(ends):
+        typer.echo(line)
 
 
 def erase(

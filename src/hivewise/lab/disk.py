@@ -1,18 +1,40 @@
 """What a device with no real store keeps through a restart, and how it learns a live trip."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import date
 from math import inf
+from typing import Self
 
 import numpy as np
 
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.records import Tapes
-from hivewise.lab.world import Ints, World
+from hivewise.lab.world import Ints, Observations, World
+from hivewise.model.citymap import CityMap
+from hivewise.model.ends import Ends, driven
 from hivewise.model.holdback import HoldBack, Leg
-from hivewise.model.observation import Sample
-from hivewise.model.publishing import Model
+from hivewise.model.observation import Observation, Sample
+from hivewise.model.publishing import Model, Publication
 from hivewise.routing.interface import Router
+
+
+@dataclass(slots=True)
+class _Defences:
+    """A phone's, under `--hold-back`."""
+
+    city: CityMap
+    live: Mapping[int, Observation]
+    ends: Ends
+    held: HoldBack
+
+    @classmethod
+    def blank(cls, city: CityMap, live: Mapping[int, Observation], secret: bytes) -> Self:
+        return cls(city, live, Ends(secret, city), HoldBack(secret))
+
+    def take_in(self, ended: Iterable[Observation], free: Iterable[Observation]) -> list[Sample]:
+        self.ends = self.ends.plus(map(driven, ended))
+        return [(self.ends.shifted(o).context, o.time.toordinal(), o.seconds) for o in free]
 
 
 @dataclass(slots=True)
@@ -23,11 +45,36 @@ class Disk:
     ids: list[str] = field(default_factory=list)
     """The observations that it has acknowledged during the run."""
     tapes: Tapes = field(default_factory=Tapes.blank)
-    _hold_back: HoldBack | None = None
-    _held: dict[int, Sample] = field(default_factory=dict)
+    _defences: _Defences | None = None
+
+    @classmethod
+    def trained(
+        cls,
+        world: World,
+        today: date,
+        history: Observations,
+        live: Ints,
+        secret: bytes,
+        defends: bool,
+    ) -> Self:
+        """`live` are the world's rows that it may yet be given. A phone `defends` its rider."""
+        roads, later = world.city.segments, world.observations[live]
+        if not defends:
+            model = Model.from_history(history.samples(), today, secret=secret, roads=roads)
+            model.keep_learning({sample[0] for sample in later.samples()})
+            return cls(model)
+        by_row = dict(zip(live.tolist(), later.records(), strict=True))
+        defences, past = _Defences.blank(world.city, by_row, secret), history.records()
+        samples = defences.take_in(past, past)
+        model = Model(today, private=defences.ends.hidden.__contains__, secret=secret, roads=roads)
+        model.apply(model.learn(samples, 1))
+        return cls(model, _defences=defences)
 
     def wiped(self, secret: bytes) -> "Disk":
-        return Disk(Model(self.model.today, self.model.version + 1, secret=secret), [], self.tapes)
+        old, defences = self.model, self._defences
+        model = Model(old.today, old.version + 1, secret=secret, roads=old.roads)
+        defences = defences and _Defences.blank(defences.city, defences.live, secret)
+        return Disk(model, [], self.tapes, defences)
 
     def store(
         self,
@@ -40,22 +87,35 @@ class Disk:
         """One call from the app. Those of its rows that are among `fresh_legs` are held back."""
         self.ids += map(str, samples)
         recorder.acknowledged((str(row), sample[0]) for row, sample in samples.items())
-        free = [sample for row, sample in samples.items() if row not in fresh]
-        if legs := [fresh[row] for row in samples if row in fresh]:
-            self._hold_back = self._hold_back or HoldBack(self.model.secret)
-            self._held |= {leg.key: samples[leg.key] for leg in legs}
-            free += map(self._held.pop, self._hold_back.add(legs, now, just_ended=True))
-        self._learn(free, recorder, router)
+        if self._defences is None:
+            self._publish(
+                self.model.learn(samples.values(), self.model.version + 1), recorder, router
+            )
+            return
+        self._defences.held.add((fresh[row] for row in samples if row in fresh), now)
+        self.release(now, recorder, router, [row for row in samples if row not in fresh])
 
     def next_release(self, now: float) -> float:
-        return inf if self._hold_back is None else self._hold_back.next_at(now)
+        return inf if self._defences is None else self._defences.held.next_at(now)
 
-    def release(self, now: float, recorder: Recorder, router: Router) -> None:
-        if self._hold_back is not None:
-            self._learn(map(self._held.pop, self._hold_back.release(now)), recorder, router)
+    def release(
+        self, now: float, recorder: Recorder, router: Router, old: Sequence[int] = ()
+    ) -> None:
+        if (defences := self._defences) is None:
+            return
+        model, hidden = self.model, defences.ends.hidden
+        free, ended = (
+            [defences.live[row] for row in (*old, *rows)] for rows in defences.held.release(now)
+        )
+        samples = defences.take_in(ended, free)
+        if defences.ends.hidden != hidden:
+            private = defences.ends.hidden.__contains__
+            self._publish(
+                model.review(model.today, model.version + 1, private=private), recorder, router
+            )
+        self._publish(model.learn(samples, model.version + 1), recorder, router)
 
-    def _learn(self, samples: Iterable[Sample], recorder: Recorder, router: Router) -> None:
-        publication = self.model.learn(samples, self.model.version + 1)
+    def _publish(self, publication: Publication, recorder: Recorder, router: Router) -> None:
         self.model.apply(publication)
         if publication.estimates:
             recorder.published(self.model, publication.estimates)

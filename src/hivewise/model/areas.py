@@ -1,11 +1,16 @@
 """Places that a rider keeps to themselves."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Collection, Iterable
+from heapq import nsmallest
 from math import isfinite
+from typing import Final, Self
 
 import msgspec
 
 from hivewise.model.citymap import CityMap, Segment, project
+
+_LANDMARKS: Final = 3
+_SAME_PLACE_M: Final = 25
 
 
 class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -18,7 +23,7 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     lat: float | None = None
 
     def __post_init__(self) -> None:
-        if not (isfinite(sum(self._centre()) + self.radius_m) and self.radius_m > 0):
+        if not (isfinite(sum(self.centre()) + self.radius_m) and self.radius_m > 0):
             raise ValueError("an area needs a finite centre, and a radius_m above 0")
 
     def __str__(self) -> str:
@@ -30,7 +35,7 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
 
     def segments(self, city: CityMap, among: Iterable[Segment] | None = None) -> set[int]:
         """Those of which any part may lie inside. A map gives only a midpoint and a length."""
-        x, y = self._centre()
+        x, y = self.centre()
         return {
             road.segment
             for road in (city.segments.values() if among is None else among)
@@ -43,14 +48,14 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
         if not self.fits(city):
             raise ValueError(f"this node's map places roads by {given}; give the area that way")
         if not (self.segments(city) or self.segments(city, former)):
-            x, y = self._centre()
+            x, y = self.centre()
             nearest_m = min(city.distance_m(road, x, y) for road in city.segments.values())
             raise ValueError(
                 f"no road lies {self}: the nearest is {nearest_m:,.0f} m away."
                 f" The centre must be the map's {given}, in that order"
             )
 
-    def _centre(self) -> tuple[float, float]:
+    def centre(self) -> tuple[float, float]:
         match self.x, self.y, self.lon, self.lat:
             case x, y, None, None if x is not None and y is not None:
                 return x, y
@@ -59,12 +64,27 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
         raise ValueError("an area needs either x and y, or lon and lat")
 
 
-def privacy(city: CityMap, areas: Sequence[Area], sharing: bool) -> Callable[[int], bool]:
-    """Tells whether a segment is withheld. One that has left the map is, as it has no zone.
+class Landmarks(msgspec.Struct, frozen=True, array_like=True):
+    """The roads nearest an area's centre when it was made. They show whether a new map moved it."""
 
-    So is every segment if the map has changed to coordinates in which an area cannot be placed.
-    """
-    if not (sharing and all(area.fits(city) for area in areas)):
-        return lambda segment: True
-    hidden = {segment for area in areas for segment in area.segments(city)}
-    return lambda segment: segment in hidden or segment not in city.segments
+    area: Area
+    roads: tuple[tuple[int, float, float], ...]
+    """The id and the place of each."""
+
+    @classmethod
+    def of(cls, area: Area, city: CityMap, former: Collection[Segment] = ()) -> Self:
+        """`former` are roads of the map that it was made on, if that was another."""
+        (x, y), roads = area.centre(), former or city.segments.values()
+        nearest = nsmallest(_LANDMARKS, roads, key=lambda road: city.distance_m(road, x, y))
+        return cls(area, tuple((road.segment, road.x, road.y) for road in nearest))
+
+    def stand(self, city: CityMap) -> bool:
+        """Whether most are where they were. One may have been rebuilt, or have another id."""
+
+        def stands(segment: int, x: float, y: float) -> bool:
+            # On a grid, a new origin puts another road in its place, so an id that is left decides.
+            named = city.segments.get(segment)
+            roads = city.segments.values() if named is None else [named]
+            return any(city.distance_m(road, x, y) <= _SAME_PLACE_M for road in roads)
+
+        return 2 * sum(stands(*road) for road in self.roads) > len(self.roads)

@@ -3,13 +3,17 @@
 Legs that follow each other closely are one trip, and all of them wait from the end of the last. So
 the order and spacing of steps say nothing about any leg. Most of the wait is drawn once for the
 whole trip: separate draws could be averaged. The rest is drawn for each zone, so that two of a
-phone's aliases do not move at the same moment. All times are in seconds, on the caller's clock.
+phone's aliases do not move at the same moment.
+
+There are two clocks, both in seconds. Legs carry the app's times, which only say what belongs
+together and how old it was on arrival. Waits run on `now`, a clock that nobody can set.
 """
 
+from collections import defaultdict
 from collections.abc import Container, Iterable
 from hashlib import blake2b
 from math import inf
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -24,7 +28,11 @@ STOP_S: Final = SOONEST_S
 """A stop this long ends a trip. It can be no longer, as the first steps may be due by then."""
 LONGEST_TRIP_S: Final = 7200.0
 """Or a vehicle that never stops would never publish."""
-_HOUR_S: Final = 3600.0
+NEXT_PIECE_S: Final = 1.25
+"""A piece of a trip that looks over waits this long for the next. It is due on offer in 2 s."""
+FEWEST_LEGS: Final = 3
+"""Of a trip that has ends to hide, and a shift."""
+HOUR_S: Final = 3600.0
 
 
 class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -34,17 +42,38 @@ class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
     starts_at: float
     ends_at: float
     hour_at: float | None = None
-    """When the hour of its context began. None where that hour is not the clock's."""
+    """When its hour began. None where that hour is not the clock's."""
+    shift_s: float = 0
+    """How far it is moved before its hour is chosen, if it is part of a trip."""
+    goes_on: bool = False
+    """Whether the rider has always driven on from its road, so that more is likely to come."""
 
 
 class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
-    legs: list[Leg]
+    keys: dict[int, list[int]]
+    """Of the legs that still wait, by zone. No more is kept of a leg, as all is stored often."""
+    size: int
     starts_at: float
-    ends_at: float
-    """By its legs' own times, which may be ahead of the clock."""
+    last: Leg
     waits_from: float
     """Its end, or its arrival if that came first."""
-    draw: int
+    not_before: float
+    """Until then the app may still be sending more of it."""
+    has_ended: bool = False
+    """Whether the wait is over for some of it."""
+
+
+class Released(NamedTuple):
+    free: list[int]
+    """The keys whose wait is over."""
+    ended: list[int]
+    """All the keys of the trips that have only now begun to come out, whose ends must be hidden."""
+
+
+def secret_share(secret: bytes, purpose: bytes, *values: float) -> float:
+    """From 0 to 1. Keyed, and not random, so that a restart or a second upload draws the same."""
+    digest = blake2b(repr(values).encode(), key=secret, digest_size=6, person=purpose)
+    return int.from_bytes(digest.digest()) / 2**48
 
 
 class HoldBack:
@@ -55,103 +84,124 @@ class HoldBack:
         self.trips = tuple(trips)
 
     def keys(self) -> set[int]:
-        return {leg.key for trip in self.trips for leg in trip.legs}
+        return set(_keys(self.trips))
 
-    def add(self, legs: Iterable[Leg], now: float, *, just_ended: bool = False) -> list[int]:
-        """Returns the keys that need not wait. `just_ended` counts their wait from `now`."""
+    def unended(self) -> set[int]:
+        """The keys of the trips that must not yet show in any way."""
+        return set(_keys(trip for trip in self.trips if not trip.has_ended))
+
+    def add(self, legs: Iterable[Leg], now: float, app_now: float | None = None) -> None:
+        """`app_now` is the present on the app's clock. Without it, the legs have just ended."""
         arrived = [
             HeldTrip(
-                [leg],
+                {leg.zone: [leg.key]},
+                1,
                 leg.starts_at,
-                leg.ends_at,
-                now if just_ended else min(leg.ends_at, now),
-                self._draw(leg.starts_at),
+                leg,
+                now if app_now is None else now - max(app_now - leg.ends_at, 0),
+                now + (STOP_S if leg.goes_on else NEXT_PIECE_S),
             )
             for leg in legs
         ]
-        trips = _joined([*self.trips, *arrived])
+        trips = [_joined(parts) for parts in _in_trips([*self._on_clock(now), *arrived])]
         # Trips ahead of the clock show that it is wrong. Only the latest of them can be fresh.
-        stale_before = max((trip.ends_at for trip in trips), default=now) - LATEST_S
-        stale = [not just_ended and now + LATEST_S < trip.ends_at < stale_before for trip in trips]
-        self.trips = tuple(trip for trip, old in zip(trips, stale, strict=True) if not old)
-        free = [leg.key for trip, old in zip(trips, stale, strict=True) if old for leg in trip.legs]
-        return free + self.release(now)
+        stale_before = max((trip.last.ends_at for trip in trips), default=0) - LATEST_S
+        self.trips = tuple(
+            replace(trip, waits_from=now - LATEST_S, not_before=now)
+            if app_now is not None and app_now + LATEST_S < trip.last.ends_at < stale_before
+            else trip
+            for trip in trips
+        )
 
-    def release(self, now: float) -> list[int]:
-        """Returns the keys whose wait is over, each only once."""
-        self.trips = tuple(_on_clock(trip, now) for trip in self.trips)
-        due = [
-            leg.key
+    def wait_together(self) -> None:
+        """For when the app's times cannot tell where one trip ends and the next begins."""
+        latest = max((trip.waits_from for trip in self.trips), default=0)
+        self.trips = tuple(
+            trip if trip.waits_from < latest - LATEST_S else replace(trip, waits_from=latest)
             for trip in self.trips
-            for times in [self._due_at(trip)]
-            for leg in trip.legs
-            if times[leg.zone] <= now
-        ]
-        self.forget(set(due))
-        return due
+        )
+
+    def release(self, now: float) -> Released:
+        """Gives each key only once."""
+        released, left = Released([], []), []
+        for trip in self._on_clock(now):
+            if due := {zone for zone, at in self._due_at(trip).items() if at <= now}:
+                released.free.extend(key for zone in due for key in trip.keys[zone])
+                released.ended.extend(() if trip.has_ended else _keys([trip]))
+                keys = {zone: keys for zone, keys in trip.keys.items() if zone not in due}
+                left += [replace(trip, keys=keys, has_ended=True)] if keys else []
+            else:
+                left.append(trip)
+        self.trips = tuple(left)
+        return released
 
     def next_at(self, now: float) -> float:
         """When to call `release`. Infinite if nothing is held."""
-        trips = (_on_clock(trip, now) for trip in self.trips)
+        trips = self._on_clock(now)
         return min((at for trip in trips for at in self._due_at(trip).values()), default=inf)
 
     def forget(self, keys: Container[int]) -> None:
-        self.trips = tuple(
-            replace(trip, legs=legs)
-            for trip in self.trips
-            if (legs := [leg for leg in trip.legs if leg.key not in keys])
-        )
+        def without(trip: HeldTrip) -> dict[int, list[int]]:
+            kept = {zone: [k for k in some if k not in keys] for zone, some in trip.keys.items()}
+            return {zone: some for zone, some in kept.items() if some}
+
+        self.trips = tuple(replace(t, keys=kept) for t in self.trips if (kept := without(t)))
 
     def _due_at(self, trip: HeldTrip) -> dict[int, float]:
-        at = trip.waits_from + SOONEST_S + _wait_s(trip)
-        zones = {leg.zone for leg in trip.legs}
-        return {zone: at + ZONE_WAIT_S * self._draw(trip.draw, zone) / 2**64 for zone in zones}
+        secret, name = self._secret, trip.starts_at
+        at = trip.waits_from + SOONEST_S + _wait_s(trip, secret_share(secret, b"trip", name))
+        return {
+            zone: max(at + ZONE_WAIT_S * secret_share(secret, b"zone", name, zone), trip.not_before)
+            for zone in trip.keys
+        }
 
-    def _draw(self, *values: float) -> int:
-        """Keyed, and not random, so that sending a trip again cannot draw a second wait."""
-        digest = blake2b(repr(values).encode(), key=self._secret, digest_size=8, person=b"wait")
-        return int.from_bytes(digest.digest())
+    def _on_clock(self, now: float) -> list[HeldTrip]:
+        """That clock starts again with the machine, and then so does a wait that it is behind."""
+        return [
+            replace(trip, waits_from=min(trip.waits_from, now), not_before=now)
+            if now < trip.waits_from or now + STOP_S < trip.not_before
+            else trip
+            for trip in self.trips
+        ]
 
 
-def _wait_s(trip: HeldTrip) -> float:
+def _joined(parts: list[HeldTrip]) -> HeldTrip:
+    if len(parts) == 1:
+        return parts[0]
+    keys: defaultdict[int, list[int]] = defaultdict(list)
+    for part in parts:
+        for zone, some in part.keys.items():
+            keys[zone] += some
+    last = max(parts, key=lambda part: part.last.ends_at)
+    size, waits_from = sum(p.size for p in parts), max(p.waits_from for p in parts)
+    return HeldTrip(dict(keys), size, parts[0].starts_at, last.last, waits_from, last.not_before)
+
+
+def _keys(trips: Iterable[HeldTrip]) -> list[int]:
+    return [key for trip in trips for keys in trip.keys.values() for key in keys]
+
+
+def _wait_s(trip: HeldTrip, share: float) -> float:
     """A context names its hour, so the span in which a step places the end must lie within that.
 
     Otherwise a step at 09:06 in a context of hour 8 would say that the trip ended by 09:01.
     """
-    wait_s = TRIP_WAIT_S * trip.draw / 2**64
-    hours = [leg.hour_at for leg in trip.legs if leg.hour_at is not None]
-    if not hours:
+    wait_s, last = TRIP_WAIT_S * share, trip.last
+    if last.hour_at is None:
         return wait_s
-    past_s = (trip.ends_at - hours[0]) % _HOUR_S
-    return min(max(wait_s, TRIP_WAIT_S - past_s), _HOUR_S - past_s)
+    past_s = (last.ends_at + last.shift_s * (trip.size >= FEWEST_LEGS) - last.hour_at) % HOUR_S
+    return min(max(wait_s, TRIP_WAIT_S - past_s), HOUR_S - past_s)
 
 
-def _joined(parts: list[HeldTrip]) -> list[HeldTrip]:
+def _in_trips(parts: list[HeldTrip]) -> list[list[HeldTrip]]:
     groups: list[list[HeldTrip]] = []
     ends_at = -inf
     for part in sorted(parts, key=lambda part: part.starts_at):
         follows = part.starts_at < ends_at + STOP_S
-        if follows and part.ends_at - groups[-1][0].starts_at <= LONGEST_TRIP_S:
+        if follows and part.last.ends_at - groups[-1][0].starts_at <= LONGEST_TRIP_S:
             groups[-1].append(part)
-            ends_at = max(ends_at, part.ends_at)
+            ends_at = max(ends_at, part.last.ends_at)
         else:
             groups.append([part])
-            ends_at = part.ends_at
-    return [
-        replace(
-            group[0],
-            legs=[leg for part in group for leg in part.legs],
-            ends_at=max(part.ends_at for part in group),
-            waits_from=max(part.waits_from for part in group),
-        )
-        for group in groups
-    ]
-
-
-def _on_clock(trip: HeldTrip, now: float) -> HeldTrip:
-    """A clock that is set back must not prolong a wait, nor one that is put right cut it short."""
-    if now < trip.waits_from:
-        return replace(trip, waits_from=now)
-    if trip.waits_from + LATEST_S < trip.ends_at <= now:
-        return replace(trip, waits_from=trip.ends_at)
-    return trip
+            ends_at = part.last.ends_at
+    return groups

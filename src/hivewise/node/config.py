@@ -54,6 +54,9 @@ class Config(
     """Queries a second handled for others. More takes more links, memory and processor."""
     relay: bool = False
     """Whether a phone may serve as a hub, at some cost in battery, until its app says otherwise."""
+    hide_ends: bool = True
+    """Whether a phone keeps the roads at the ends of its trips to itself. Turn it off only where
+    those are no secret, as for a fleet's vans: see journal/trip-ends.md."""
     lease_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 1000
     """How long an answer may be repeated. Shorter is fresher, but loads the experts more."""
     today: dt.date | None = None

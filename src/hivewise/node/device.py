@@ -16,7 +16,7 @@ from zoneinfo import ZoneInfo
 import msgspec
 
 import hivewise
-from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Switches
+from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Switches, Withheld
 from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, Unavailable
 from hivewise.files.maps import read_map
@@ -42,7 +42,7 @@ UPKEEP_S: Final = 60.0
 RETRY_S: Final = 2.0
 """Between two tries at what the disk refused, or ten times as long as the last one took."""
 CLOCK_CHECK_S: Final = 5.0
-"""While trips are held back. A timer does not notice that the device slept, or its clock moved."""
+"""While trips are held back. A timer does not notice that the device slept."""
 
 _Result = TypeVar("_Result")
 _log = logging.getLogger(__name__)
@@ -69,6 +69,7 @@ class Device:
             config, city, credentials, archive, self.desk, sock, make_router, hooks
         )
         self._store = archive.store
+        self.desk.withheld = self._withheld_answer
         self._hooks = hooks
         self._changing = asyncio.Lock()
         self._store_changed = asyncio.Event()
@@ -96,24 +97,28 @@ class Device:
     def controls(self) -> Controls:
         wishes = self._store.wishes
         relay = self.config.relay if wishes.relay is None else wishes.relay
-        relay = (relay and self.peering.may_relay) or self.config.kind == "fog"
-        return Controls(wishes.share, relay, wishes.suspended)
+        # A restore may have undone the rider's refusal to relay.
+        relay = (relay and self.peering.may_relay and not wishes.lost) or self.config.kind == "fog"
+        return Controls(wishes.share, relay, wishes.suspended, self._store.hides_ends)
 
     async def control(self, changes: Switches) -> Controls:
         if changes.relay is False and self.config.kind == "fog":
             raise BadRequest("a fog box always relays; suspend it instead")
         if changes.relay and self.config.advertised() is None:
             raise BadRequest("a node that only dials out cannot relay; set advertise in its config")
+        if changes.relay and self._store.wishes.lost and not (changes.share or self.controls.relay):
+            raise BadRequest("after a restore, a phone relays only once sharing is turned on again")
         if changes.relay:
             self.peering.check_may_relay()
         async with self._changing:
             if changes.suspended:  # first, since the store may be busy with a long erase
                 await self.peering.leave()
+            relayed = self.controls.relay
             await self._change(partial(self._store.switch, changes))
             if self.desk.router is None:
                 await self._join()
-            elif changes.relay is not None:
-                self.peering.allow_relay(changes.relay)
+            elif self.controls.relay != relayed:
+                self.peering.allow_relay(not relayed)
         return self.controls
 
     def init(self) -> None:
@@ -147,6 +152,16 @@ class Device:
 
     async def erase_trips(self, erasure: Erasure) -> Erased:
         return await self._change(partial(self._store.erase, erasure))
+
+    async def withheld(self) -> list[Withheld]:
+        return await self.archive.call(self._store.withheld)
+
+    def _withheld_answer(self, context: Context) -> routing.Answer | None:
+        """Under the device's own name, since no other device sees it."""
+        if (own := self._store.withheld_model(context)) is None:
+            return None
+        name = self.peering.credentials.name
+        return routing.Answer(name, own.version_of(context), own.estimates[context])
 
     async def shared_json(self) -> msgspec.Raw:
         """A list of `Shared`. A fog box's is so long that it is written off the event loop."""
@@ -304,5 +319,5 @@ class Device:
         """Until midnight or the next held trip. One that is overdue is waiting for the disk."""
         now = dt.datetime.now(self.zone)
         midnight = dt.datetime.combine(now.date() + dt.timedelta(1), dt.time(), self.zone)
-        wait_s = min(midnight.timestamp(), self._store.next_release_at) - now.timestamp()
+        wait_s = min(midnight.timestamp() - now.timestamp(), self._store.next_release_in_s)
         return wait_s + 0.01 if wait_s > 0 else RETRY_S

@@ -20,8 +20,8 @@ class Hooks:
 
     observer: Observer | None = None
     hold_back: bool = True
-    """Whether a phone holds fresh trips back. The lab turns it off, since its worlds are shorter
-    than the wait. No config can: see journal/hold-back.md."""
+    """Whether a phone holds fresh trips back, shifts their hours and hides their ends. The lab
+    turns it off, since its worlds are shorter than the wait: see journal/hold-back.md."""
     time_lapse: bool = False
     """Whether a trip of the config's `today` has just ended when it arrives, whatever its time.
     Only a lab world needs it, as its times are not the wall clock's."""

@@ -7,7 +7,16 @@ from typing import Annotated, Any, Final, NamedTuple, TypeAlias
 import msgspec
 from msgspec.structs import asdict
 
-from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Stored, Switches
+from hivewise.api.device import (
+    Controls,
+    Erased,
+    Erasure,
+    Shared,
+    Status,
+    Stored,
+    Switches,
+    Withheld,
+)
 from hivewise.api.encoding import check_not_rounded
 from hivewise.api.errors import BadRequest, Conflict
 from hivewise.api.questions import Question, Route
@@ -139,6 +148,11 @@ async def shared(device: Device, _: None) -> msgspec.Raw:
     return await device.shared_json()
 
 
+async def withheld(device: Device, _: None) -> list[Withheld]:
+    """Every road on which this device has trips and offers nothing, with the reason."""
+    return await device.withheld()
+
+
 async def private_areas(device: Device, _: None) -> list[Area]:
     """The areas about which nothing is published."""
     return list(device.private_areas)
@@ -186,6 +200,7 @@ CALLS: Final = (
     ),
     Call("GET", "/v1/status", status, None, Status),
     Call("GET", "/v1/shared", shared, None, list[Shared]),
+    Call("GET", "/v1/withheld", withheld, None, list[Withheld]),
     Call("GET", "/v1/private-areas", private_areas, None, list[Area]),
     Call("PUT", "/v1/private-areas", set_private_areas, _Areas, list[Area]),
     Call("POST", "/v1/erase", erase, WrittenErasure, Erased, max_body_bytes=1 << 20),

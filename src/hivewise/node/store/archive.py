@@ -56,7 +56,9 @@ class Archive:
     async def load(cls, config: Config, city: CityMap, hooks: Hooks) -> Self:
         zone, freshness = ZoneInfo(config.time_zone), None
         if hooks.hold_back and config.kind == "phone":
-            freshness = Freshness(zone, config.today, hooks.time_lapse)
+            freshness = Freshness(
+                zone, config.today, time_lapse=hooks.time_lapse, hide_ends=config.hide_ends
+            )
         worker = ThreadPoolExecutor(1, "store")
         stamp = config.credentials / "controls-stamp"
         opening = partial(

@@ -2,8 +2,10 @@
 
 There are two copies, padded and overwritten in place, so a change needs no room on the disk and a
 power cut spoils at most one. Where even that fails, an empty file marks that the copies are out of
-date, and the next start shares nothing. Nor does it if a stamp, kept outside the data folder, shows
-that the whole folder has been replaced.
+date, and the next start shares nothing.
+
+Nor does it after a restore, since a backup cannot know what was asked for after it. The exception
+is a stamp, kept outside the data folder, that was not restored and shows that nothing has changed.
 """
 
 import os
@@ -18,7 +20,8 @@ import msgspec
 from msgspec.structs import replace
 
 from hivewise.api.device import Erasure
-from hivewise.model.areas import Area
+from hivewise.model.areas import Area, Landmarks
+from hivewise.node.originals import is_original, note_original
 from hivewise.node.store.database import StoreError, explained, sealed, sync, unsealed
 
 FINGERPRINT_BYTES: Final = 5
@@ -41,6 +44,12 @@ class Wishes(msgspec.Struct, frozen=True):
     """How many fingerprints of erased trips have been kept since then."""
     pending: tuple[Erasure, ...] = ()
     """Erasures that the store has yet to carry out."""
+    landmarks: tuple[Landmarks, ...] = ()
+    """Of the areas, as they were on the map on which each was made."""
+    lost: bool = False
+    """Whether sharing is off because the rider's latest wishes are not known."""
+    noted: bool = False
+    """Whether the copies were written with a note of originality. Earlier releases wrote none."""
 
 
 class _Stamp(msgspec.Struct, frozen=True):
@@ -59,8 +68,6 @@ class ControlFiles:
         self.wishes = Wishes()
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
-        self.lost = False
-        """Whether sharing is off because the rider's latest wishes are not known."""
 
     def load(self, in_store: Wishes | None) -> None:
         """`in_store` is the store's own copy, which is of use if the store came without these."""
@@ -68,18 +75,21 @@ class ControlFiles:
         own = max(filter(None, found), key=lambda wishes: wishes.serial, default=None)
         wishes = _reconciled(own, in_store)
         spoilt = own is None and all(map(Path.exists, self._copies))
-        if wishes.share and (spoilt or self._no_share.exists() or self._was_replaced(wishes)):
-            wishes, self.lost = replace(wishes, share=False), True
+        if spoilt or self._no_share.exists() or self._may_be_outdated(wishes):
+            wishes = replace(wishes, share=False, lost=True)
         if self._suspended.exists():
             wishes = replace(wishes, suspended=True)
         self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
-        if found != [self.wishes] * 2 or self._no_share.exists():
+        is_kept = found == [self.wishes] * 2 and all(map(is_original, self._copies))
+        if not is_kept or self._no_share.exists():
             self.change(self.wishes)
+        elif self._stamp and not is_original(self._stamp):
+            self._keep_stamp()
 
     def change(self, wishes: Wishes) -> None:
         """Never raises. `unsaved` tells whether the disk refused."""
-        self.wishes = replace(wishes, serial=self.wishes.serial + 1)
-        self.lost &= not wishes.share
+        lost = wishes.lost and not wishes.share
+        self.wishes = replace(wishes, serial=self.wishes.serial + 1, lost=lost, noted=True)
         try:
             with explained(self._copies[0]):
                 for path in self._copies:
@@ -126,18 +136,20 @@ class ControlFiles:
             self._fingerprints.unlink(missing_ok=True)
 
     def _keep_stamp(self) -> None:
-        """A rider who has never withheld or erased anything needs none."""
         wishes = self.wishes
         withholds = not wishes.share or bool(wishes.areas)
-        erased = wishes.emptied or wishes.erased or wishes.pending
-        with suppress(OSError):  # its folder may be read-only
-            if self._stamp and (withholds or erased or self._stamp.exists()):
+        if self._stamp:
+            with suppress(OSError):  # its folder may be read-only
                 _write(self._stamp, _Stamp(_name(wishes), wishes.serial, withholds), 0)
 
-    def _was_replaced(self, wishes: Wishes) -> bool:
+    def _may_be_outdated(self, wishes: Wishes) -> bool:
+        are_copies = wishes.noted and not any(map(is_original, self._copies))
         if self._stamp is None or (stamp := _read(self._stamp, _Stamp)) is None:
-            return False
-        return wishes.serial < stamp.serial if stamp.folder == _name(wishes) else stamp.withholds
+            return are_copies
+        if stamp.folder != _name(wishes):
+            return are_copies or stamp.withholds
+        is_current = is_original(self._stamp) and os.access(self._stamp, os.W_OK)
+        return wishes.serial < stamp.serial or (are_copies and not is_current)
 
     def _mark(self, *marks: Path) -> None:
         with suppress(OSError):
@@ -158,6 +170,7 @@ def _reconciled(own: Wishes | None, in_store: Wishes | None) -> Wishes:
         relay=own.relay if own.relay is not None else in_store.relay,
         suspended=own.suspended or in_store.suspended,
         areas=tuple(dict.fromkeys(own.areas + in_store.areas)),
+        landmarks=own.landmarks + in_store.landmarks,
     )
 
 
@@ -177,6 +190,7 @@ def _write(path: Path, value: object, least_bytes: int) -> None:
         size = max(least_bytes, os.fstat(file.fileno()).st_size)
         file.write(sealed(msgspec.json.encode(value)).ljust(size))
         _flush(file)
+    note_original(path)
 
 
 def _overwrite(path: Path) -> BinaryIO:

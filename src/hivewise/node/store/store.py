@@ -5,6 +5,7 @@ each takes effect at once, whatever the disk says, and `tend` finishes what the 
 """
 
 import logging
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, date, tzinfo
@@ -13,10 +14,11 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.api.device import Erased, Erasure, Switches
-from hivewise.model.areas import Area, privacy
+from hivewise.api.device import Erased, Erasure, Switches, Withheld
+from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
@@ -28,6 +30,8 @@ from hivewise.node.store.database import StoreDamaged as StoreDamaged
 from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
 from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.private_roads import PrivateRoads, with_areas
+from hivewise.node.store.roads import Roads
 from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally
@@ -53,7 +57,7 @@ class Store:
         freshness: Freshness | None = None,
         stamp: Path | None = None,
     ) -> None:
-        """`today` is the city's date. Without `freshness`, nothing new is held back.
+        """`today` is the city's date. Without `freshness`, no trip is held back or trimmed.
 
         `stamp` is a file outside the folder, by which a replaced folder is noticed.
         """
@@ -61,9 +65,8 @@ class Store:
         """If it is a list, the id of each erased trip is added to it."""
         self.delay: StoreError | None = None
         """Why an erasure has not yet left the disk, if so."""
-        self._idle_areas: list[Area] = []
         self._zone, self._freshness = zone, freshness
-        self._withheld: set[int] | None = set()
+        self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
         with explained(folder):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -80,6 +83,10 @@ class Store:
     def _open(self, city: CityMap, today: date, calendar: Calendar) -> None:
         state = on_disk = load_state(self._database)
         self._controls.load(state.wishes if state else None)
+        if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
+            is_new = state is not None and state.map_digest != city.digest
+            former = [road for _, road in Roads(self._database, city).places()] if is_new else []
+            self._controls.change(with_areas(self.wishes, self.wishes.areas, city, former))
         wishes = self.wishes
         if state is None:
             state = State(today, wishes, revision=REVISION, calendar=calendar)
@@ -89,10 +96,10 @@ class Store:
         elif (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
             _log.warning("the store is older than the rider's last erasure, which is done again")
         state = replace(state, wishes=replace(wishes, pending=()))
-        private = privacy(city, wishes.areas, wishes.share)
-        self._stored = StoredModel(self._database, state, city, today, calendar, private)
+        self._private = private = PrivateRoads(city, wishes)
+        freshness = self._freshness
+        self._stored = StoredModel(self._database, state, city, today, calendar, private, freshness)
         self._stored.adopt(on_disk)
-        self._find_idle_areas()
         self.tend(today)
         self._follow_tally()
 
@@ -107,12 +114,16 @@ class Store:
 
     @property
     def held_back(self) -> int:
-        return sum(len(trip.legs) for trip in self._stored.state.held)
+        return sum(len(keys) for trip in self._stored.state.held for keys in trip.keys.values())
 
     @property
-    def next_release_at(self) -> float:
-        """When `tend` will next have a held trip to publish, as `time.time()` tells it."""
-        return self._stored.next_release_at()
+    def next_release_in_s(self) -> float:
+        """Until `tend` will next have a held trip to publish."""
+        return self._stored.next_release_in_s()
+
+    @property
+    def hides_ends(self) -> bool:
+        return self._freshness is not None and self._freshness.hide_ends
 
     @property
     def city(self) -> CityMap:
@@ -129,16 +140,12 @@ class Store:
 
     @property
     def warnings(self) -> list[str]:
-        found = [
-            f"the private area {area} hides no road; remove it, and add it as the map places roads"
-            if area.fits(self._stored.city)
-            else f"nothing is shared, as this map cannot place the private area {area}"
-            for area in self._idle_areas
-        ]
-        if self._controls.lost:
+        found = list(self._private.warnings)
+        if self.wishes.lost:
             found.append(
-                "sharing is off, since the latest controls or erasures were lost;"
-                " make them again, and then turn it on"
+                "sharing is off, since the node's files were restored, copied or damaged, and may"
+                " lack the latest controls and erasures; make those again, and then turn it on"
+                " with `hivewise control --share`"
             )
         if self.delay:
             found.append(f"erased trips are withheld, but still on the disk: {self.delay}")
@@ -154,6 +161,28 @@ class Store:
     def snapshot(self) -> Snapshot:
         return self._stored.model.snapshot()
 
+    def withheld(self) -> list[Withheld]:
+        stored, private, known = self._stored, self._private, Counter[int]()
+        for context in stored.model.cells:
+            if stored.model.private(segment := split(context)[0]) and self._may_use(segment):
+                known[segment] += stored.model.estimate_of(context) is not None
+        return [
+            Withheld(segment, private.why(segment, stored.hidden_ends), contexts)
+            for segment, contexts in sorted(known.items())
+        ]
+
+    def withheld_model(self, context: Context) -> Snapshot | None:
+        """That one context, if it is known and withheld. Any thread may call this."""
+        model, segment = self._stored.model, split(context)[0]
+        if not model.private(segment) or not self._may_use(segment) or self.wishes.lost:
+            return None
+        estimate = model.estimate_of(context)
+        return Snapshot(model.version, {context: estimate}, model.secret) if estimate else None
+
+    def _may_use(self, segment: int) -> bool:
+        doomed = self._to_erase
+        return doomed is not None and segment not in doomed and segment in self.city.segments
+
     def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         """Stores many callers' batches in one commit, and gives each its own receipt."""
         if self._erasure_waits() or self.unsaved:
@@ -161,7 +190,7 @@ class Store:
             # An erasure that was carried out later would take these with it.
             if error := (self.delay if self._erasure_waits() else self.unsaved):
                 raise error.with_traceback(None)
-        added = self._stored.add(batches, self._freshness)
+        added = self._stored.add(batches)
         self._follow_tally()
         return added
 
@@ -197,14 +226,12 @@ class Store:
         for area in areas:
             if area not in self.wishes.areas:
                 area.check(self._stored.city)
-        self._wish(replace(self.wishes, areas=tuple(areas)))
-        self._find_idle_areas()
+        self._wish(with_areas(self.wishes, areas, self._stored.city))
         self._review(self.today)
         self._stored.save()
 
     def set_map(self, city: CityMap) -> None:
         self._stored.follow(city)
-        self._find_idle_areas()
         self._review(self.today)
         self._stored.save()
 
@@ -243,14 +270,9 @@ class Store:
         self._stored.state = replace(self._stored.state, wishes=replace(self.wishes, pending=()))
 
     def _review(self, today: date) -> None:
-        withheld = self._withheld
-        share = self.wishes.share and withheld is not None
-        private = privacy(self._stored.city, self.wishes.areas, share)
-        self._stored.review(today, (lambda s: s in withheld or private(s)) if withheld else private)
-
-    def _find_idle_areas(self) -> None:
-        city = self._stored.city
-        self._idle_areas = [a for a in self.wishes.areas if not (a.fits(city) and a.segments(city))]
+        self._private = private = PrivateRoads(self._stored.city, self.wishes)
+        doomed = self._to_erase
+        self._stored.review(today, lambda s: doomed is None or s in doomed or private(s))
 
     def _erasure_waits(self) -> bool:
         state, wishes = self._stored.state, self.wishes
@@ -274,8 +296,8 @@ class Store:
             self.delay = None
         except StoreError as error:
             self.delay = error
-        if (withheld := self._doomed()) != self._withheld:
-            self._withheld = withheld
+        if (doomed := self._doomed()) != self._to_erase:
+            self._to_erase = doomed
             self._review(self.today)
 
     def _doomed(self) -> set[int] | None:
@@ -306,8 +328,8 @@ class Store:
         controls, table = self._controls, self._stored.table
         erased = controls.fingerprints(self._stored.state.erased)
         if not erased:
-            self.switch(Switches(share=False))
-            controls.lost = True
+            self._wish(replace(self.wishes, share=False, lost=True))
+            self._review(self.today)
         found = (
             [trip for trip in trips if controls.fingerprint(trip.content()) in erased]
             for trips in table.scan()

@@ -10,6 +10,7 @@ from hivewise.model.holdback import HeldTrip
 from hivewise.node.store.cell_log import LogEnd
 from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import Database, StoreDamaged, sealed, unsealed
+from hivewise.node.store.freshness import formerly_held
 
 
 class State(msgspec.Struct, frozen=True):
@@ -27,7 +28,9 @@ class State(msgspec.Struct, frozen=True):
     """The rules under which the cells were learned."""
     map_digest: str = ""
     log: LogEnd = LogEnd()
-    held: tuple[HeldTrip, ...] = ()
+    shifts: int = 0
+    """The digest of the `Ends` that gave the learned trips their hours."""
+    held: tuple[HeldTrip, ...] = msgspec.field(default=(), name="holding")
     scrub_due: bool = False
 
     def save(self, database: Database) -> None:
@@ -38,7 +41,8 @@ class State(msgspec.Struct, frozen=True):
     def load(database: Database) -> "State | None":
         for (value,) in database.select("SELECT CAST(value AS BLOB) FROM state"):
             if content := unsealed(value):
-                return msgpack.decode(content, type=State)
+                state = msgpack.decode(content, type=State)
+                return msgspec.structs.replace(state, held=state.held + formerly_held(content))
         if database.select("SELECT 1 FROM state UNION ALL SELECT 1 FROM trips LIMIT 1"):
             raise StoreDamaged(database.path, "its checksums do not match")
         return None

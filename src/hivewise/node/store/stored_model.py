@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
+from math import inf
 from typing import NamedTuple
 
 import msgspec
@@ -19,6 +20,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, split
+from hivewise.model.ends import Ends, driven
 from hivewise.model.holdback import HoldBack
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import is_possible
@@ -26,7 +28,7 @@ from hivewise.model.publishing import Cell, Model, Publication, Timed
 from hivewise.model.rounding import REVISION
 from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
-from hivewise.node.store.freshness import Freshness
+from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.relearning import ahead_of, relearn
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip_table import Numbered, Receipt, Trip, TripTable, observations
@@ -50,8 +52,11 @@ class StoredModel:
         today: date,
         calendar: Calendar,
         private: Callable[[int], bool],
+        freshness: Freshness | None,
     ) -> None:
+        """`private` is what the rider withholds. The ends of trips are added to it here."""
         self.state, self.city = state, city
+        self._private, self._freshness = private, freshness
         self.table = TripTable(database, city)
         self.roads = self.table.roads
         changed = self.roads.follow(city)
@@ -60,6 +65,8 @@ class StoredModel:
         self._saved: State | None = None
         self._relearn_on: dict[Context, int] = {}
         self._log_is_behind = False
+        self.ends = self._find_ends()
+        private = self._withheld()
         cells = self._load(today, calendar, private)
         learned_afresh = self._log_is_behind
         self.model = Model(state.today, state.version, cells, private, self._secret, city.segments)
@@ -73,7 +80,7 @@ class StoredModel:
         self, today: date, calendar: Calendar, private: Callable[[int], bool]
     ) -> dict[Context, Cell]:
         state = self.state
-        if (state.revision, state.calendar) == (REVISION, calendar):
+        if (state.revision, state.calendar, state.shifts) == (REVISION, calendar, self.ends.digest):
             if (entries := read_log(self._database, state.log, Cell)) is not None:
                 ahead = {entry.context: entry.relearn_on for entry in entries}
                 self._relearn_on = {context: day for context, day in ahead.items() if day}
@@ -95,9 +102,7 @@ class StoredModel:
             self.model.version = self._next_version()
             self.state = replace(self.state, version=self.model.version)
 
-    def add(
-        self, batches: Sequence[Sequence[Observation]], freshness: Freshness | None
-    ) -> tuple[list[Receipt], Publication]:
+    def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         with suppress(StoreUnwritable):  # it needs far more room than the batches do
             self.table.tidy()
         held = self._held()
@@ -105,10 +110,12 @@ class StoredModel:
             receipts, new = self.table.admit(batches)
             if not new:
                 return receipts, self.model.learn((), self.model.version)
-            count = self.state.count + len(new)
-            if freshness is not None:
-                new, free = freshness.hold(new, held, self.city, time.time())
-                new += self.table.numbered(free)
+            count, first = self.state.count + len(new), new[0][0]
+            if self._freshness is not None:
+                new = self._freshness.hold(new, held, self.city, self.ends)
+                free, ended = map(self.table.numbered, held.release(uptime_s()))
+                self._follow_ends(self.ends.plus(driven(o) for _, o in new + ended), first)
+                new += free
             change = self._write(self._learn(new, replace(self.state, count=count), held))
         self._apply(change, saved=True)
         return receipts, change.publication
@@ -116,32 +123,63 @@ class StoredModel:
     def release(self) -> None:
         """Learns the trips whose hold-back is over."""
         held = self._held()
-        free = held.release(time.time())
+        free, ended = held.release(uptime_s())
+        if self._freshness is not None:
+            self._freshness.watch_clock()
+            self._follow_ends(self.ends.plus(driven(o) for _, o in self.table.numbered(ended)))
         if held.trips != self.state.held:
             with self._database.transaction():
                 change = self._write(self._learn(self.table.numbered(free), self.state, held))
             self._apply(change, saved=True)
 
-    def next_release_at(self) -> float:
-        return self._held().next_at(time.time())
+    def next_release_in_s(self) -> float:
+        return self._held().next_at(now := uptime_s()) - now
+
+    @property
+    def hidden_ends(self) -> frozenset[int]:
+        return self.ends.hidden if self._freshness and self._freshness.hide_ends else frozenset()
 
     def review(self, today: date, private: Callable[[int], bool]) -> None:
         """For a new day or other private segments. It writes nothing: see `save`."""
-        publication = self.model.review(today, self._next_version(), private=private)
+        self._private = private
+        publication = self.model.review(today, self._next_version(), private=self._withheld())
         self._apply(_Change(replace(self.state, today=today), publication), saved=False)
 
     def follow(self, city: CityMap) -> None:
         """Each trip counts for its road, under the id that this map gives it, or is set aside."""
         self.city, self.model.roads = city, city.segments
-        self._relearn_segments(self.roads.follow(city))
+        changed = self.roads.follow(city)
+        self._follow_ends(self._find_ends())
+        self._relearn_segments(changed)
 
-    def _relearn_segments(self, segments: set[int]) -> None:
+    def _find_ends(self) -> Ends:
+        """A trip that is held back has none yet, or hiding them would show where the rider is."""
+        ends = Ends(self._secret, self.city)
+        if self._freshness is None:
+            return ends
+        unended = self._held().unended()
+        stored = (pair for trips in self.table.scan() for pair in observations(trips))
+        return ends.plus(driven(o) for number, o in stored if number not in unended)
+
+    def _follow_ends(self, ends: Ends, first_new: float = inf) -> None:
+        """The trips from that number on are in the table, but have yet to be learned."""
+        hidden, moved = self.hidden_ends, self.ends.moved(ends)
+        self.ends = ends
+        if self.hidden_ends != hidden:
+            self.review(self.model.today, self._private)
+        self._relearn_segments(moved, first_new)
+
+    def _withheld(self) -> Callable[[int], bool]:
+        hidden, private = self.hidden_ends, self._private
+        return (lambda segment: segment in hidden or private(segment)) if hidden else private
+
+    def _relearn_segments(self, segments: set[int], first_new: float = inf) -> None:
         if not segments:
             return
         contexts = {context for context in self.model.cells if split(context)[0] in segments}
         for trips in self.table.scan(segments):
             contexts.update(self._sample(o)[0] for _, o in observations(trips))
-        self._apply(self._relearned(contexts, self.state, {}), saved=False)
+        self._apply(self._relearned(contexts, self.state, {}, first_new), saved=False)
 
     def relearn_due(self) -> None:
         today = self.model.today.toordinal()
@@ -174,6 +212,8 @@ class StoredModel:
             change = self._relearned(latest.keys(), state, latest)
             change = self._write(change, anew=count > 0)
         self._apply(change, saved=True)
+        if count:
+            self._follow_ends(self._find_ends())
         return count
 
     def forget_all(self) -> None:
@@ -182,10 +222,13 @@ class StoredModel:
         publication = self.model.review(self.model.today, self._next_version(), replace=cells)
         state = replace(self.state, count=0, log=LogEnd(), held=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
+        self.ends = Ends(self._secret, self.city)
+        self.review(self.model.today, self._private)
 
     def save(self) -> None:
         """Stores whatever has changed only in memory, if the disk lets it."""
-        if self.state != self._saved or self._log_is_behind or self._map_is_new():
+        is_stale = self._map_is_new() or self.state.shifts != self.ends.digest
+        if self.state != self._saved or self._log_is_behind or is_stale:
             with suppress(StoreError):
                 with self._database.transaction():
                     change = self._write(self._learn((), self.state, self._held()))
@@ -206,12 +249,13 @@ class StoredModel:
         contexts: Collection[Context],
         state: State,
         erased: Mapping[Context, Sequence[int]],
+        first_new: float = inf,
     ) -> _Change:
         remaining = self.table.scan({split(context)[0] for context in contexts})
         fresh = Model(self.model.today, private=self.model.private, roads=self.city.segments)
         fresh.pool = self.model.pool_without(contexts)
         samples = self._samples(remaining, HoldBack(self._secret, state.held).keys())
-        wanted = ((number, sample) for number, sample in samples if sample[0] in contexts)
+        wanted = ((n, sample) for n, sample in samples if sample[0] in contexts and n < first_new)
         waiting = {context: self._waiting(context) for context in contexts}
         ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
         cells = {context: fresh.cells.get(context) for context in contexts}
@@ -228,8 +272,10 @@ class StoredModel:
                     yield number, self._sample(o)
 
     def _sample(self, o: Observation) -> Timed:
-        context, day, seconds = o.sample(self.state.calendar)
-        time = o.time
+        """The shift chooses its context. Its time stays, and keeps the trips in their order."""
+        context = self.ends.shifted(o).context_in(self.state.calendar)
+        time, seconds = o.time, o.seconds
+        day = time.toordinal()
         return context, day + (time.hour + (time.minute + time.second / 60) / 60) / 24, seconds
 
     def _write(self, change: _Change, *, anew: bool = False) -> _Change:
@@ -245,6 +291,7 @@ class StoredModel:
         log = append_log(self._database, log, entries_of(cells, ahead))
         self.roads.save()
         state = replace(state, version=publication.version, log=log, map_digest=self.city.digest)
+        state = replace(state, shifts=self.ends.digest)
         state.save(self._database)
         return change._replace(state=state)
 

@@ -1,0 +1,53 @@
+"""Which roads the rider's controls withhold, on one map."""
+
+from collections.abc import Container, Sequence
+from typing import Literal
+
+from msgspec.structs import replace
+
+from hivewise.model.areas import Area, Landmarks
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.node.store.controls import Wishes
+
+
+class PrivateRoads:
+    def __init__(self, city: CityMap, wishes: Wishes) -> None:
+        """Nothing is shared while the map may put an area over other roads than were meant."""
+        moved = {marks.area for marks in wishes.landmarks if not marks.stand(city)}
+        self._on_map, self._shares = city.segments, wishes.share
+        self._inside: set[int] = set()
+        self.warnings: list[str] = []
+        for area in wishes.areas:
+            if area in moved or not area.fits(city):
+                self._shares = False
+                self.warnings.append(
+                    f"nothing is shared, as this map cannot place the private area {area}: its"
+                    " roads have moved or gone. Remove it, and add it as this map places them"
+                )
+            elif inside := area.segments(city):
+                self._inside |= inside
+            else:
+                self.warnings.append(
+                    f"the private area {area} hides no road; remove it, and add it as the map"
+                    " places roads"
+                )
+
+    def __call__(self, segment: int) -> bool:
+        """A road that has left the map is withheld too, as it has no zone."""
+        return not self._shares or segment in self._inside or segment not in self._on_map
+
+    def why(
+        self, segment: int, ends: Container[int]
+    ) -> Literal["private_area", "trip_end", "not_sharing"]:
+        if segment in self._inside:
+            return "private_area"
+        return "trip_end" if segment in ends else "not_sharing"
+
+
+def with_areas(
+    wishes: Wishes, areas: Sequence[Area], city: CityMap, former: Sequence[Segment] = ()
+) -> Wishes:
+    """An area that is sent again keeps its landmarks, or any edit would accept one that moved."""
+    known = {marks.area: marks for marks in wishes.landmarks}
+    landmarks = (known.get(area) or Landmarks.of(area, city, former) for area in areas)
+    return replace(wishes, areas=tuple(areas), landmarks=tuple(landmarks))

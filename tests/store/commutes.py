@@ -1,0 +1,17 @@
+from datetime import timedelta
+
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import split
+from hivewise.model.observation import Observation
+
+STREET = CityMap(Segment(n, n, n + 1, 200.0 * n + 100, 0.0, 200.0, 30.0) for n in range(60))
+"""Junction n lies at 200 n metres."""
+
+
+def drive(segments, leaves, leg_s=30):
+    times = (leaves + timedelta(seconds=n * leg_s) for n in range(999))
+    return [Observation(s, time, "rain", leg_s) for s, time in zip(segments, times, strict=False)]
+
+
+def roads_of(store):
+    return {split(context)[0] for context in store.snapshot().estimates}
