@@ -25,6 +25,7 @@ from tests.client.town import ASK, answered, eventually, http, trips
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5, "id": "a"}
 BODIES = {
+    "notify": {"event": "woke"},
     "trip": {"segments": [1, 2], "time": "08:10", "weather": "rain", "deadline_ms": 2000},
     "observe": [ONE],
     "set_private_areas": [{"x": 9000, "y": 0, "radius_m": 50}],

@@ -19,6 +19,7 @@ from hivewise.api.device import (
 )
 from hivewise.api.encoding import check_not_rounded
 from hivewise.api.errors import BadRequest, Conflict
+from hivewise.api.notices import Notice
 from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
 from hivewise.files.numbers import MAX_EXACT
@@ -179,6 +180,12 @@ async def control(device: Device, changes: Switches) -> Controls:
     return await device.control(changes)
 
 
+async def notify(device: Device, notice: Notice) -> Status:
+    """Say that the phone has woken, will sleep or has changed network."""
+    device.desk.notify(notice.event)
+    return device.status()
+
+
 async def reload(device: Device, _: None) -> Status:
     """Read the map, the certificates and the revocation list again."""
     await device.reload()
@@ -205,6 +212,7 @@ CALLS: Final = (
     Call("PUT", "/v1/private-areas", set_private_areas, _Areas, list[Area]),
     Call("POST", "/v1/erase", erase, WrittenErasure, Erased, max_body_bytes=1 << 20),
     Call("PATCH", "/v1/controls", control, Switches, Controls),
+    Call("POST", "/v1/notify", notify, Notice, Status),
     Call("POST", "/v1/reload", reload, None, Status),
     Call("POST", "/v1/init", init, None, Status),
 )
