@@ -30,6 +30,8 @@ from hivewise.routing.interface import DEFAULT_CAPACITY
 
 AT_S: Final = 15
 """When the trigger comes."""
+CALM: Final = 5, AT_S - 1
+"""The seconds that count as before it. In the first few, nodes learn that they are slower."""
 UP_SHARE: Final = 0.95
 WINDOW_S: Final = 5
 """The network is up while each window this long has that good share."""
@@ -81,13 +83,13 @@ class Result:
     @property
     def wrong(self) -> list[str]:
         wrong = [f"{name}: {count}" for name, count in self.broken.items()]
-        if (self.share(0, AT_S - 1) or 0) < UP_SHARE:
+        if (self.share(*CALM) or 0) < UP_SHARE:
             wrong.append("down before the trigger")
         return wrong + ["stays down"] * (self.recovery_s is None)
 
     def __str__(self) -> str:
         during = AT_S, max(self.passed_s, AT_S + WINDOW_S)
-        shares = self.share(0, AT_S - 1), self.share(*during), self.share(-STAYS_UP_S)
+        shares = self.share(*CALM), self.share(*during), self.share(-STAYS_UP_S)
         cells = ["-" if share is None else f"{share:.1%}" for share in shares]
         cells.append("never" if self.recovery_s is None else f"{self.recovery_s} s")
         return _row(self.name, f"{self.busy:.0%}", *cells) + "  " + ", ".join(self.wrong)

@@ -3,11 +3,12 @@
 import pytest
 
 from hivewise.lab.sim.city import City
-from hivewise.lab.sim.network import LISTED_PHONES, Network
+from hivewise.lab.sim.network import Network
 from hivewise.lab.sim.shards import Shard
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.lab.world import Event
 from hivewise.lab.world.generate import generate
+from hivewise.pki.seating import LISTED_RELAYS
 from hivewise.routing.interface import Status
 
 
@@ -77,7 +78,7 @@ def test_with_no_box_the_first_phones_that_may_relay_are_listed():
     story = Story(Idle)
     for n in range(40):
         story.phone(f"p{n}", dialable=n % 2 == 0)
-    assert listed(story, "p0") == [f"p{2 * n}" for n in range(LISTED_PHONES)]
+    assert listed(story, "p0") == [f"p{2 * n}" for n in range(LISTED_RELAYS)]
     assert listed(story, "p1") == listed(story, "p38") == []
 
 

@@ -4,7 +4,7 @@ from statistics import median
 
 import pytest
 
-from hivewise.lab.sim.medium import NAT_EXPIRY_S, Radio
+from hivewise.lab.citylinks import NAT_EXPIRY_S, Radio
 from hivewise.lab.sim.network import SOCKET_PACKETS
 from hivewise.lab.sim.story import Story
 from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PAYLOAD

@@ -7,10 +7,12 @@ an event that excuses as little as it can: see `Fault.notes`.
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import groupby
+from itertools import groupby, product
 from math import inf
 from random import Random
 from typing import Final
+
+from msgspec import structs
 
 from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
@@ -176,7 +178,10 @@ class Fault:
 
 
 def other_map(city: City, edition: str) -> CityMap:
-    """It has every road that is asked about or driven, lacks half the others, and has new ones."""
+    """It has every road that is asked about or driven, lacks half the others, and has new ones.
+
+    Its midpoints may be corrected, which takes some roads to another zone, or have another origin.
+    """
     world, random = city.world, Random(f"map {city.network.seed} {edition}")
     used = {*world.questions.segment.tolist(), *world.observations.segment.tolist()}
     roads = [road for road in world.segments if road.segment in used or random.random() < 0.5]
@@ -184,7 +189,11 @@ def other_map(city: City, edition: str) -> CityMap:
     for new in range(first, first + len(world.segments) // 3):
         x, y = random.uniform(0, reach_m), random.uniform(0, reach_m)
         roads.append(Segment(new, new, new + 1, x, y, 250.0, 20.0))
-    return CityMap(roads)
+    shift_m = random.choice([0, 200, 200, 100_000])
+    other = CityMap(structs.replace(road, x=road.x + shift_m) for road in roads)
+    for zone, name in product({other.zone_of[road] for road in used}, city.devices):
+        city.names.expect(name, zone)  # or only the aliases of the world's own map are resolved
+    return other
 
 
 def brief(names: Sequence[str]) -> str:

@@ -8,12 +8,11 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from heapq import heappush
 from ipaddress import IPv4Address
-from math import inf
 from random import Random
 from typing import Any, Final, TypeAlias
-from zlib import crc32
 
-from hivewise.lab.citylinks import FOG_S, LOST, Links, delay_s
+from hivewise.lab.citylinks import FOG_S, LOST, Links, Radio, carrier, delay_s
+from hivewise.lab.citylinks import NAT_EXPIRY_S as NAT_EXPIRY_S
 from hivewise.lab.sim.processor import Processor
 from hivewise.lab.sim.waits import Waits
 from hivewise.links.wire import Address
@@ -21,11 +20,6 @@ from hivewise.pki.roles import Role
 from hivewise.routing.interface import Kind
 
 PORT: Final = 7400
-NAT_EXPIRY_S: Final = 30.0
-MOBILE_NAT_EXPIRY_S: Final = 20.0, 60.0, 60.0, 60.0, 60.0
-"""Equally likely, on mobile links."""
-PAGING_S: Final = 1.28
-RADIO_WAKE_S: Final = 0.1
 _LOOPBACK_S: Final = 0.0001
 
 Packet: TypeAlias = tuple[float, int, int, int, int, Any, Address, Address, int]
@@ -43,32 +37,6 @@ class Conditions:
     reordering: float = 0.0
     """The share of packets that are held for up to `straggle_s`."""
     straggle_s: float = 0.2
-
-
-class Radio:
-    """Falls asleep when idle. The next packet, in or out, waits for it to wake."""
-
-    __slots__ = ("_awake_from", "_awake_until", "_idle_s", "_paged_at", "_wake_s")
-
-    def __init__(self, wake_s: float, idle_s: float = 10.0, paged_at: float | None = None) -> None:
-        """With `paged_at`, it listens while idle only then, and every `PAGING_S` from then."""
-        self._wake_s, self._idle_s, self._paged_at = wake_s, idle_s, paged_at
-        self._awake_from = self._awake_until = -inf
-
-    def hears_at(self, now: float) -> float:
-        """When to try again with a packet that has come for it, or `now` if it gets in."""
-        if self._paged_at is not None and now > self._awake_until:
-            until_turn_s = (self._paged_at - now) % PAGING_S
-            if 1e-6 < until_turn_s < PAGING_S - 1e-6:
-                return now + until_turn_s
-        return self.awake_at(now)
-
-    def awake_at(self, now: float) -> float:
-        if now > self._awake_until:
-            self._awake_from = now + self._wake_s
-        awake = max(now, self._awake_from)
-        self._awake_until = awake + self._idle_s
-        return awake
 
 
 class Nat:
@@ -159,7 +127,7 @@ class Medium:
         """Is told each packet's sender, receiver and size."""
         self.least_delay_s = _LOOPBACK_S if links == "none" else 2 * FOG_S
         self._flat_s = _LOOPBACK_S if links == "none" else None
-        self._mobile = links not in ("city", "none")
+        self._links = links
         self._at_host: dict[str, Station] = {}
         self._last_host = IPv4Address("10.0.0.0")
         self._cuts = 0
@@ -170,11 +138,7 @@ class Medium:
             self._last_host += 1
             address = (str(self._last_host), PORT)
         station.address = address
-        expiry_s = NAT_EXPIRY_S
-        if self._mobile and station.kind == "phone":
-            luck = crc32(station.name.encode())
-            expiry_s = MOBILE_NAT_EXPIRY_S[luck % len(MOBILE_NAT_EXPIRY_S)]
-            station.radio = Radio(RADIO_WAKE_S, paged_at=PAGING_S * luck / 2**32)
+        station.radio, expiry_s = carrier(self._links, station.kind, station.name)
         station.nat = None if dialable else Nat(address[0], expiry_s)
         self._at_host[address[0]] = station
 

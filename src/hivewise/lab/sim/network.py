@@ -22,11 +22,10 @@ from hivewise.model.citymap import CityMap
 from hivewise.node.runtime.driver import BATCH
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.pki.hublist import KnownList
+from hivewise.pki.seating import LISTED_RELAYS
 from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
 
 GOODBYE_S: Final = 0.3
-LISTED_PHONES: Final = 15
-"""So many are the hubs of a network that has no fog box."""
 SOCKET_PACKETS: Final = 256
 """How many packets wait for a paused node that has no processor. Later ones are lost."""
 _UPTIME_S: Final = 100_000.0
@@ -77,7 +76,7 @@ class Network(Medium):
     def found(self, present: Sequence[Device]) -> None:
         """Issue the first list, as if before any of these was enrolled. The seeds come first."""
         boxes = [device.name for device in present if device.kind == "fog"]
-        names = boxes or [device.name for device in present if device.may_relay][:LISTED_PHONES]
+        names = boxes or [device.name for device in present if device.may_relay][:LISTED_RELAYS]
         if names != list(self.authority.current.seat_of):
             self.authority.found(names)
         first = self.authority.current

@@ -94,13 +94,20 @@ def _long_cut(random: Random, devices: Sequence[Device], at_s: float) -> list[Fa
 
 
 def _short_cuts(random: Random, devices: Sequence[Device], at_s: float) -> list[Fault]:
-    """Each is short enough to be forgiven. They strike one group again, or one after another."""
-    cuts, again = [_cut(random, devices, at_s)], random.choice([0.0, 0.5, 1.0])
+    """Each is short enough to be forgiven. They strike one group again, or one after another.
+
+    Often they part only boxes, and the last is long, so that what they hid stays hidden.
+    """
+    cuts, again = [_cut(random, devices, at_s)], random.choice([0.0, 0.5, 1.0, 1.0])
+    boxes = _names(devices, "fog")
+    if len(boxes) > 1 and random.random() < 0.5:
+        few = some(random, boxes)
+        cuts = [Fault("partial", at_s, 0, few, tuple(box for box in boxes if box not in few))]
     for _ in range(random.randint(3, 10)):
         cut = cuts[-1] if random.random() < again else _cut(random, devices, at_s)
         cuts.append(replace(cut, at_s=at_s, for_s=random.uniform(1.5, 7)))
-        at_s = cuts[-1].end_s + random.choice([0.02, 0.2, 0.6, 2.5])
-    return cuts[1:]
+        at_s = cuts[-1].end_s + random.choice([0.02, 0.3, 0.3, 0.6, 2.5])
+    return cuts[1:] + [replace(cuts[-1], at_s=at_s, for_s=20)] * (random.random() < 0.5)
 
 
 def _list_change(random: Random, devices: Sequence[Device], at_s: float) -> list[Fault]:
@@ -131,7 +138,7 @@ def _list_change(random: Random, devices: Sequence[Device], at_s: float) -> list
     faults.append(Fault(how, at_s, for_s + random.uniform(-3, 8), off))
     if new and random.random() < 0.6:
         apart = random.choice([(*new, *off), (*boxes, *off), (*new, *_side(random, devices))])
-        begins_s = faults[-1].end_s + random.uniform(-2, 12)
+        begins_s = faults[-1].end_s + random.uniform(-8, 12)
         faults.append(Fault("partition", begins_s, random.uniform(12, 30), apart))
     return faults
 

@@ -189,6 +189,8 @@ class Schedule:
         findings = {**report["warnings"], "late_ready": self._late_without_excuse(Run(run))}
         for promise in report["promises"].values():
             findings |= promise
+        if self.old_maps or any(fault.kind == "other_map" for fault in self.happening):
+            findings.pop("alias_links_zones", None)  # a zone of that map can be two of the world's
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()
