@@ -23,12 +23,12 @@ def later(authority, days):
     return Authority(authority.folder, lambda: time.time() + days * DAY_S)
 
 
-def test_a_box_is_handed_the_list_and_a_phone_only_its_number(authority):
+def test_a_box_is_handed_the_list_and_a_phone_is_not(authority):
     _, second = boxes(authority, "a b")
     phone, relay = (Device(authority, role, role=role) for role in ("phone", "relay"))
     assert held_by(second).current.names == {0: "a", 1: "b"} and not held_by(second).warnings()
     for held in (held_by(phone, "phone"), held_by(relay, "relay")):
-        assert (held.current.names, held.at_enrolment) == ({}, authority.hubs().number)
+        assert not held.current.names
     assert b"HUBS" not in authority.revocations("phone")
 
 
@@ -157,9 +157,10 @@ def test_retire_says_when_labels_would_not_end_and_its_remedy_works(tmp_path, mo
     boxes(authority := Authority.create(Path("ca")), "a b c d")
     Device(authority, "phone", role="phone")
     assert "'e' is not on the list" in ca("retire ca a e", status=1)
-    assert "labelled" not in ca("retire ca a b")
+    assert "warning" not in ca("retire ca a")
+    assert "warning: idle phones will stay awake" in ca("retire ca b")
     warning = ca("retire ca c")
     remedy = warning.split("`")[1].replace("hivewise ca ", "").replace("CA", "ca")
     assert "labelled" in warning and remedy == "retire ca --switched-off a b c"
-    assert "retired  c" in ca("hubs ca") and "labelled" not in ca(remedy)
+    assert "retired  c" in ca("hubs ca") and "warning" not in ca(remedy)
     assert json.loads(ca("hubs ca --json"))["seats"] == [{"seat": 3, "state": "hub", "name": "d"}]

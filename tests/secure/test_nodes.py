@@ -182,8 +182,9 @@ async def test_memory_has_an_age_unless_it_was_restored_or_the_clock_fell_back(t
     shutil.rmtree(data)
     backup.rename(data)
     restored = await host_of_a_run(config)
-    assert restored.memory and restored.memory_age_s == inf
-    assert (await host_of_a_run(config)).memory_age_s < 60
+    assert restored.memory and restored.settings.restored and restored.memory_age_s == inf
+    again = await host_of_a_run(config)
+    assert again.memory_age_s < 60 and not again.settings.restored
 
 
 async def test_a_hubs_data_folder_holds_no_key_that_would_forge_a_ticket(town):
@@ -210,7 +211,7 @@ async def test_a_box_keeps_the_newest_list_that_its_credentials_ever_held(town):
     file.write_bytes(first)
     assert (await host_of_a_run(config)).hubs.current is hosts[0].hubs.current
     phone = await host_of_a_run(town.configure("phone", seeds=(box.peer,)))
-    assert (phone.hubs.current.number, phone.hubs.at_enrolment) == (0, town.authority.hubs().number)
+    assert not phone.hubs.current.names
 
 
 async def test_a_kept_file_holds_the_latest_content_or_nothing(tmp_path, monkeypatch):

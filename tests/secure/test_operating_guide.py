@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -46,7 +47,7 @@ def eventually(condition):
 
 class Machines:
     def __init__(self, root):
-        self.root, self.services = root, {}
+        self.root, self.services, self.starts = root, {}, Counter()
         self.ports = {
             "7400": free_port(socket.SOCK_DGRAM),
             "7401": free_port(socket.SOCK_STREAM),
@@ -70,7 +71,9 @@ class Machines:
         output = ""
         for part in re.split(r"^(systemctl .*)\n", self.localise(name, script), flags=re.M):
             if part.startswith("systemctl"):
-                self.restart(name)
+                self.stop(name)
+                if " stop " not in part:
+                    self.start(name)
                 continue
             command = ["bash", "-euc", STAND_INS + part]
             done = subprocess.run(command, capture_output=True, text=True, **self.shell(name))
@@ -101,10 +104,14 @@ class Machines:
         }
         return {"cwd": home, "env": variables}
 
-    def restart(self, name):
-        if name in self.services:
-            self.services[name].terminate()
-            assert self.services[name].wait(60) == 0
+    def stop(self, name):
+        if (service := self.services.pop(name, None)) is not None:
+            eventually(lambda: self.log(name).count(" is up") == self.starts[name])
+            service.terminate()
+            assert service.wait(60) == 0
+
+    def start(self, name):
+        self.starts[name] += 1
         unit = (self.root / name / "etc/systemd/system/hivewise.service").read_text()
         command = shlex.split(re.search(r"ExecStart=(.*)", unit)[1])
         with (self.root / name / "journal").open("a") as log:
@@ -129,6 +136,9 @@ class Machines:
 
     def neighbours(self, name):
         return set(json.loads(self.get(name, "/v1/status"))["neighbours"])
+
+    def warned(self, name, text):
+        return any(text in each for each in json.loads(self.get(name, "/v1/status"))["warnings"])
 
     def expiry(self, name):
         gauge = r"^hivewise_certificate_expiry_timestamp_seconds (.*)"
@@ -164,6 +174,24 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
 
     eventually(lambda: all(machines.ask(name).get("degraded") is False for name in NODES))
     assert machines.ask("fog-a")["node"].startswith("~")
+
+    machines.follow("Back up and restore", until="A backup lacks")
+    machines.follow("Add or retire a box", until="To bring a box back")
+    assert "retired  fog-b" in machines.run("admin", "hivewise ca hubs ca")
+    machines.follow("Add or retire a box")
+    listed = machines.run("admin", "hivewise ca hubs ca")
+    assert "hub      fog-b" in listed
+    machines.run(
+        "admin", "hivewise ca revoke ca d-81f3; scp ca/revoked.pem fog-a:/etc/hivewise/credentials/"
+    )
+    machines.run("fog-a", "hivewise reload; sleep 1")
+
+    machines.follow("Back up and restore", until="The node sees that")
+    assert machines.run("admin", "hivewise ca hubs ca") == listed
+    assert re.search("revoked .* d-81f3", machines.run("admin", "hivewise ca show ca"))
+    assert json.loads(machines.get("van-1", "/v1/status"))["controls"]["share"] is False
+    machines.follow("Back up and restore")
+    machines.hear_from_the_van()
 
     before = machines.expiry("van-1")
     machines.follow("Renew a certificate")

@@ -133,8 +133,7 @@ def test_a_device_that_the_ledger_has_lost_can_be_revoked(
     phone.wire.dial(fog.address)
     network.run(DIAL_TIMEOUT_S)
     assert not fog.sessions and "lost is revoked" in phone.wire.revocations.warnings()[0]
-    assert fog.wire.revocations.bars(identity(lost).alias_key, "lost")
-    assert not fog.wire.revocations.bars(identity(box).alias_key, "box")
+    assert fog.wire.revocations.fault(identity(box)) is None
     years_on = Authority(restored.folder, lambda: time.time() + YEARS_S).revoke()
     assert not box.credentials(revoked=years_on).revoked.isdisjoint(identity(lost).marks)
     with pytest.raises(CertificateError, match=r"revoked|banned"):
@@ -144,8 +143,10 @@ def test_a_device_that_the_ledger_has_lost_can_be_revoked(
 def test_a_new_key_under_a_revoked_name_is_not_barred(authority, box):
     stolen = identity(Device(authority, "van"))
     hub = knowing(box, authority.revoke("van"))
-    assert hub.bars(stolen.alias_key, "van")
-    assert not hub.bars(identity(Device(authority, "van")).alias_key, "van")
+    assert (hub.fault(stolen), hub.fault(identity(Device(authority, "van")))) == (
+        Fault.REVOKED,
+        None,
+    )
     assert not any(stolen.alias_key in item for item in hub.missing(b"", hub=True))
 
 

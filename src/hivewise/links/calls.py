@@ -13,7 +13,7 @@ WINDOW: Final = 16
 _CROWDED_S: Final = 30.0
 _MAX_TROUBLED: Final = 512
 _RECENT_DIALS: Final = 4
-"""A hub's queue can be longer than this many dials last only if it has stopped."""
+"""A hub that is far behind may answer a dial after this many more have failed."""
 
 
 @dataclass(slots=True)

@@ -33,7 +33,7 @@ from hivewise.pki.identity import Fault
 
 _LOST_HELLOS: Final = 4
 """So many HELLOs lost in a row, with a KNOCK answered before each, suggests a small MTU."""
-_CROWDED_RESEND_S: Final = 1.5
+CROWDED_RESEND_S: Final = 1.5
 _FAULTS: Final = {bytes([fault]): fault for fault in Fault}
 
 
@@ -257,7 +257,7 @@ class Dial:
         agenda, resuming = self._host.agenda, self._awaited == Kind.RESUMED
         wait_s = given_s or resend_s(self._silences, resuming=resuming)
         if not given_s and not resuming and self._host.calls.is_crowded(self.address):
-            wait_s = max(wait_s, _CROWDED_RESEND_S + self._round_trip_s)
+            wait_s = max(wait_s, CROWDED_RESEND_S + self._round_trip_s)
         again = agenda.now + wait_s if given_s or resuming else agenda.beat(wait_s)
         self._timer = agenda.at(min(again, self._deadline()), partial(self._waited, then))
 

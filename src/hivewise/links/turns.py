@@ -4,6 +4,7 @@ Callers that chose their own time would come back together and mostly in vain, a
 spend all of its processor on saying no. So the hub gives each a turn, at a pace that it can keep.
 """
 
+import zlib
 from collections import deque
 from math import inf
 from typing import Final
@@ -48,7 +49,9 @@ class Turns:
             gap_s = min(max(_REFUSALS_A_TURN * self._refusal_s, _QUICKEST_S), _SLOWEST_S)
             turn_at = max(self._last_at, agenda.now + BURST_S) + gap_s
             if turn_at > agenda.now + MAX_WAIT_S:  # the queue is full, so spread the rest over it
-                turn_at = agenda.now + MAX_WAIT_S * (1 + hash(caller) % 1000) / 1000
+                turn_at = (
+                    agenda.now + MAX_WAIT_S * (1 + zlib.crc32(repr(caller).encode()) % 1000) / 1000
+                )
             self._last_at = max(self._last_at, turn_at)
             if len(self._turns) < _MAX_TURNS:
                 self._turns[caller] = turn_at

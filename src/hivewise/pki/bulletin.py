@@ -1,8 +1,8 @@
 """`revoked.pem`: all that the authority has to tell nodes, in one file that the operator copies.
 
 It holds many short X.509 revocation lists, the list of hubs, and a closing list that has a hash
-of all before it. So no part can go missing unnoticed. A phone's has only the revoked hubs, and
-the number of the list of hubs. Two authorities' files may be put end to end.
+of all before it. So no part can go missing unnoticed. A phone's has only the revoked hubs.
+Two authorities' files may be put end to end.
 """
 
 import base64
@@ -50,7 +50,6 @@ class Summary(msgspec.Struct, frozen=True, array_like=True):
     """In a closing list. One from before 0.5.0 has none."""
 
     digest: bytes = b""
-    hubs_number: int = 0
     dropped_until: float = 0.0
     """The last date of the latest series that the file leaves out as expired."""
 
@@ -167,9 +166,9 @@ class Signer:
             for start in range(0, len(entries), LIST_ENTRIES)
         ]
 
-    def bulletin(self, lists: list[bytes], hubs: bytes, number: int, dropped_until: float) -> bytes:
+    def bulletin(self, lists: list[bytes], hubs: bytes, dropped_until: float) -> bytes:
         blocks = [(_CRL, each) for each in lists] + [(_HUBS, hubs)] * bool(hubs)
-        summary = Summary(_digest(data for _, data in blocks), number, dropped_until)
+        summary = Summary(_digest(data for _, data in blocks), dropped_until)
         extension = x509.UnrecognizedExtension(_SUMMARY, msgspec.msgpack.encode(summary))
         blocks.append((_CRL, self._list(self.authority.expires_at, [], extension, critical=False)))
         return b"".join(
@@ -182,7 +181,7 @@ class Signer:
         if not last.summary.digest:  # signed before 0.5.0, and the ledger not opened since
             return pem
         needed = [each.der for each in lists if each.of_hubs]
-        return self.bulletin(needed, b"", last.summary.hubs_number, last.summary.dropped_until)
+        return self.bulletin(needed, b"", last.summary.dropped_until)
 
     def _list(
         self,

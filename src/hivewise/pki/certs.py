@@ -104,11 +104,6 @@ class Credentials:
         return frozenset(serial for each in self.lists for serial in each.serials)
 
     @property
-    def hubs_number(self) -> int:
-        """Of the list of hubs when `revoked.pem` was signed. A phone is told no more."""
-        return max((each.summary.hubs_number for each in self.lists), default=0)
-
-    @property
     def first_of_name(self) -> bool:
         """Whether the authority had never enrolled this name before."""
         return bool(self.certificate.subject.get_attributes_for_oid(FIRST_FIELD))

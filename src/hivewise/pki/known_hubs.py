@@ -17,7 +17,6 @@ class KnownHubs(KnownList):
     def reload(self, credentials: Credentials) -> None:
         self._credentials = credentials
         own, given = credentials.identity, credentials.hubs
-        self.at_enrolment = credentials.hubs_number
         held = self.current is not NO_HUBS
         if held and self._verify(self.current.signed) is None:
             # Its authority is trusted no longer, so its number counts for nothing.

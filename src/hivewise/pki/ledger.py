@@ -290,9 +290,7 @@ class Ledger:
 
     def write_bulletin(self) -> None:
         lists = msgspec.msgpack.decode(self._get("lists"), type=list[bytes])
-        pem = self._signer.bulletin(
-            lists, self.signed_hubs, self.hubs_number, self._get("dropped_until")
-        )
+        pem = self._signer.bulletin(lists, self.signed_hubs, self._get("dropped_until"))
         write_over(self._file, pem)
         self._set(unwritten=0, stamp="restored" if self.restored else self._stamp())
 

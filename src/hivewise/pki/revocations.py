@@ -28,8 +28,6 @@ from hivewise.pki.identity import (
     Fault,
     Identity,
     date_text,
-    key_mark,
-    name_mark,
 )
 
 _SERIES: Final = Struct("!III")
@@ -90,9 +88,6 @@ class KnownRevocations:
 
     def __len__(self) -> int:
         return sum(len(series.lists) for series in self._series.values())
-
-    def bars(self, alias_key: bytes, name: str) -> bool:
-        return key_mark(alias_key) in self or name_mark(name) in self
 
     def fault(self, identity: Identity) -> Fault | None:
         """Why a peer with this certificate, whose signature has been checked, gets no link."""

@@ -78,17 +78,18 @@ class Seating:
 
     def warnings(self) -> list[str]:
         hubs = HubList(self._ledger.hubs)
-        beyond_reach = 0
+        gone, least = 0, 1.0
         for members in hubs.in_use:
-            if 4 * (members & hubs.members).bit_count() <= members.bit_count():
-                beyond_reach |= members & ~hubs.members
-        if not beyond_reach:
+            if (left := (members & hubs.members).bit_count() / members.bit_count()) < 3 / 4:
+                gone, least = gone | members & ~hubs.members, min(least, left)
+        if not gone:
             return []
         seats = enumerate(hubs.contents.seats)
-        names = " ".join(entry.name for seat, entry in seats if entry and beyond_reach >> seat & 1)
+        names = " ".join(entry.name for seat, entry in seats if entry and gone >> seat & 1)
+        effect = "answers will be labelled and " * (least <= 1 / 4) + "idle phones will stay awake"
         return [
-            "answers will be labelled, since a quarter or less of a recent list are still hubs, "
-            "and the rest may be serving phones that are cut off. Once they are off for good, run "
+            f"{effect}, since only {least:.0%} of a recent list are still hubs, and the rest may "
+            "be serving phones that are cut off. Once they are off for good, run "
             f"`hivewise ca retire CA --switched-off {names}`. Otherwise run `hivewise ca publish "
             f"CA` after {IN_USE_S // DAY_S} days"
         ]

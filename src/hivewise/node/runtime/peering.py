@@ -128,10 +128,6 @@ class Peering:
                 found += self.wire.events.warnings()
         return found + self._names.warnings()
 
-    @property
-    def _restored(self) -> bool:
-        return bool(self._memory) and self._memory_file.restored
-
     # Roles
 
     @property
@@ -204,6 +200,7 @@ class Peering:
             self.credentials.identity.alias_key,
             newcomer=self._newcomer,
             founder=not config.seeds,
+            restored=bool(self._memory) and self._memory_file.restored,
         )
         self._newcomer = False
         agenda = Agenda(clock())
