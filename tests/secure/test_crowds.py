@@ -85,11 +85,26 @@ def test_a_finish_for_a_welcome_that_the_hub_forgot_is_not_called_untrusted(netw
 
 
 def test_a_dialler_does_no_work_on_a_welcome_that_leaves_no_time(network, phone, fog):
-    network.delays = lambda _: [0.3 * DIAL_TIMEOUT_S]
+    network.agenda.waited_s = 0.2
+    phone.wire.dial(fog.address)
+    network.run(1)
+    network.agenda.waited_s = 0.0
+    network.delays = lambda packet: [2.0 if is_kind(packet, Kind.WELCOME) else ONE_WAY_S]
     phone.wire.dial(fog.address)
     network.run(2 * DIAL_TIMEOUT_S)
     assert Kind.WELCOME in network.kinds() and Kind.FINISH not in network.kinds()
-    assert (phone.failed, fog.sessions) == ([fog.address], [])
+    assert (phone.failed, fog.sessions) == ([fog.address] * 2, [])
+
+
+def test_lost_packets_are_not_taken_for_a_long_queue(network, phone, fog):
+    network.delays = lambda _: []
+    phone.wire.dial(fog.address, brief=True)
+    network.run(1)
+    phone.wire.dial(fog.address)
+    network.run(1.1)
+    network.delays = lambda _: [ONE_WAY_S]
+    network.run(DIAL_TIMEOUT_S)
+    assert len(phone.sessions) == 1
 
 
 @pytest.mark.parametrize("late_s", [0, DIAL_TIMEOUT_S])

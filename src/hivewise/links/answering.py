@@ -139,6 +139,8 @@ class Answerer:
         return behind
 
     def _put_off(self, kind: Kind, dial_id: bytes, address: Address) -> None:
+        if self._turns.was_told(address):
+            return
         wait_ms = round(1000 * self._turns.wait_s(address))
         self._host.send(packet(kind, dial_id, wait_ms.to_bytes(2)), address)
 

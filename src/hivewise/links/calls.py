@@ -12,7 +12,7 @@ WINDOW: Final = 16
 """HELLOs that await their WELCOME. With more, a slow node would begin all and finish none."""
 _CROWDED_S: Final = 30.0
 _MAX_TROUBLED: Final = 512
-_RECENT_DIALS: Final = 4
+_RECENT_DIALS: Final = 8
 """A hub that is far behind may answer a dial after this many more have failed."""
 
 

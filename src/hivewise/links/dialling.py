@@ -274,6 +274,8 @@ class Dial:
     def _silence(self) -> None:
         self._host.count("handshake_resent", self.address)
         self._silences += 1
+        if not self._host.calls.is_crowded(self.address):
+            self._sent_at = self._host.agenda.now  # or a lost packet would pass for a long queue
         if self._awaited == Kind.WELCOME:
             self._packet = knock(self.id)  # a peer that is away must not cost 1,200 bytes a try
             self._host.calls.leave(self.id)

@@ -10,7 +10,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.handshake import Host
-from hivewise.links.wire import Address
+from hivewise.links.wire import DIAL_TIMEOUT_S, Address
 
 BURST: Final = 64
 BURST_S: Final = 0.064
@@ -37,6 +37,11 @@ class Turns:
 
     def began(self) -> None:
         self._begun_at.append(self._host.agenda.now)
+
+    def was_told(self, caller: Address) -> bool:
+        """Whether this packet has waited so long that its sender knows its turn by now."""
+        agenda = self._host.agenda
+        return agenda.waited_s > DIAL_TIMEOUT_S and self._turns.get(caller, -inf) > agenda.now
 
     def wait_s(self, caller: Address) -> float:
         """Until this caller's turn. It keeps that turn if it asks again."""

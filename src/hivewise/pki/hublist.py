@@ -96,11 +96,8 @@ class KnownList:
         self,
         current: HubList = NO_HUBS,
         verify: Callable[[bytes], HubList | None] = lambda signed: None,
-        at_enrolment: int = 0,
     ) -> None:
         self.current, self.verify = current, verify
-        self.at_enrolment = at_enrolment
-        """The list's number when this device was enrolled. A hub with a lower one is behind."""
         self.on_change: Callable[[], None] = lambda: None
         """For the router."""
         self.on_unsaved: Callable[[], None] = lambda: None
