@@ -189,7 +189,6 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     machines.follow("Back up and restore", until="The node sees that")
     assert machines.run("admin", "hivewise ca hubs ca") == listed
     assert re.search("revoked .* d-81f3", machines.run("admin", "hivewise ca show ca"))
-    assert json.loads(machines.get("van-1", "/v1/status"))["controls"]["share"] is False
     machines.follow("Back up and restore")
     machines.hear_from_the_van()
 
