@@ -23,7 +23,6 @@ from hivewise.lab.world.blocks import Block, blocks_after
 from hivewise.links.wire import Address
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
-from hivewise.model.publishing import Model
 from hivewise.routing.interface import Router, Settings
 
 SEEDS: Final = 4
@@ -85,7 +84,7 @@ class City:
         device.alias_key = blake2s(f"{self.network.seed}/{device.name}/{disks}".encode()).digest()
         self.names.add(device.name, device.alias_key)
 
-    def adopt(self, shard: Shard) -> None:
+    def adopt(self, shard: Shard, hold_back: bool = False) -> None:
         """Take on this shard's devices, and train their models."""
         apart = SEEDS if shard.count > 4 * SEEDS else 0  # every device joins through the seeds
         for rank, device in enumerate(self._in_order):
@@ -101,13 +100,11 @@ class City:
         rows = rows[np.argsort(observations.device[rows], kind="stable")]
         firsts = np.searchsorted(observations.device[rows], here[1:])
         for index, its_rows in zip(here.tolist(), np.split(rows, firsts), strict=False):
-            own = observations[its_rows]
-            history, secret = own[own.is_history].samples(), self.network.devices[index].alias_key
-            model = Model.from_history(
-                history, self.world.today, secret=secret, roads=self.world.city.segments
+            device, past = self.network.devices[index], np.isnan(observations.at_s[its_rows])
+            history, defends = observations[its_rows[past]], hold_back and device.kind != "fog"
+            self.disks[device] = Disk.trained(
+                self.world, self.world.today, history, its_rows[~past], device.alias_key, defends
             )
-            model.keep_learning({sample[0] for sample in own[~own.is_history].samples()})
-            self.disks[self.network.devices[index]] = Disk(model)
 
     def rows_here(self, devices: NDArray[np.int32]) -> Ints:
         """The rows of a table's column whose devices run here."""

@@ -130,7 +130,7 @@ class _Run:
 
     def _play_shard(self, city: City, feed: Feed, shard: Shard) -> _Result:
         say, network = self.say if shard.index == 0 else lambda _: None, city.network
-        city.adopt(shard)
+        city.adopt(shard, self.hold_back)
         if self.prepare:
             self.prepare(city)
         unsettled = _join(city, shard, say)
