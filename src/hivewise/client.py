@@ -186,12 +186,18 @@ class Client:
         date: dt.date | None = None,
         deadline_ms: int = TRIP_DEADLINE_MS,
         hop_limit: int = HOP_LIMIT,
+        also_at: Sequence[str] = (),
     ) -> Trip:
-        """A route that departs at `time`. If the node is silent, raises `Unavailable` in time."""
+        """A route that departs at `time`, and in its `also` at each of `also_at`.
+
+        If the node is silent, raises `Unavailable` in time.
+        """
+        if isinstance(also_at, str):
+            raise BadRequest(f"also_at must be a list of times, such as [{also_at!r}]")
         check_question(weather, deadline_ms, hop_limit)
         wait_s = inside(deadline_ms, self._margin_s)
         ids = list(map(segment_id, segments))
-        route = Route(ids, time, weather, date, math.ceil(wait_s * 1000), hop_limit)
+        route = Route(ids, time, weather, date, math.ceil(wait_s * 1000), hop_limit, [*also_at])
         return await self._call("POST", "trip", Trip, route, wait_s)
 
     async def observe(self, observations: Iterable[Observation | Mapping[str, Any]]) -> Stored:

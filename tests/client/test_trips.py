@@ -126,3 +126,13 @@ async def test_refused_legs_are_filled_and_the_total_says_so(town, box):
     for segments, cause in [([], "1 to 500"), ([1] * 501, "1 to 500"), ([1, 999], "segment 999")]:
         with pytest.raises(BadRequest, match=cause):
             await phone.trip(segments, "08:10", "rain", deadline_ms=5000)
+
+
+async def test_one_call_gives_several_departures(box):
+    _, client = box
+    await client.observe(trips(3, 40, hour=7) + trips(3, 80))
+    trip = await client.trip([3], "07:30", "rain", deadline_ms=5000, also_at=["08:00", "08:30"])
+    assert [one.seconds for one in (trip, *trip.also)] == pytest.approx([40, 57, 80], rel=0.03)
+    for also_at, cause in [(["8"], "HH:MM"), ("08:00", "list"), (["08:00"] * 3000, "departures")]:
+        with pytest.raises(BadRequest, match=cause):
+            await client.trip([3], "07:30", "rain", deadline_ms=5000, also_at=also_at)

@@ -171,7 +171,7 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
 @seeded
 @given(st.lists(st.floats(40, 160), min_size=3, max_size=5), st.integers(0, 300))
 def test_each_observation_in_a_step_really_counts(seconds, age):
-    """Moving any one of them changes the evidence, and none has half of the say in the mean."""
+    """Moving any one of them changes the evidence, and none has a third of the say in the mean."""
 
     def evidence(values):
         trips = [(DAY, log(v)) for v in [58, 60, 62] * 3] + [(DAY - age, log(v)) for v in values]
@@ -181,7 +181,8 @@ def test_each_observation_in_a_step_really_counts(seconds, age):
     for i, value in enumerate(seconds):
         after = evidence([*seconds[:i], value * 1.001, *seconds[i + 1 :]])
         assert after != before
-        assert abs(after.mean - before.mean) < log(1.001) / 2
+        if after.count == before.count:  # or the move has made stops of some, or undone them
+            assert abs(after.mean - before.mean) < log(1.001) / 3
 
 
 @pytest.mark.parametrize("others", [3, 5, 12, 30])

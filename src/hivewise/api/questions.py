@@ -19,6 +19,10 @@ TRIP_DEADLINE_MS: Final = 350
 """A trip waits for its slowest leg, so it often takes all the time that it is given."""
 HOP_LIMIT: Final = 8
 MAX_LEGS: Final = 500
+MAX_LEGS_IN_ALL: Final = 3000
+"""Over all of a trip's departures."""
+LEG_WORK_S: Final = 30e-6
+"""To work out one leg of one departure once the replies are in, and to send it."""
 MARGIN_S: Final = 0.025
 """The last timer fires this early, since timers run late on a busy machine."""
 
@@ -36,7 +40,10 @@ class Question(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The segments of a trip in driving order, and the time of departure as HH:MM."""
+    """The segments of a trip in driving order, and the time of departure as HH:MM.
+
+    `also_at` lists further departures on the same date.
+    """
 
     segments: list[int]
     time: str
@@ -44,6 +51,7 @@ class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     date: dt.date | None = None
     deadline_ms: int = TRIP_DEADLINE_MS
     hop_limit: int = HOP_LIMIT
+    also_at: list[str] = []
 
 
 def segment_id(value: Any) -> int:

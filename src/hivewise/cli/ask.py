@@ -65,7 +65,7 @@ def ask(
 
 def trip(
     segments: Annotated[str, typer.Argument(help="Segment ids in driving order, as 17,18,42.")],
-    time: Time,
+    time: Annotated[str, typer.Argument(help="HH:MM on the city's clock, or several: 7:00,7:15.")],
     weather: Weather,
     date: Date = None,
     deadline_ms: Deadline = TRIP_DEADLINE_MS,
@@ -77,14 +77,16 @@ def trip(
     trust: TrustOption = None,
 ) -> None:
     """Ask how long a whole route takes, departing at a time."""
+    first, *also_at = time.split(",")
     with connect(config, api, token, trust) as client:
         result = client.trip(
             [integer(text, "segment") for text in segments.replace(",", " ").split()],
-            time,
+            first,
             parse_weather(weather),
             date=date.date() if date else None,
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,
+            also_at=also_at,
         )
     if as_json:
         print_json(result)

@@ -34,6 +34,7 @@ def describe_reply(reply: Reply) -> str:
         lines.append(
             f"  nearest known: {near.days} {near.hour:02}:00, {near.weather}: "
             f"{_times(near.seconds, near.low_s, near.high_s)}, from {_who(near.node)}"
+            f"{' (disputed)' * near.disputed}"
         )
     if reply.path:
         lines.append(f"  path: {' -> '.join(reply.path)}")
@@ -48,9 +49,15 @@ def describe_trip(trip: Trip) -> str:
     for source, count in (("nearby", trip.from_nearby), ("free_flow", trip.from_free_flow)):
         if count:
             lines.append(f"  {count} of {len(trip.legs)} legs filled from {_SOURCES[source]}")
+    if trip.degraded:
+        lines.append(f"  {trip.vouched_share:.0%} of the time is vouched for")
     if trip.off_map:
         unknown = ", ".join(map(str, trip.off_map))
         lines.append(f"  not on this device's map, so only guessed: segment {unknown}")
+    lines += [
+        f"At {other.legs[0].enters:%H:%M}: {_times(other.seconds, other.low_s, other.high_s)}"
+        for other in trip.also
+    ]
     return "\n".join(map(printable, lines))
 
 

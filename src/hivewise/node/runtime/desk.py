@@ -14,7 +14,15 @@ import msgspec
 
 from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
-from hivewise.api.questions import MAX_LEGS, Question, Route, check_question, time_of_day
+from hivewise.api.questions import (
+    LEG_WORK_S,
+    MAX_LEGS,
+    MAX_LEGS_IN_ALL,
+    Question,
+    Route,
+    check_question,
+    time_of_day,
+)
 from hivewise.api.replies import Reason, Reply, Trip
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import CityMap, Segment
@@ -256,18 +264,26 @@ class Desk:
         if not 1 <= len(route.segments) <= MAX_LEGS:
             raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
         segments = self._segments(route.segments)
-        departs = dt.datetime.combine(route.date or self.today, time_of_day(route.time))
-        deadline = Deadline(self.driver, arrived, route.deadline_ms)
+        if (legs := len(segments) * (1 + len(route.also_at))) > MAX_LEGS_IN_ALL:
+            raise BadRequest(f"segments times departures may be {MAX_LEGS_IN_ALL}, not {legs}")
+        departs, *also_at = (
+            dt.datetime.combine(route.date or self.today, time_of_day(text))
+            for text in (route.time, *route.also_at)
+        )
+        deadline = Deadline(self.driver, arrived - legs * LEG_WORK_S, route.deadline_ms)
         ask_all = partial(
             self._ask_all, deadline=deadline, hop_limit=route.hop_limit, by_rider=by_rider
         )
         zone = ZoneInfo(self._config.time_zone)
         try:
-            trip = await ask_trip(segments, departs, route.weather, ask_all, self._calendar, zone)
+            trip = await ask_trip(
+                segments, departs, route.weather, ask_all, self._calendar, zone, also_at
+            )
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
         off_map = [number for number in route.segments if number not in self.city.segments]
-        return msgspec.structs.replace(trip, off_map=off_map)
+        also = [msgspec.structs.replace(other, off_map=off_map) for other in trip.also]
+        return msgspec.structs.replace(trip, off_map=off_map, also=also)
 
     def _segments(self, numbers: list[int]) -> list[Segment]:
         """A road that is newer than this node's map stands in as the route's median one."""
