@@ -17,6 +17,7 @@ from hivewise.lab.sim.sessions import WireDisk as WireDisk
 from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.links.answering import MAX_UNPROVEN
 from hivewise.links.calls import Calls
+from hivewise.links.dialling import CROWDED_RESEND_S
 from hivewise.links.handshake import BEHIND_S, MAX_ANSWERING, Host, Kind, resend_s
 from hivewise.links.turns import Turns
 from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, Address, Listener
@@ -25,7 +26,6 @@ _KNOCK_ID: Final = -1
 _WITH_COOKIE: Final = 1
 """A HELLO has this, or 0, where other flights have the receiver's id."""
 
-CROWDED_RESEND_S: Final = 1.5
 
 _FLIGHT_BYTES: Final = {
     Kind.KNOCK: 28,
@@ -289,7 +289,8 @@ class SimWire:
         if behind or (full and proven):
             self.turned_away += 1
             put_off = Kind.LATER if proven else Kind.BUSY
-            self._send_flight(source, their_id, put_off, round(turns.wait_s(source), 3))
+            if not turns.was_told(source):
+                self._send_flight(source, their_id, put_off, round(turns.wait_s(source), 3))
         elif flight == Kind.KNOCK or full or (not proven and len(self._unproven) >= MAX_UNPROVEN):
             self.turned_away += flight == Kind.HELLO
             self._send_flight(source, their_id, Kind.COOKIE, 0)
