@@ -20,25 +20,41 @@ would copy that function and rot unseen. An edit whose text has gone is reported
 
 ## What a schedule covers
 
+In 0.4.0, 1,419 of CI's 1,600 schedules had eight boxes or fewer, every fault was drawn alone, and work
+took no time. They found none of the missing labels that other maps and busy starts caused in the
+field. So a seed's last digit now sets its size, which makes the shares exact for any run of seeds,
+and most schedules have one or two *plots*: faults that belong together.
+
 | | |
 | --- | --- |
-| Fog boxes | None 8%, one 5%, 2 to 8 78%, 9 to 40 8.5%, 41 to 300 0.5%. Some cities have willing phones, which become hubs. |
-| Faults | Two to seven: crash, clean stop, wipe, old disk, new address, pause, starvation, partition, one-way cut, partial cut, 60% loss, roaming, a clock step. Nine in ten begin during the one before or within 3 s of its end, and many strike some of those whom the last cut took. |
-| Their length | 0.05 to 40 s. Of those that are events, 15% last 40 s more, or for cuts up to 325 s more. With over 16 boxes, all end within 60 s. |
-| The start | Half begin after 45 or 140 quiet seconds, when phones sleep, bars are out and `init` excuses nothing. |
+| Fog boxes | Seeds that end in 8 have 16 to 100, and in 9 have 101 to 300. Of the rest, 8% have none, 5% one, 78% 2 to 8 and 9% more. Some cities have willing phones. |
+| Single faults | Up to seven: crash, clean stop, wipe, restored files, new address, pause, starvation, partition, one-way cut, partial cut, 60% loss, roaming, a clock step. Nine in ten begin during the one before or within 3 s of its end, and many strike some of those whom the last cut took. Seeds that end in 0 or 1 have only these, and no processors. |
+| Plots | One of [the triggers](simulated-processor.md). Boxes added and retired during a cut, while phones are off. Three to ten short cuts. A cut of 130 to 760 s, late in which phones change sides. Boxes that are starved as they start. A spell on another map. Files restored around the end of a cut. |
+| Processors | A server's core, or 5 or 20 times slower. |
+| Length | Boxes times seconds is at most 30,000, so 100 boxes can have a cut that outlasts all memory and 300 cannot. |
+| The start | Half begin after 45 or 140 quiet seconds, when phones sleep, bars are out and `init` excuses nothing. With plots, a fifth have boxes that are starved from the first moment, and 15% phones on another map. |
 | Offers | On 21 roads each new expert beats the last by over 10%, mostly during a fault, and often one that strikes it. Three roads are known to up to 20 devices, some of whose offers rise or fall. |
 | Askers | Each asks all the time, in spells, or only at the end. |
 
+The other map at first only gained and lost roads. On 0.4.0's routing, 155 small schedules then missed
+no label. With its midpoints moved too, so that roads change zones, 9 of 24 schedules with such a map did.
+
+An exact rollback of a disk is no longer drawn. The promise excuses it, and `events.csv` cannot say so.
+
 The checker judges the run, `block` events included. Beside the promises, a device must be ready
-within 5 s of a start, and the last 15 s must be 97% good. Four things are excused:
+within 5 s of a start, and the last 15 s must be 97% good. These things are excused:
 
 - A device with 60% loss, or one that has just roamed, counts as cut off for that long.
 - A starved node counts as running, but the period is not stable and its start is not timed.
 - No period is stable while phones share a side on which nobody can be dialled. The checker takes
   them to be in reach of each other, but no packet can pass. Labels are judged as ever.
-- A wiped device need not be ready until it can reach a seed.
+- A new or wiped device need not be ready until it can reach a seed.
+- No period is stable during a surge, while a list changes, or while a hub has another map.
+- Where there is another map, an alias may be seen in two of the world's zones.
 
-## Results
+## Results on 0.4.0
+
+These are from the earlier mix, with single faults only.
 
 `python -m bench.schedules 20000 5000` is 22,403 faults in 257 simulated hours, with up to 295 boxes.
 Compiled, it takes 11,000 s of processor time. Its first full run had five failures:
@@ -113,4 +129,4 @@ the orders of faults that chance seldom draws.
 - An expert with a roster but no ticket, turned away by every hub for 10 s, is ready and unheard.
 - Volunteers of unequal capacity can still leave gaps among the seats when they retire.
 - A resting phone's first reply can overtake the news of `init`, and be labelled needlessly.
-- A phone that restarts from an old copy of its disk believes that copy about where it has been.
+- A phone that restarts from an exact image of an older disk believes it about where it has been.

@@ -1,5 +1,6 @@
 """A simulated node acts as late as a real one of its pace, and only when asked to."""
 
+from dataclasses import replace
 from random import Random
 from statistics import mean
 
@@ -21,6 +22,8 @@ def test_a_node_waits_longer_while_it_is_busy_enough_to_nap():
 
 def test_waits_lengthen_a_simulated_run_s_replies(tmp_path):
     world = generate("rush-hour", devices=20, rate=100, seconds=4, segments=200)
+    # Between boxes the delay is fixed. Phones' random delays would move the median as much.
+    world = replace(world, devices=[d._replace(kind="fog", dialable=True) for d in world.devices])
     medians_ms = []
     for waits in (False, True):
         simulate(tmp_path, tmp_path / str(waits), world=world, waits=waits)
