@@ -27,7 +27,7 @@ _pack_visit: Final = VISIT.pack
 _WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
 _REMEMBERED: Final = 100_000
 """Claims that a recorder keeps in mind. Forgetting costs only a repeated record."""
-SILENT: Final = frozenset({messages.Query, messages.Ask, messages.Working, messages.Pulse})
+SILENT: Final = frozenset({messages.Query, messages.Ask, messages.Working, messages.Heartbeat})
 """Frequent messages with no field that can tell of a device's knowledge. A test sees to that."""
 _SHIPPED: Final = frozenset(
     kind

@@ -1,11 +1,19 @@
 """One node's time and timers. A driver, real or simulated, moves it; nothing else reads a clock."""
 
+from collections import deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 from math import inf
 from typing import Any, Final, TypeAlias
 
 _FEW: Final = 32
+BEHIND_S: Final = 0.02
+"""A node whose input waits longer is behind. Less would have a busy host shed work for nothing."""
+STALE_S: Final = 1.0
+"""A packet that has waited this long is dropped unread: its sender has repeated it or given up."""
+_STALL_S: Final = 0.4
+_SLICE: Final = 3
+MAX_CHORES: Final = 256
 
 Timer: TypeAlias = list[Any]
 """[when, tie-break, action]: a list, since the heap compares those fastest."""
@@ -19,7 +27,10 @@ def cancel(timer: Timer | None) -> None:
 class Agenda:
     """The driver sets `now` before each input, and calls `run` once `due()` has come."""
 
-    __slots__ = ("_count", "_phase", "_timers", "_young", "_young_due", "lag_s", "now", "waited_s")
+    __slots__ = (
+        "_chores", "_count", "_phase", "_timers", "_young", "_young_due", "dropped_at", "lag_s",
+        "now", "stalled_at", "waited_s",
+    )  # fmt: skip
 
     def __init__(self, now: float) -> None:
         self.now = now
@@ -28,6 +39,9 @@ class Agenda:
         """How long the input that is being handled has waited for the processor."""
         self.lag_s = 0.0
         """How long this node's input has lately waited for the processor."""
+        self.dropped_at = self.stalled_at = -inf
+        """When a packet was last stale, and when input or a timer last waited long."""
+        self._chores: deque[tuple[float, Callable[[], None]]] | None = None
         self._timers: list[Timer] = []
         self._young: list[Timer] = []
         """On a busy node timers wait here until the first is due. By then most are cancelled."""
@@ -36,9 +50,50 @@ class Agenda:
         self._phase = now  # so that nodes which share a clock do not beat together
 
     @property
-    def starved(self) -> bool:
-        """If so, a peer's silence may be this node's own fault, and upkeep can wait."""
-        return self.lag_s > 0.02
+    def behind(self) -> bool:
+        """The one signal of pressure. Whatever can wait is then put off or refused."""
+        return self.lag_s > BEHIND_S or self.chores_late_s > 5 * BEHIND_S
+
+    @property
+    def chores_late_s(self) -> float:
+        return self.now - self._chores[0][0] if self._chores else 0.0
+
+    def is_stale(self) -> bool:
+        """Whether to drop the packet in hand."""
+        if self.waited_s > _STALL_S:
+            self.stalled_at = self.now
+            self.dropped_at = self.now if self.waited_s > STALE_S else self.dropped_at
+        return self.waited_s > STALE_S
+
+    def listened_s(self, since: float) -> float:
+        """Of a silence, the part since this node last stalled. Only that is a reason to move."""
+        return self.now - max(since, self.stalled_at)
+
+    def chore(self, action: Callable[[], None], repeated: bool) -> None:
+        """Repair is done a slice at a time between reads, so that questions never wait behind it.
+
+        What its sender has `repeated` anyway is dropped when the queue is full.
+        """
+        chores = self._chores
+        if chores is None:
+            if self.waited_s < BEHIND_S / 4:
+                action()
+                return
+            chores = self._chores = deque()
+            self.at(self.now + 1e-6, self._do_chores)
+        if not repeated or (len(chores) < MAX_CHORES and self.chores_late_s < STALE_S / 2):
+            chores.append((self.now, action))
+
+    def _do_chores(self) -> None:
+        chores = self._chores or deque()
+        try:
+            for _ in range(min(_SLICE, len(chores))):
+                chores.popleft()[1]()
+        finally:
+            if chores:
+                self.at(self.now + 1e-6, self._do_chores)
+            else:
+                self._chores = None
 
     def at(self, when: float, action: Callable[[], None]) -> Timer:
         self._count += 1
@@ -74,8 +129,11 @@ class Agenda:
                     heappush(timers, timer)
             self._young, self._young_due = [], inf
         while timers and timers[0][0] <= now:
-            action = heappop(timers)[2]
+            timer = heappop(timers)
+            action = timer[2]
             if action is not None:
+                if now > timer[0] + _STALL_S:
+                    self.stalled_at = now
                 action()
 
     def __len__(self) -> int:

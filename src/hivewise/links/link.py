@@ -27,15 +27,12 @@ MAX_MESSAGE_BYTES: Final = 8 << 20
 MAX_BACKLOG_BYTES: Final = 64 << 20
 SUSPECT_TRIES: Final = 3
 _SLOW_RESEND_S: Final = 0.75
-_LATE_S: Final = 0.3
-_SWAMPED_S: Final = 5.0
+_LONGEST_RESEND_S: Final = 1.5
+_SAMPLE_S: Final = 5.0
 _UNHEEDED_S: Final = 2.0
 """A peer that acknowledges nothing for this long is suspect until it does, even if it is heard."""
-_STARVED_S: Final = 1.0
-"""A starved node puts a suspicion off this long. Any longer, and its offers could go unheard."""
 DEAD_S: Final = 8.0
-_DEAD_TRIES: Final = 8
-"""Tries are made only while this node runs, so its own stall cannot condemn a neighbour."""
+_MOST_TRIES: Final = 40
 _UNREADABLE: Final = msgspec.MsgspecError, UnicodeError, RecursionError
 _encode: Final = msgspec.msgpack.Encoder().encode
 _CAST_BYTES: Final = MAX_PAYLOAD - _COPY.size - 4
@@ -80,7 +77,6 @@ class Link:
         "_backlog",
         "_copies_seen",
         "_copies_sent",
-        "_doubted_at",
         "_early",
         "_endpoint",
         "_expected",
@@ -90,8 +86,9 @@ class Link:
         "_inbox",
         "_newest_copy",
         "_numbered",
+        "_sample_s",
+        "_sampled_at",
         "_send",
-        "_swamped_until",
         "_timer",
         "_tries",
         "heard_at",
@@ -118,7 +115,8 @@ class Link:
         self.twice = False
         """Whether each cast is sent in two packets, so that losing one costs no time."""
         self._copies_sent = self._copies_seen = self._newest_copy = 0
-        self._swamped_until = self._doubted_at = self._heeded_at = -inf
+        self._sample_s = 0.0
+        self._sampled_at = self._heeded_at = -inf
         self._numbered = self._acked = self._expected = self._tries = 0
         self._timer: Timer | None = None
         # Most links are idle, so these exist only while they hold something.
@@ -129,12 +127,10 @@ class Link:
 
     @property
     def resend_s(self) -> float:
-        return max(1.5 * self.rtt_s, 0.03)
-
-    @property
-    def swamped(self) -> bool:
-        """Whether the peer has lately acknowledged late. Resends would only lengthen its queue."""
-        return self._endpoint.agenda.now < self._swamped_until
+        """A peer that has just acknowledged late has a queue, which resends would lengthen."""
+        recent = self._endpoint.agenda.now < self._sampled_at + _SAMPLE_S
+        slow_s = min(1.25 * self._sample_s, _LONGEST_RESEND_S) if recent else 0.0
+        return max(1.5 * self.rtt_s, slow_s, 0.03)
 
     @property
     def drained(self) -> bool:
@@ -183,7 +179,7 @@ class Link:
         self._cast_packet(b"\x00\xdc" + len(bodies).to_bytes(2) + b"".join(bodies))
 
     def _cast_packet(self, payload: bytes) -> None:
-        if self.twice and not self._endpoint.agenda.starved:
+        if self.twice and not self._endpoint.agenda.behind:
             self._copies_sent += 1
             payload = _COPY.pack(3, self._copies_sent & 0xFFFFFFFF) + payload
             self._send(payload)
@@ -217,17 +213,22 @@ class Link:
         if self.open and self.drained:
             self._launch(b"")
 
-    def suspect(self) -> None:
-        """Count the peer as silent until it is next heard."""
-        agenda = self._endpoint.agenda
-        if self._doubted_at <= self.heard_at:
-            self._doubted_at = agenda.now
-        if agenda.starved and agenda.now < self._doubted_at + _STARVED_S:
-            self.probe()
-        elif self.open and self.suspect_since is None:
-            self.suspect_since = agenda.now
-            self.probe()
+    def doubt(self) -> None:
+        """Count the peer as silent until it is next heard. That only steers, and costs nothing."""
+        if self.open and self.suspect_since is None:
+            self.suspect_since = self._endpoint.agenda.now
             self._endpoint.owner.suspected(self)
+
+    def suspect(self) -> None:
+        """Doubt it, and ask for a sign of life."""
+        self.probe()
+        self.doubt()
+
+    @property
+    def silent_s(self) -> float:
+        """How long this node has listened in vain since it began to doubt."""
+        since = self.suspect_since
+        return 0.0 if since is None else self._endpoint.agenda.listened_s(since)
 
     def measured(self, rtt_s: float) -> None:
         """A stall must not spoil the estimate, so it rises a step at a time and falls at once."""
@@ -236,6 +237,8 @@ class Link:
 
     def receive(self, payload: bytes) -> None:
         endpoint = self._endpoint
+        if endpoint.agenda.is_stale():
+            return
         kind = payload[0] if payload else -1
         if self.suspect_since is not None and self.open and (kind == 2 or not self._unheeded()):
             self.suspect_since = None
@@ -304,11 +307,9 @@ class Link:
             self._backlog = None
 
     def _launch(self, chunk: bytes) -> None:
-        overtakes_probe = bool(chunk) and self.swamped and not any(self._chunks())
         self._transmit(self._numbered, chunk)
         self._numbered += 1
-        if self._timer is None or overtakes_probe:
-            cancel(self._timer)
+        if self._timer is None:
             self._tries = 1
             self._arm()
 
@@ -329,7 +330,7 @@ class Link:
         silent = silent_s > SUSPECT_TRIES * self.resend_s
         if self._tries >= SUSPECT_TRIES and (silent or self._unheeded()):
             self.suspect()
-        if self._given_up(agenda.now):
+        if self._given_up():
             self._endpoint.drop(self)
             return
         overdue = agenda.now - 0.9 * self.resend_s
@@ -344,10 +345,8 @@ class Link:
     def _arm(self) -> None:
         agenda = self._endpoint.agenda
         backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)
-        wait_s = self.resend_s * backoff
-        if self.swamped and self.delivered:  # a probe can wait, and an offer cannot
-            when = agenda.beat(2 * _SLOW_RESEND_S)
-        elif self._tries == 1:
+        wait_s = min(self.resend_s * backoff, _LONGEST_RESEND_S)
+        if self._tries == 1 or self.resend_s > _SLOW_RESEND_S:
             when = agenda.now + wait_s
         elif wait_s >= _SLOW_RESEND_S / 2:
             when = agenda.beat(_SLOW_RESEND_S)
@@ -368,19 +367,17 @@ class Link:
         sent_at = min(at for at, _ in self._flight.values())
         return sent_at + self.resend_s + agenda.waited_s - agenda.now
 
-    def _given_up(self, now: float) -> bool:
+    def _given_up(self) -> bool:
         if not self.open:
             return self._tries > SUSPECT_TRIES
-        if self._tries > 5 * _DEAD_TRIES:
+        if self._tries > _MOST_TRIES:
             return True  # it may still be heard, but it does not hear us
-        since = self.suspect_since
-        return since is not None and self._tries >= _DEAD_TRIES and now - since > DEAD_S
+        return self.silent_s > DEAD_S
 
     def _on_ack(self, payload: bytes) -> None:
         _, number, stamp, following = _ACK.unpack(payload)
         rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
-        late = rtt_s - self._endpoint.agenda.waited_s > _LATE_S
-        self._swamped_until = self.heard_at + _SWAMPED_S if late else -inf
+        self._sample_s, self._sampled_at = rtt_s - self._endpoint.agenda.waited_s, self.heard_at
         flight, self._heeded_at = self._flight, self.heard_at
         if not flight:
             return

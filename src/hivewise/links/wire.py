@@ -78,6 +78,10 @@ class Wire(Protocol):
     listener: Listener | None
 
     @property
+    def turned_away(self) -> int:
+        """Rises with each caller that is refused for lack of time or room."""
+
+    @property
     def revocations(self) -> Revocations: ...
 
     def dial(self, address: Address, brief: bool = False) -> None:

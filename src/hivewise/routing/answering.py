@@ -4,10 +4,12 @@ from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate
-from hivewise.routing.interface import Answer, Host
-from hivewise.routing.messages import MAX_BESIDE, Ask, Told, unpack
+from hivewise.routing.interface import MAX_DEADLINE_S, NO_QUERY, Answer, Host
+from hivewise.routing.messages import MAX_BESIDE, Ask, AskReply, unpack
 from hivewise.routing.neighbour import public_name
 from hivewise.routing.pressure import ASK, OPINION, Load
+from hivewise.routing.recent import Recent
+from hivewise.routing.ring import layout_of
 from hivewise.routing.summary import OwnSummary
 
 _ALIKE: Final = 7
@@ -16,7 +18,10 @@ _LOOKED_AT_BYTES: Final = 1100
 
 
 class Answering:
-    __slots__ = ("_estimates", "_host", "_name", "_summary", "_visited", "alias_key", "load")
+    __slots__ = (
+        "_carried", "_estimates", "_host", "_layout", "_name", "_summary", "_turn_at", "_visited",
+        "alias_key", "load",
+    )  # fmt: skip
 
     def __init__(self, host: Host, summary: OwnSummary) -> None:
         self._host, self._summary = host, summary
@@ -25,6 +30,9 @@ class Answering:
         self._visited = None if host.observer is None else host.observer.visited
         self.alias_key = b"" if settings.kind == "fog" else settings.alias_key
         self.load = Load(host.agenda, settings.capacity)
+        self._layout, self._turn_at = layout_of(host.city), host.agenda.now
+        self._carried: Recent[bool] = Recent()
+        """The queries whose asks have come here. A resend is no second visit."""
 
     def public(self, zone: int) -> str:
         return public_name(self._name, self.alias_key, zone)
@@ -35,21 +43,32 @@ class Answering:
             return None
         return Answer(self.public(zone), host.model.version_of(context), self._estimates[context])
 
-    def admit(self, query_id: int | None, reserve: float) -> bool:
+    def admit(self, query_id: int, reserve: float) -> bool:
         served = self.load.admit(reserve)
-        if query_id is not None and (visited := self._visited) is not None:
+        if (visited := self._visited) is not None:
             visited(query_id, served)
         return served
 
-    def answer(self, ask: Ask) -> Told:
-        visited = ask.query is not None
-        if not self.admit(ask.query, OPINION if ask.opinion else ASK):
-            return Told(ask.nonce, 0, None, visited, [], ask.keeper, "busy")
-        context = ask.segment << 8 | ask.slot
+    def admit_ask(self, ask: Ask) -> bool:
+        query_id, now = ask.query, self._host.agenda.now
+        if query_id is None or self._carried.get(query_id):
+            return self.admit(NO_QUERY, OPINION if ask.opinion else ASK)
+        if now >= self._turn_at:
+            self._turn_at = now + MAX_DEADLINE_S
+            self._carried.turn()
+        self._carried.new[query_id] = True
+        return self.admit(query_id, ASK)
+
+    def answer(self, ask: Ask) -> AskReply:
+        if not self.admit_ask(ask):
+            return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")
+        context, summary = ask.segment << 8 | ask.slot, self._summary
         answer = self.own(context)
         beside = self._beside(context) if ask.first and answer is not None else []
-        stamp = self._summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
-        return Told(ask.nonce, stamp, answer, visited, beside, ask.keeper)
+        stamp = summary.stamp
+        if ask.layout == self._layout:
+            stamp = summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
+        return AskReply(ask.nonce, stamp, answer, beside, ask.keeper)
 
     def _beside(self, context: Context) -> list[tuple[int, int, int, Estimate]]:
         """They fit in the same packet, and each saves this node a wake-up when it is wanted."""

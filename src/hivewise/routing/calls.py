@@ -7,11 +7,13 @@ on its own link only: a hub that stays silent is never replaced, since it may ha
 from math import isfinite
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.model.context import Context
 from hivewise.routing.interface import Answer, Outcome, Reason, Step
 from hivewise.routing.labels import near, pass_on
-from hivewise.routing.messages import Query, Reply
+from hivewise.routing.messages import InformedQuery, Query, Reply, pack_seats
 from hivewise.routing.next_hop import Way
 
 MAX_TRIES: Final = 6
@@ -66,8 +68,11 @@ class Call:
         self.handed = len(visited)
         """How many of those came before this node."""
         self.silent: list[str] | None = None
-        self.unnamed = ""
-        """An expert's home that it went through. That would tell where else the rider drives."""
+        self.avoid = 0
+        """Hubs that it may not visit. One that carries an ask goes unnamed in `visited`, since it
+        would tell where else the expert drives."""
+        self.known: Answer | None = None
+        """The best answer of this node and those before it."""
         self.steps: list[Step] | None = [] if explain else None
         self.way: Way | None = None
         self.timer: Timer | None = None
@@ -104,12 +109,14 @@ class Call:
         when = self.deadline
         if self.tries <= MAX_TRIES and link.open:
             left_ms, explain = max(self._spare_ms(way), 0), self.steps is not None
-            link.cast(
-                Query(
-                    self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited,
-                    explain,
-                )
-            )  # fmt: skip
+            query = (Query if self.known is None else InformedQuery)(
+                self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited, explain
+            )
+            if isinstance(query, InformedQuery):
+                query.answer = self.known
+            if self.avoid:
+                query.avoid = pack_seats(self.avoid)
+            link.cast(query)
             # The reply may be waiting in this node's own socket.
             when = min(when, agenda.now + resend_s(link.rtt_s, self.tries) + agenda.lag_s)
         cancel(self.timer)
@@ -152,9 +159,8 @@ class Call:
         elif took_s > link.rtt_s:
             link.measured(1.25 * link.rtt_s)
             link.fault += _FAULT / 4  # a loss that the resend made good
-        link.load, link.load_at = reply.load, now
+        link.told_load(reply.load)
         link.fault *= 1 - _FAULT
-        way.learn(reply, now)
         self.unbroken &= link.trusted
         if reply.reached or reply.silent:
             spent = (reply.reached + reply.silent)[: self.hops_left]  # only a liar names more
@@ -179,14 +185,14 @@ class Call:
     def conclude(self, reply: Reply, own: Answer | None, unbroken: bool) -> None:
         """Makes it this node's reply. Its own answer stands in for one that is clearly worse."""
         cancel(self.timer)
-        if own is not None and not near(thousandths(reply.answer), thousandths(own)):
+        outvoted = reply.reason == "disputed"
+        if own is not None and not (outvoted or near(thousandths(reply.answer), thousandths(own))):
             reply.answer, reply.age_ms, reply.consensus, reply.nearby = own, 0, None, None
             unbroken = False
         reply.reason = pass_on(reply.reason, unbroken and self.unbroken)
         reached, silent = self.visited[self.handed :], self.silent
-        if unnamed := self.unnamed:  # a blank stands for it, so that the hop still counts
-            reached = ["" if name == unnamed else name for name in reached]
-            silent = silent and ["" if name == unnamed else name for name in silent]
+        if reply.referral is not None and not (unbroken and self.unbroken):
+            reply.referral = replace(reply.referral, sure=False)
         reply.reached = [name for name in reached if name not in silent] if silent else reached
         reply.silent, reply.steps = silent or [], self.steps
 
@@ -203,8 +209,12 @@ def outcome(reply: Reply, name: str, public: str) -> Outcome:
         Step(name, s.chose, s.expected, s.why) if s.node == public else s for s in reply.steps
     ]
     if answer is None or not is_sound(answer):
-        sound = nearby if nearby is not None and is_sound(nearby[1]) else None
-        return Outcome(path, None, reason or "no_route", 0, sound, steps)
+        refused = Outcome(path, None, reason or "no_route", 0, None, steps)
+        if nearby is not None and is_sound(nearby[1]):
+            slot, other, refused.nearby_disputed = nearby
+            own = other.node == public
+            refused.nearby = slot, Answer(name, other.version, other.estimate) if own else other
+        return refused
     if answer.node == public:
         answer = Answer(name, answer.version, answer.estimate)
     if pooled is not None and not isfinite(pooled.seconds + pooled.low_s + pooled.high_s):

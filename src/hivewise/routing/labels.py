@@ -1,33 +1,67 @@
-"""The rule for labels. Nothing outside this module decides whether an answer is vouched for.
+"""The rule for labels. Other modules report what they see, and only this one draws conclusions.
 
-An answer is unlabelled only if it is within 10% of every offer and fallen bar that its keeper
-remembers, that keeper is *sure* of the zone, and contact is *unbroken* on every link of the query's
-path and between each hub on it and a quorum of hubs. Contact is unbroken if it has had no break for
-`TRUST_S`; an asker answers only for the time that it spent asking. A keeper is sure once it has
-kept the zone for `UNAIDED_S` with no break in its quorum, or has caught up from a sure keeper over
-unbroken contact. A hub is *calm* if those that it does not hear are too few for a quorum, so
-hearing a calm hub counts as contact with every hub that has one. An expert sleeps only once a home
-that stays calm has delivered its offers, and an offer is held back only by offers that every keeper
-has had. Only `init` excuses what came before it.
+An answer is unlabelled only if all of these hold.
 
-`spec/` runs this module through every order of faults, and says what the proof assumes.
+1. It is within 10% of every offer and fallen cut-off that its keeper remembers (`judge`).
+2. That keeper is *sure* of the zone: it has caught up from a keeper that was, or has kept the zone
+   for so long that no offer which it missed can still count (`Tenure`).
+3. Each hub on the query's path is *steady*: for `TRUST_S` it has had a quorum of the listed hubs,
+   and none of those that it hears has held offers up or kept phones out (`HubTrust`).
+4. Contact on each link of the path has had no break for `TRUST_S` (`Contacts`, `AskerTrust`).
+
+A quorum is over a quarter of the list, so that any phone on that side can find a hub there. A hub
+with three quarters has a *supermajority*: the rest then have no quorum. An expert sleeps only once
+such a hub has delivered its offers. Only `init` excuses what came before it.
+
+`spec/` runs this module through every order of faults.
 """
 
+from collections import deque
 from math import inf
 from typing import Final
 
 from hivewise.routing.interface import Reason
-from hivewise.routing.params import BAR_MEMORY_S, BREAK_S, GRACE_S, REFRESH_S, SPREAD_S, TRUST_S
+from hivewise.routing.params import (
+    ACTIVE_S,
+    BREAK_S,
+    CUT_OFF_MEMORY_S,
+    EPOCH_S,
+    GRACE_S,
+    PRESENT_S,
+    PROBE_S,
+    REFRESH_S,
+    ROSTER_HUBS,
+    SPREAD_S,
+    TROUBLE_S,
+    TRUST_S,
+    UNAIDED_S,
+)
 
-QUORUM: Final = 0.25
-"""Of the hubs' capacity. With less, an expert on the same side might know of no hub there."""
-CALM: Final = 0.795
-"""Four fifths, however that is rounded. The rest is too little for a quorum."""
-CALM_OF_SAMPLE: Final = 0.9
-"""For a hub whose neighbours are only some of the hubs. Its count is then a few points out."""
-assert QUORUM + CALM > 1
-UNAIDED_S: Final = BAR_MEMORY_S + REFRESH_S + SPREAD_S
-"""Offers that a new keeper never had may set a bar until their next report is overdue."""
+# A set of hubs is an integer with a bit for each seat. `lists` holds the members of every list that
+# some node may still go by, since the two sides of a cut need not have the same one.
+
+
+def is_quorum(hubs: int, lists: list[int]) -> bool:
+    return bool(lists) and all(4 * (hubs & one).bit_count() > one.bit_count() for one in lists)
+
+
+def is_supermajority(hubs: int, lists: list[int]) -> bool:
+    return bool(lists) and all(4 * (one & ~hubs).bit_count() <= one.bit_count() for one in lists)
+
+
+def may_hide_offers(troubled: int, listed: int) -> bool:
+    """Given how many hubs are in trouble. In a large network a phone has others to turn to."""
+    return troubled > min(listed // (ROSTER_HUBS + 1), 40)
+
+
+def must_search(missing: int, listed: int) -> bool:
+    """Whether phones must ping every missing hub that they know of, and not only their own."""
+    return listed <= ROSTER_HUBS or 10 * missing >= listed
+
+
+def _matters_until(mended_at: float, born_at: float) -> float:
+    """When a break stops mattering. `born_at` is when `init` was called, if it ever was."""
+    return -inf if mended_at <= born_at + BREAK_S else mended_at + TRUST_S
 
 
 class Contact:
@@ -44,20 +78,20 @@ class Contact:
         self.wary_until = -inf
         """After a short silence, news may still be on its way."""
 
-    def hear(self, at: float, usual_s: float) -> None:
+    def hear(self, at: float, usual_s: float, break_s: float = BREAK_S) -> None:
         """Packets went both ways at that time. Silence up to `usual_s` is the normal spacing."""
         silence_s = at - self.heard_at
         if silence_s > usual_s:
             earlier_s = self.silence_s if self.heard_at < self.wary_until else 0.0
             self.silence_s = earlier_s + silence_s
             self.wary_until = at + GRACE_S - usual_s
-            if self.silence_s > BREAK_S:
+            if self.silence_s > break_s:
                 self.mended_at = at
         if silence_s > 0:
             self.heard_at = at
 
     def excuse(self, seconds: float) -> None:
-        """This much of the present silence does not count: the asker was not running."""
+        """This much of the present silence does not count."""
         self.heard_at += seconds
 
     def idle(self, since: float, now: float, usual_s: float) -> None:
@@ -65,15 +99,14 @@ class Contact:
         self.hear(since, usual_s)
         self.heard_at = now
 
-    def seasoned(self, now: float, born_at: float) -> bool:
-        """Whether no break can still matter. `born_at` is when `init` was called, if ever."""
-        return self.mended_at <= max(now - TRUST_S, born_at + BREAK_S)
+    def no_recent_break(self, now: float, born_at: float) -> bool:
+        return now >= _matters_until(self.mended_at, born_at)
 
     def unbroken(self, now: float, usual_s: float, born_at: float) -> bool:
         settled = now - self.heard_at <= usual_s and (
             now >= self.wary_until or self.wary_until <= born_at + GRACE_S
         )
-        return settled and self.seasoned(now, born_at)
+        return settled and self.no_recent_break(now, born_at)
 
     def copy(self) -> "Contact":
         twin = Contact(self.heard_at)
@@ -82,82 +115,243 @@ class Contact:
         return twin
 
 
-def heard_by(share: float, hubs: list[tuple[float, int]]) -> float:
-    """When this share of the capacity had last been heard, given each hub's time and capacity."""
-    lacking = share * sum([capacity for _, capacity in hubs])
-    for heard_at, capacity in sorted(hubs, reverse=True):
-        lacking -= capacity
-        if lacking <= 0:
-            return heard_at
-    return -inf
-
-
-def has_a_say(known_at: float, steady: bool, now: float, founded_at: float) -> bool:
-    """Whether a hub counts in another's quorum. A small side could recruit its way to one.
-
-    `founded_at` is when the one that counts started, or `init` was called if that is later.
-    """
-    return steady or known_at <= max(now - TRUST_S, founded_at + BREAK_S)
-
-
-class Calm:
-    """Whether a hub hears so many others that the rest cannot vouch, and how that has been."""
-
-    __slots__ = ("contact", "holds", "since")
+class Contacts:
+    """A hub's contact with each of the others, by any chain of hubs. It keeps only the changes."""
 
     def __init__(self, now: float) -> None:
-        self.holds = False
+        self.present = 0
+        self._began_at = now
+        self._losses: deque[tuple[float, int]] = deque()
+        self._returns: deque[tuple[float, int, int]] = deque()
+        """Each with the hubs whose absence was short, and those for which it was a break."""
+
+    def see(self, present: int, now: float) -> int:
+        """Returns the hubs that flap. Phones cannot tell which side such a hub is on."""
+        lost, back = self.present & ~present, present & ~self.present
+        self.present = present
+        while self._losses and self._losses[0][0] < now - 2 * GRACE_S:
+            self._losses.popleft()
+        while self._returns and self._returns[0][0] < now - TRUST_S:
+            self._returns.popleft()
+        flapping = lost & self._lost_since(-inf) if lost else 0
+        if back:
+            short = back & self._lost_since(now - BREAK_S + PRESENT_S)
+            self._returns.append((now, short, back & ~short))
+        if lost:
+            self._losses.append((now, lost))
+        return flapping
+
+    def replaced(self, hubs: int, now: float) -> None:
+        """These seats have other holders now."""
+        self._returns.append((now, 0, hubs))
+
+    def unbroken(self, now: float, born_at: float) -> int:
+        hubs = self.present
+        for at, short, broken in self._returns:
+            if now < _matters_until(at, born_at):
+                hubs &= ~(broken | short if now < at + GRACE_S - PRESENT_S else broken)
+        return hubs
+
+    def mended_at(self, hub: int) -> float:
+        return max([at for at, _, broken in self._returns if broken & hub], default=-inf)
+
+    def given_up(self, now: float) -> int:
+        """The hubs that a home need not wait for: by their own count they have had a break."""
+        since = now - GRACE_S + PRESENT_S - EPOCH_S
+        return 0 if since < self._began_at else ~(self.present | self._lost_since(since))
+
+    def _lost_since(self, since: float) -> int:
+        hubs = 0
+        for at, lost in self._losses:
+            if at >= since:
+                hubs |= lost
+        return hubs
+
+
+class HubTrust:
+    """What a hub may conclude from the hubs that it hears."""
+
+    def __init__(self, now: float) -> None:
+        self.born_at = -inf
+        self.contacts = Contacts(now)
+        self.quorum, self.majority = Contact(now), Contact(now)
+        self.prompt = Contact(now)
+        """It is heard whenever no hub is in trouble."""
+        self.steady = self.has_quorum = self.has_supermajority = False
+        self.rejoined_at = -inf
+        """When hubs last came back that may have had a quorum of their own meanwhile."""
+        self._supermajority_since = self._judged_at = now
+
+    def judge(
+        self, now: float, present: int, quorum_at: float, majority_at: float, troubled: bool,
+        listed: int,
+    ) -> None:  # fmt: skip
+        """The two times are when it last heard a quorum, and when a supermajority."""
+        whole = self.majority.heard_at >= now - PRESENT_S
+        if present & ~self.contacts.present and not whole:
+            self.rejoined_at = now
+        if may_hide_offers(self.contacts.see(present, now).bit_count(), listed):
+            self.prompt.mended_at = now
+        self.quorum.hear(quorum_at, PRESENT_S)
+        self.majority.hear(majority_at, PRESENT_S)
+        self.prompt.excuse(max(now - self._judged_at - EPOCH_S / 2, 0.0))  # a pause is the quorum's
+        self._judged_at = now
+        if not troubled:
+            self.prompt.hear(now, EPOCH_S, TROUBLE_S)
+        self.has_quorum = now - self.quorum.heard_at <= PRESENT_S
+        self.steady = (
+            not troubled
+            and self.quorum.unbroken(now, PRESENT_S, self.born_at)
+            and self.prompt.unbroken(now, EPOCH_S, self.born_at)
+        )
+        held = self.has_supermajority
+        self.has_supermajority = now - self.majority.heard_at <= PRESENT_S and (
+            self.quorum.unbroken(now, PRESENT_S, self.born_at)
+        )
+        if self.has_supermajority and not held:
+            self._supermajority_since = now
+
+    def experts_may_sleep(self, now: float) -> bool:
+        """Then any keeper that this hub has given up on has been without a quorum."""
+        since = max(now - GRACE_S, self.born_at + BREAK_S)
+        return self.has_supermajority and self._supermajority_since <= since
+
+    def recently_partitioned(self, now: float) -> bool:
+        """What the hub's own app would have to show for itself, were the node a phone."""
+        return not self.majority.unbroken(now, PRESENT_S, self.born_at)
+
+    def steady_at(self) -> float:
+        """When the breaks that it has had so far stop mattering."""
+        return _matters_until(max(self.quorum.mended_at, self.prompt.mended_at), self.born_at)
+
+    def may_hand_over(self, now: float) -> bool:
+        """Not while offers may be on their way to it."""
+        return (
+            self.has_quorum
+            and now >= max(self.quorum.wary_until, self.prompt.wary_until)
+            and (self.prompt.heard_at >= now - EPOCH_S)
+        )
+
+
+class Tenure:
+    """One keeper's keeping of one zone. It begins again after each break in the quorum."""
+
+    __slots__ = ("agreed_at", "ended_at", "since", "vouches_at")
+
+    def __init__(self, now: float) -> None:
         self.since = now
-        self.contact = Contact(now)
-        """What the hub's own app would have to show for itself as a phone's."""
+        self.agreed_at = inf
+        """From then on every hub in contact has had a list that makes this one the keeper."""
+        self.ended_at = inf
+        self.vouches_at = inf
+        """By what it was handed."""
 
-    def judge(self, steady: bool, heard_at: float, now: float, usual_s: float) -> None:
-        """`heard_at` is when the share `CALM` had last been heard."""
-        held, self.holds = self.holds, steady and now - heard_at <= usual_s
-        if self.holds and not held:
-            self.since = now
-        self.contact.hear(heard_at, usual_s)
+    def may_catch_up(self, now: float) -> bool:
+        """Any sooner, an offer could still go to the other keepers alone."""
+        return now >= self.agreed_at + SPREAD_S
 
-    def lasting(self, now: float, born_at: float) -> bool:
-        """Then a keeper that it has given up on has had a break, so experts may sleep."""
-        return self.holds and self.since <= max(now - GRACE_S, born_at + BREAK_S)
+    def sure_at(self, born_at: float) -> float:
+        return -inf if self.since <= born_at else min(self.vouches_at, self.agreed_at + UNAIDED_S)
+
+    def sure(self, now: float, born_at: float) -> bool:
+        return self.ended_at == inf and now >= self.sure_at(born_at)
+
+    def hand_over(self, trust: HubTrust, kept_since: float) -> float:
+        """From when another may vouch by this table, if it has taken offers since `kept_since`."""
+        if kept_since > self.ended_at + SPREAD_S:
+            return inf
+        return max(self.sure_at(trust.born_at), trust.steady_at())
+
+    def catch_up(self, vouches_at: float, trust: HubTrust, giver: int, now: float) -> None:
+        """The giver knows only its own side's offers, so it must have been on this side too."""
+        if self.may_catch_up(now) and trust.contacts.present & giver:
+            together_at = _matters_until(trust.contacts.mended_at(giver), trust.born_at)
+            self.vouches_at = min(self.vouches_at, max(vouches_at, together_at))
 
 
-def given_up(silent_s: float) -> bool:
-    """Whether a home may stop waiting for a keeper, whose own count of the silence is shorter."""
-    return silent_s > GRACE_S
+_ASKER_USUAL_S: Final = 2 * PROBE_S
 
 
-def may_bar(risen_at: float, told_at: float, rejoined_at: float, now: float) -> bool:
+class AskerTrust:
+    """What a phone may conclude from its homes. It answers only for the time that it asks."""
+
+    __slots__ = ("_homes", "_introduced", "active_until", "anchor", "born_at", "oldest_list")
+
+    def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
+        self.anchor = Contact(now)
+        """Contact with any supermajority, which stands for contact with all who can vouch."""
+        if not recently_partitioned:
+            self.anchor.mended_at = -inf
+        self._homes: dict[str, Contact] = {}
+        self._introduced: dict[str, Contact] = {}
+        self.born_at = -inf
+        self.active_until = now + ACTIVE_S  # its app may have asked while it was down
+        self.oldest_list = oldest_list
+        """Other hubs no longer reckon with a hub whose list is older than this."""
+
+    def recently_partitioned(self, now: float, as_of: float) -> bool:
+        """Whether, after a restart, it could not trust the homes that it finds."""
+        silent = now < self.active_until and as_of - self.anchor.heard_at > _ASKER_USUAL_S
+        return silent or not self.anchor.no_recent_break(now, self.born_at)
+
+    def add(self, home: str, now: float) -> None:
+        self._homes[home] = self.anchor.copy()
+        self._inherit(home, now)
+
+    def remove(self, home: str) -> None:
+        self._homes.pop(home, None)
+
+    def introduce(self, adviser: str, hubs: list[str], now: float) -> None:
+        """Contact with a home stands for contact with the hubs that it would trust as a relay."""
+        if now < self.active_until and self._unbroken(adviser, now):
+            self._introduced = {name: self._homes[adviser].copy() for name in hubs}
+            for home in self._homes:
+                self._inherit(home, now)
+
+    def excuse(self, now: float, paused_s: float) -> None:
+        """Leaves out the time since it stopped asking, or a pause that began before that."""
+        self._introduced = {}
+        for contact in [self.anchor, *self._homes.values()]:
+            if now - paused_s < self.active_until:
+                contact.excuse(min(paused_s, now - contact.heard_at))
+            else:
+                contact.idle(self.active_until, now, _ASKER_USUAL_S)
+
+    def hear(self, heard: list[tuple[str, float, bool]], split: bool) -> None:
+        """Each home, when it was heard, and whether it has a supermajority.
+
+        A phone whose homes cannot reach each other is on two sides, so neither answers for it.
+        """
+        for _, at, supermajority in () if split else heard:
+            if supermajority:
+                self.anchor.hear(at, _ASKER_USUAL_S)
+        for home, at, _ in () if split else heard:
+            self._homes[home].hear(max(at, self.anchor.heard_at), _ASKER_USUAL_S)
+
+    def trusts(self, home: str, now: float, split: bool, list_number: int) -> bool:
+        return not split and list_number >= self.oldest_list and self._unbroken(home, now)
+
+    def _unbroken(self, home: str, now: float) -> bool:
+        return self._homes[home].unbroken(now, _ASKER_USUAL_S, self.born_at)
+
+    def _inherit(self, home: str, now: float) -> None:
+        contact = self._introduced.pop(home, None)
+        if contact is not None and not self._unbroken(home, now):
+            self._homes[home] = contact
+
+
+def known_to_all(risen_at: float, told_at: float, rejoined_at: float, now: float) -> bool:
     """Whether every keeper has had an offer, so that it may hold others back.
 
     Its home must have been running, and still reporting it, a whole grace after it last rose and
-    after contact with a steady hub was last mended.
+    after another side last came back.
     """
     shared = told_at >= max(risen_at, rejoined_at) + GRACE_S
     return shared and now <= told_at + REFRESH_S + SPREAD_S
 
 
-class Tenure:
-    """One keeper's keeping of one zone."""
-
-    __slots__ = ("caught_up", "since")
-
-    def __init__(self, now: float) -> None:
-        """Begun when the hub takes the zone on, and again after each break in its quorum."""
-        self.since = now
-        self.caught_up = False
-
-    def may_catch_up(self, now: float) -> bool:
-        """Any sooner, an offer could still go to the other keepers alone."""
-        return now >= self.since + SPREAD_S
-
-    def sure(self, now: float, born_at: float) -> bool:
-        return self.caught_up or self.since <= born_at or self.since <= now - UNAIDED_S
-
-
-class FallenBar:
-    """The highest of a context's earlier bars that may still be holding an offer back."""
+class FallenCutOff:
+    """The highest of a context's earlier cut-offs that may still be holding an offer back."""
 
     __slots__ = ("_high", "_high_until", "_later", "_later_until")
 
@@ -165,11 +359,11 @@ class FallenBar:
         self._high = self._later = 0
         self._high_until = self._later_until = -inf
 
-    def note(self, bar: int, now: float) -> None:
-        if bar >= self.value(now):
-            self._high, self._high_until, self._later = bar, now + BAR_MEMORY_S, 0
+    def note(self, cut_off: int, now: float) -> None:
+        if cut_off >= self.value(now):
+            self._high, self._high_until, self._later = cut_off, now + CUT_OFF_MEMORY_S, 0
         else:
-            self._later, self._later_until = max(self._later, bar), now + BAR_MEMORY_S
+            self._later, self._later_until = max(self._later, cut_off), now + CUT_OFF_MEMORY_S
 
     def value(self, now: float) -> int:
         if now >= self._high_until:
@@ -182,8 +376,12 @@ def near(confidence: int, best: int) -> bool:
     return 10 * confidence >= 9 * best
 
 
-def judge(confidence: int, remembered: int, sure: bool, shortfall: Reason) -> Reason | None:
+def judge(
+    confidence: int, remembered: int, sure: bool, disputed: bool, shortfall: Reason
+) -> Reason | None:
     """A keeper's label. `confidence` is 0 with no answer. `shortfall` says why it is low."""
+    if disputed:
+        return "disputed"
     if not near(confidence, remembered):
         return shortfall
     if not sure:

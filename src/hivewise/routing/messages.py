@@ -12,23 +12,31 @@ from msgspec import Meta
 
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.citymap import ZONES
-from hivewise.model.consensus import Consensus
 from hivewise.model.context import SLOTS, Context
-from hivewise.model.estimate import Estimate
+from hivewise.model.estimate import Consensus, Estimate
+from hivewise.pki.hublist import MAX_SEATS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
 
-MAX_HUBS: Final = 1 << 16
+SEATS: Final = MAX_SEATS + 64
 MAX_BESIDE: Final = 12
 MAX_HOMES: Final = 12
-MAX_MISSING: Final = 128
+MAX_FAILED: Final = 32
 MAX_ADVISED_ZONES: Final = 256
+MAX_STANDBYS: Final = 4
+MAX_EPOCHS: Final = 4
+MAX_REFERRED: Final = 6
 
 Thousandths: TypeAlias = Annotated[int, Meta(ge=0, le=1000)]
-Count: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 48)]
+Count: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
+Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 40)]
 Percent: TypeAlias = Annotated[int, Meta(ge=0, le=255)]
 Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=SLOTS)]
 Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
-Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_HUBS)]
+Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=SEATS)]
+Seats: TypeAlias = Annotated[bytes, Meta(max_length=SEATS // 8)]
+"""A bit for each seat."""
+Folded: TypeAlias = Annotated[bytes, Meta(max_length=8)]
+"""A bit for each seat modulo 64, so that a heartbeat's size is fixed. It errs toward labels."""
 Hops: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_HOP_LIMIT)]
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Path: TypeAlias = Annotated[list[str], Meta(max_length=MAX_HOP_LIMIT + 1)]
@@ -40,11 +48,13 @@ Dialable: TypeAlias = tuple[
     Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
     Annotated[int, Meta(ge=1, le=65535)],
 ]
-Span: TypeAlias = tuple[Zone, Zone]
-"""The zones from the first up to but not including the second, going round the line's end."""
+Range: TypeAlias = tuple[Zone, Zone]
+"""The zones from the first up to but not including the second, going round the ring."""
 
 Offers: TypeAlias = bytes
 """Contexts with a confidence for each, packed: hubs hold millions that they never look at."""
+ZoneOffers: TypeAlias = tuple[Zone, Count, Offers]
+"""With a stamp, which rises whenever any of the expert's answers there changes."""
 _OFFER: Final = Struct("!qBH")
 
 
@@ -58,59 +68,91 @@ def unpack(offers: Offers) -> dict[Context, int]:
     return {s << 8 | slot: value for s, slot, value in rows if slot < SLOTS and 0 < value <= 1000}
 
 
+def pack_seats(hubs: int) -> bytes:
+    return hubs.to_bytes((hubs.bit_length() + 7) // 8, "little")
+
+
+def unpack_seats(packed: bytes) -> int:
+    return int.from_bytes(packed, "little")
+
+
 class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pass
 
 
-class Card(Part, frozen=True):
-    """A hub's summary of itself. Every hub holds the latest card of every other."""
+class Member(Part, frozen=True):
+    """Where a hub is. Every hub holds the latest record of every other."""
 
+    seat: Seat
+    term: Count
+    """Of two volunteers in one seat the later term stays, and then the later name."""
     name: str
-    version: Annotated[int, Meta(ge=0)]
-    life: Count
-    """Drawn anew whenever the hub may have missed offers, so that homes deliver them again."""
+    version: Count
     address: Dialable
     capacity: Count
     alias_key: Key
     """Empty for a fog box, which goes by its name."""
-    seat: Seat
-    """Decides its place on the line and its neighbours."""
-    seniority: Count
-    """Of two hubs in one seat, the one with the lower figure stays."""
-    span: Span
-    standbys: Annotated[tuple[Dialable, ...], Meta(max_length=4)] = ()
-    """Its strongest phones that are willing to be hubs."""
-    gone: bool = False
+    standbys: Annotated[tuple[tuple[Count, Dialable], ...], Meta(max_length=MAX_STANDBYS)] = ()
+    """Its strongest phones that are willing to be hubs, each after its capacity."""
+
+
+class Epoch(Part, frozen=True):
+    """What the sender has heard, by any chain of hubs, since one moment."""
+
+    number: Count
+    age_ms: Milliseconds
+    hubs: Seats
+    oldest_list: Count
+    newest_list: Count
+    owed: Folded = b""
+    """Keepers for which some hub holds offers that are overdue."""
+    troubled: Folded = b""
+    """Hubs that keep phones out, or are behind with offers for any keeper."""
+    other_maps: bool = False
 
 
 class Report(Part, frozen=True):
     """One expert's offers in some zones, as of one version of its summary."""
 
     name: str
-    life: Count
+    incarnation: Count
     alias_key: Key
     version: Count
     homes: Homes
     present: bool
-    remember_ms: Count
-    zones: list[tuple[Zone, Offers]]
+    remember_ms: Milliseconds
+    zones: list[ZoneOffers]
+
+
+class Referral(Part, frozen=True):
+    """A keeper's row, for a hub earlier on the path that is the only way to its best expert."""
+
+    keeper: str
+    sure: bool
+    cut_off: Thousandths
+    experts: Annotated[list[Report], Meta(max_length=MAX_REFERRED)]
 
 
 class Roster(Part, frozen=True):
     """Where a phone that has lost its homes can look for others."""
 
-    hubs: list[Dialable] = []
+    hubs: list[tuple[Seat, Dialable]] = []
     standbys: list[Dialable] = []
+    complete: bool = False
+    """Whether it is drawn from so many hubs that any side with a quorum has one of them."""
+    edition: Count = 0
 
 
 class Memory(Part, frozen=True):
     """What a node keeps on its disk between runs."""
 
-    adrift: bool
+    recently_partitioned: bool
     """Whether it has lately been asking while out of touch."""
+    initialised: bool = False
+    oldest_list: Count = 0
     homes: list[tuple[str, Dialable]] = []
     roster: bytes = b""
-    cards: list[Card] = []
+    members: list[Member] = []
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
@@ -124,11 +166,19 @@ class Query(Message, tag=1):
     id: int
     segment: int
     slot: Slot
-    left_ms: Count
+    left_ms: Milliseconds
     hops_left: Hops
     visited: Path = []
     """Every node that was sent this query, but for the sender and the receiver."""
     explain: bool = False
+    avoid: Seats = b""
+    """Hubs that are left to the asker's try on another side of a cut."""
+
+
+class InformedQuery(Query, tag=28):
+    """With the best answer of the nodes that it has visited, which no keeper may ask again."""
+
+    answer: Answer | None = None
 
 
 class Reply(Message, tag=2):
@@ -138,19 +188,21 @@ class Reply(Message, tag=2):
     answer: Answer | None
     reason: Reason | None
     """None vouches for the answer."""
-    age_ms: Count = 0
+    age_ms: Milliseconds = 0
     keeper: str = ""
     """The hub that judged it."""
     consensus: Consensus | None = None
     best: Thousandths = 0
     """The highest offer that the keeper remembers."""
-    held_ms: Count = 0
+    held_ms: Milliseconds = 0
     reached: Path = []
     """Who received the query after the sender."""
     silent: Path = []
     """Who was sent it after the sender, and may or may not have received it."""
-    nearby: tuple[Slot, Answer] | None = None
+    nearby: tuple[Slot, Answer, bool] | None = None
+    """The last is whether it is disputed."""
     steps: list[Step] | None = None
+    referral: Referral | None = None
 
 
 class Working(Message, tag=3):
@@ -165,29 +217,29 @@ class Ask(Message, tag=4):
     nonce: int
     segment: int
     slot: Slot
+    layout: Count
+    """Of the keeper's map. An expert with another cannot tell which answers share the zone."""
     query: int | None = None
-    """Set in the one copy that counts as a hop of this query."""
+    """The query that started it and waits for it, of which it is then a hop."""
     opinion: bool = False
     """Whether the answer is wanted only to check another expert's."""
     first: bool = False
     """Whether the keeper lacks this answer, and so probably those beside it."""
-    keeper: str = ""
+    keeper: Seat | None = None
     expert: str = ""
     """The two ends, where a home stands between them."""
     alias_key: Key = b""
     """The expert's. A device that was enrolled again keeps its name, but is another."""
 
 
-class Told(Message, tag=5):
+class AskReply(Message, tag=5):
     nonce: int
     stamp: Count
     """The same for as long as all the expert's answers in the zone stand."""
     answer: Answer | None
-    visited: bool = False
-    """Whether it answers the copy that carried a query."""
     beside: Annotated[list[tuple[int, Slot, int, Estimate]], Meta(max_length=MAX_BESIDE)] = []
     """Other answers in the zone, each as segment, slot, version and estimate."""
-    keeper: str = ""
+    keeper: Seat | None = None
     refusal: Literal["busy", "absent"] | None = None
 
 
@@ -195,15 +247,17 @@ class Told(Message, tag=5):
 
 
 class Hello(Message, tag=6):
-    """Sent first, and again when the sender becomes a hub or changes its willingness."""
+    """Sent first, and again when any of it changes."""
 
     map: str
+    layout: Count
     revocations: bytes
     capacity: Count
     address: Dialable | None
     willing: bool
     """Whether it would be a hub if asked."""
-    card: Card | None
+    list_number: Count = 0
+    member: Member | None = None
 
 
 class Goodbye(Message, tag=7):
@@ -222,48 +276,51 @@ class Revoked(Message, tag=8):
 class Summary(Message, tag=9):
     """All of an expert's offers in each of these zones. The first on a link makes it the agent."""
 
-    life: Count
+    incarnation: Count
     version: Count
     homes: Homes
-    zones: list[tuple[Zone, Offers]]
+    zones: list[ZoneOffers]
+    base: Count = 0
+    """The version that this home should hold from an earlier link, if this only adds to it."""
+    shown: list[Zone] = []
+    """Where keepers may have its offers from another agent."""
 
 
-class Standing(Message, tag=10):
-    """That version of the summary has reached every keeper that can be reached."""
+class SummaryAck(Message, tag=10):
+    """That version has reached every keeper that can be reached. 0 asks for the whole summary."""
 
     version: Count
     zones: list[Zone]
     """Where the phone is an expert."""
-    rest_ms: Count
+    rest_ms: Milliseconds
     """If that is nowhere, how long it may go without a link."""
 
 
 class View(Message, tag=11):
     """How a home stands in the network."""
 
-    span: Span
+    zones: Range
     steady: bool
     """Whether it can relay without labelling."""
-    calm: bool
-    """Whether it hears so many hubs that those it does not hear are too few to vouch."""
-    missing: Annotated[list[Dialable], Meta(max_length=MAX_MISSING)]
+    supermajority: bool
+    may_sleep: bool = False
+    """Whether it has had that for so long that its experts may sleep."""
+    seats: Count = 0
+    absent: Seats = b""
+    """Of so many seats, those of hubs that it cannot reach."""
+    search: bool = False
+    """Whether a phone must ping all of those that it knows, and not only its former homes."""
+    list_number: Count = 0
+    oldest_list: Count = 0
+    edition: Count = 0
+    """Of its roster."""
     retiring: bool = False
-    lasting: bool = False
-    """Whether it has been calm for so long that its experts may sleep."""
-    scarce: bool = False
-    """Whether hubs have so little room that questions must be shared out by capacity."""
 
 
-class Born(Message, tag=26):
+class NetworkAge(Message, tag=26):
     """The operator called `init` this long ago."""
 
-    age_ms: Count
-
-
-class Suspects(Message, tag=27):
-    """These hubs have just stopped answering the sender. Cast, since it is only a hint."""
-
-    hubs: list[str]
+    age_ms: Milliseconds
 
 
 class Advise(Message, tag=12):
@@ -271,7 +328,7 @@ class Advise(Message, tag=12):
 
     weights: Annotated[list[tuple[Zone, Count]], Meta(max_length=MAX_ADVISED_ZONES)]
     homes: Homes
-    failed: Annotated[list[str], Meta(max_length=MAX_MISSING)]
+    failed: Annotated[list[str], Meta(max_length=MAX_FAILED)]
     roster: Count
     """The checksum of the phone's roster."""
 
@@ -285,53 +342,43 @@ class Advice(Message, tag=13):
 
 
 class Recruit(Message, tag=14):
-    """Become a hub, in this seat."""
+    """Become a volunteer, in this seat."""
 
-    seat: Seat | None
-    cards: list[Card]
-    strangers: list[Dialable]
+    seat: Seat
+    signed_list: bytes
+    members: list[Member]
 
 
 # Between neighbouring hubs
 
 
-class Pulse(Message, tag=15):
-    heard_ms: Count
+class Heartbeat(Message, tag=15):
+    heard_ms: Milliseconds
     """How long ago the sender last heard the receiver."""
     load: Percent
     phones: Count
-    asked: Count
-    """New questions a second from its phones."""
     steady: bool
     digest: Count
     """Of the sender's directory."""
-    network_age_ms: Count | None = None
-    missing: list[str] = []
-    """Neighbours with which the sender has lost direct contact."""
-    hears: list[tuple[str, Count]] = []
-    """Of those that the receiver is missing, how long ago the sender was in contact."""
-
-
-class Cards(Message, tag=16):
-    cards: list[Card]
+    epochs: Annotated[list[Epoch], Meta(max_length=MAX_EPOCHS)]
+    """The newest first."""
+    network_age_ms: Milliseconds | None = None
+    """Since `init`."""
+    at_least: bool = False
+    """Whether the sender knows only that `init` was before then."""
 
 
 class Sync(Message, tag=17):
-    """Asks for the cards in each bucket of the directory whose digest differs."""
+    """Asks for a newer list, the records that the sender lacks, and the rows that differ."""
 
-    digests: list[Count]
-
-
-class CatchUp(Message, tag=18):
-    zones: list[Zone]
+    list_number: Count
+    known: Seats = b""
+    digests: Annotated[list[Count], Meta(max_length=SEATS // 64)] = []
 
 
-class Handover(Message, tag=19):
-    """All that a keeper which is sure of a zone remembers of it."""
-
-    zone: Zone
-    reports: list[Report]
-    bars: Offers
+class Members(Message, tag=16):
+    members: list[Member]
+    signed_list: bytes = b""
 
 
 # Between any two hubs, inside `Routed`. The sender repeats them until they are answered.
@@ -344,43 +391,63 @@ class Deliver(Message, tag=20):
 
 class Delivered(Message, tag=21):
     number: Count
+    incarnation: Count
+    """A keeper that has restarted needs everything again."""
 
 
 class Check(Message, tag=22):
     """Which of these offers have enough better ones ahead of them to be held back?"""
 
     number: Count
-    offers: list[tuple[Count, Zone, Offers]]
-    """Each with its expert's life."""
+    offers: list[ZoneOffers]
+    """Each with its expert's incarnation in place of a stamp."""
 
 
-class Bars(Message, tag=23):
+class CutOffs(Message, tag=23):
     number: Count
-    bars: list[tuple[Count, Zone, Offers]]
+    cut_offs: list[ZoneOffers]
 
 
 class Reopen(Message, tag=24):
-    """These bars have fallen. Not repeated: the next check would show it too."""
+    """These cut-offs have fallen. Not repeated: the next check would show it too."""
 
     zone: Zone
-    bars: Offers
+    cut_offs: Offers
 
 
-Routable: TypeAlias = Ask | Told | Deliver | Delivered | Check | Bars | Reopen
+class CatchUp(Message, tag=18):
+    zones: list[tuple[Zone, Milliseconds, Milliseconds]]
+    """Each with how long the sender has kept it, and how long it must wait to be sure."""
+
+
+class Handover(Message, tag=19):
+    """All that a keeper remembers of a zone, and how long it must itself wait to vouch."""
+
+    zone: Zone
+    unsure_ms: Milliseconds
+    reports: list[Report]
+    cut_offs: Offers
+
+
+Routable: TypeAlias = (
+    Ask | AskReply | Deliver | Delivered | Check | CutOffs | Reopen | CatchUp | Handover
+)
 
 
 class Routed(Message, tag=25):
-    to: str
-    origin: str
-    hops_left: Hops
+    to: Seat
+    origin: Seat
+    hops_left: Annotated[int, Meta(ge=0, le=32)]
     body: Routable
+    retrace: bool = False
+    """Whether it goes back the way that news of its receiver came, and not by the grid."""
 
 
 ON_LINKS: Final[tuple[type, ...]] = (
-    Query, Reply, Working, Ask, Told, Hello, Goodbye, Revoked, Summary, Standing, View, Born,
-    Suspects, Advise, Advice, Recruit, Pulse, Cards, Sync, CatchUp, Handover, Routed,
+    Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
+    SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
 )  # fmt: skip
-SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Pulse))
+SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""
 encode: Final = msgspec.msgpack.Encoder().encode
 
@@ -393,12 +460,15 @@ def disclosures(message: msgspec.Struct) -> Iterator[tuple[str | None, Context |
     `what` is an `Answer` or thousandths.
     """
     match message:
-        case Reply(answer=answer, nearby=nearby):
+        case InformedQuery(answer=answer) if answer is not None:
+            yield answer.node, -1, answer
+        case Reply(answer=answer, nearby=nearby, referral=referral):
             if answer is not None:
                 yield answer.node, -1, answer
             if nearby is not None:
                 yield nearby[1].node, -2 - nearby[0], nearby[1]
-        case Told(answer=answer, beside=beside):
+            yield from _reported([] if referral is None else referral.experts)
+        case AskReply(answer=answer, beside=beside):
             name = ALIAS_MARK if answer is None else answer.node
             if answer is not None:
                 yield name, -1, answer
@@ -407,21 +477,21 @@ def disclosures(message: msgspec.Struct) -> Iterator[tuple[str | None, Context |
         case Routed(body=body):
             yield from disclosures(body)
         case Summary(zones=zones):
-            yield from _offered(None, [offers for _, offers in zones])
+            yield from _offered(None, [offers for _, _, offers in zones])
         case Deliver(reports=reports):
             yield from _reported(reports)
-        case Handover(reports=reports, bars=bars):
+        case Handover(reports=reports, cut_offs=cut_offs):
             yield from _reported(reports)
-            yield from _offered("", [bars])
-        case Check(offers=rows) | Bars(bars=rows):
+            yield from _offered("", [cut_offs])
+        case Check(offers=rows) | CutOffs(cut_offs=rows):
             yield from _offered("", [offers for _, _, offers in rows])
-        case Reopen(bars=bars):
-            yield from _offered("", [bars])
+        case Reopen(cut_offs=cut_offs):
+            yield from _offered("", [cut_offs])
 
 
 def _reported(reports: list[Report]) -> Iterator[tuple[str | None, Context, int]]:
     for report in reports:
-        yield from _offered("", [offers for _, offers in report.zones])
+        yield from _offered("", [offers for _, _, offers in report.zones])
 
 
 def _offered(whose: str | None, packed: list[Offers]) -> Iterator[tuple[str | None, Context, int]]:

@@ -6,7 +6,7 @@ from typing import Final
 from hivewise.links.link import Link, Shared
 from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
-from hivewise.routing.messages import Card, Hello
+from hivewise.routing.messages import Hello, Member
 
 UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
@@ -23,26 +23,28 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "calls", "card", "deaf", "fault", "hello", "leaving", "load", "load_at",
-        "retest_at", "share", "trusted", "usual_rtt_s",
+        "alias_key", "beat_at", "calls", "fault", "hello", "leaving", "load", "load_at", "member",
+        "phones", "retest_at", "seat", "steady", "trusted", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
         super().__init__(endpoint, session)
         self.alias_key = b"" if session.role == "fog" else session.alias_key
+        # Written by `Links`
         self.hello: Hello | None = None
-        self.card: Card | None = None
-        """Set if it is a hub, and its certificate allows that."""
+        self.member: Member | None = None
+        """Set if it says that it is a hub, and its certificate allows that."""
+        # Written by the node's role
+        self.seat = -1
+        """Set on a hub, if the directory bears that out."""
         self.trusted = False
         """Whether its replies need no label, as of the owner's last look at the contact."""
-        self.deaf = False
-        """Whether it is heard, but does not hear this node."""
+        self.leaving = False
+        """Whether it is to be closed once it has no calls."""
+        self.steady, self.phones, self.beat_at = False, 0, -inf
+        # Learned from its replies
         self.calls = 0
         """Queries sent to it that await their replies."""
-        self.leaving = False
-        """Whether it is to be closed once there are none."""
-        self.share = 0
-        """Its capacity while room is scarce, when that counts for more than delay and labels."""
         self.load = 0
         self.load_at = -inf
         self.fault = 0.0
@@ -51,7 +53,10 @@ class Neighbour(Link):
 
     @property
     def usable(self) -> bool:
-        return self.open and self.suspect_since is None and not self.deaf
+        return self.open and self.suspect_since is None
+
+    def told_load(self, percent: int) -> None:
+        self.load, self.load_at = percent, self._endpoint.agenda.now
 
     def public(self, zone: int) -> str:
         return public_name(self.name, self.alias_key, zone)
@@ -65,9 +70,7 @@ class Neighbour(Link):
 
     def cost(self) -> float:
         """What an estimate through it is discounted by. A second's delay costs all of it."""
-        if not self.open or self.deaf:
+        if not self.open:
             return UNUSABLE
-        cost = 3 * self.fault
-        if not self.share:
-            cost += self.rtt_s + (0.0 if self.trusted else UNTRUSTED)
+        cost = 3 * self.fault + self.rtt_s + (0.0 if self.trusted else UNTRUSTED)
         return cost if self.suspect_since is None and not self.leaving else cost + UNUSABLE / 2

@@ -7,8 +7,9 @@ import msgspec
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Card, Goodbye, Hello, Revoked
+from hivewise.routing.messages import Goodbye, Hello, Member, Revoked
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.ring import layout_of
 
 _GATHER_S: Final = 0.5
 _REVOCATIONS: Final = 16
@@ -34,7 +35,7 @@ class Role(Protocol):
 
 
 class Links:
-    __slots__ = ("_host", "_telling", "all", "card", "endpoint", "role", "willing")
+    __slots__ = ("_host", "_telling", "all", "endpoint", "member", "role", "willing")
     role: Role
 
     def __init__(self, host: Host) -> None:
@@ -46,7 +47,7 @@ class Links:
         if host.observer is not None:
             self.endpoint.on_link = host.observer.linked
         self.all = self.endpoint.links
-        self.card: Card | None = None
+        self.member: Member | None = None
         """This node's own, while it is a hub."""
         self.willing = settings.address is not None and (settings.relay or settings.kind == "fog")
         host.wire.revocations.on_change = self._spread_revocations
@@ -55,7 +56,7 @@ class Links:
         if address != self._host.settings.address:
             self.endpoint.dial(address, brief)
 
-    def knock(self, address: Address) -> None:
+    def ping(self, address: Address) -> None:
         """The role is told if anyone answers."""
         if address != self._host.settings.address:
             self._host.wire.knock(address)
@@ -96,14 +97,14 @@ class Links:
     def _lacks(self, link: Neighbour) -> list[bytes]:
         if link.hello is None:
             return []
-        return self._host.wire.revocations.missing(link.hello.revocations, link.card is not None)
+        return self._host.wire.revocations.missing(link.hello.revocations, link.member is not None)
 
     def _hello(self) -> Hello:
         host, settings = self._host, self._host.settings
         revocations = host.wire.revocations.digest()
         return Hello(
-            host.city.digest, revocations, settings.capacity, settings.address, self.willing,
-            self.card,
+            host.city.digest, layout_of(host.city), revocations, settings.capacity,
+            settings.address, self.willing, host.hubs.current.number, self.member,
         )  # fmt: skip
 
     # What the endpoint reports
@@ -127,11 +128,11 @@ class Links:
     # Messages
 
     def on_hello(self, link: Neighbour, hello: Hello) -> None:
-        role, card = link.session.role, hello.card
+        role, member = link.session.role, hello.member
         hello.willing &= role != "phone" and hello.address is not None
-        own = card is not None and card.name == link.name and card.alias_key == link.alias_key
+        own = member is not None and (member.name, member.alias_key) == (link.name, link.alias_key)
         news = link.hello is not None and link.hello.revocations != hello.revocations
-        link.hello, link.card = hello, card if own and role != "phone" else None
+        link.hello, link.member = hello, member if own and role != "phone" else None
         if items := self._lacks(link):
             for first in range(0, len(items), _REVOCATIONS):
                 link.send(Revoked(items[first : first + _REVOCATIONS]))
@@ -140,6 +141,7 @@ class Links:
         self.role.greeted(link)
 
     def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
+        link.leaving = True
         self.endpoint.drop(link)
 
     def on_revoked(self, link: Neighbour, revoked: Revoked) -> None:

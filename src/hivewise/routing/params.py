@@ -1,4 +1,7 @@
-"""The periods that the label rule rests on, and the inequalities between them. All are seconds."""
+"""The numbers that several parts of routing share, each with its trade-off. Times are seconds.
+
+The inequalities at the end are what the rule for labels needs of them.
+"""
 
 from typing import Final
 
@@ -10,44 +13,79 @@ TRUST_S: Final = 120.0 + GRACE_S
 """It then counts for two minutes, so a break in contact spoils trust for this long."""
 ACTIVE_S: Final = 31.0
 """An asker answers for where it has been until this long after each question."""
+LEASE_S: Final = 1.0
+"""The longest that an answer may be repeated after its expert was asked."""
+OPINION_S: Final = GRACE_S - 2.0
+"""The same for a second opinion, unless the expert's home would have told of any change."""
+
+# The overlay
+
+KEEPERS: Final = 4
+"""For each zone. Fewer leave more zones with nobody to catch up from; more enlarge each table."""
+LIVE_KEEPERS: Final = 2
+"""Stand-ins make up this many. With more, each loss of boxes would move more offers."""
+ENOUGH_HUBS: Final = 15
+"""The fewest with which no hub keeps over 30% of the ring, and so the most volunteers."""
+FULL_MESH: Final = 128
+"""Up to this many hubs all link to each other. It is also how far a stand-in looks."""
+GRID: Final = 64
+"""Beyond that, seats fill rows of this length, and a hub links to its row and its column."""
+ROSTER_HUBS: Final = 100
+"""A phone knows this many hubs. Any side with a tenth of them all has one of these."""
+HOMES: Final = 3
+"""For an expert or a frequent asker. Each costs a handshake, and saves hops and outages."""
 
 # Contact
 
+EPOCH_S: Final = 1.0
+"""Hubs find out anew this often which of them are in contact."""
+PRESENT_S: Final = 3 * EPOCH_S
+"""A hub that is in no epoch this recent is absent. Shorter moves zones at every hiccup."""
+HEARTBEAT_S: Final = 0.5
+"""Between a hub's heartbeats to one neighbour, unless that would exceed the next figure."""
+HEARTBEATS_A_SECOND: Final = 48
+"""In all. With fewer, an epoch would not cross a city of hubs before it ends."""
 BREAK_S: Final = 7.2
 """Silence that adds up to more is a break. Shorter labels more pauses; longer delays news."""
-PULSE_S: Final = 0.5
-"""Between a hub's signs of life to each neighbouring hub, unless it has very many."""
-ABSENT_PULSES: Final = 4
-"""A hub that misses this many is absent: others take over its zones."""
-VIGIL_S: Final = 3.0
+OVERDUE_S: Final = 3.0
+"""A hub that has held an offer up for this long says so, and keepers label."""
+TROUBLE_S: Final = 4.0
+"""Such trouble that adds up to more is a break. Shorter labels for longer after each rush."""
+PROBE_S: Final = 3.0
 """Between a phone's probes of a home while it is asking, or its offers may not have arrived."""
 KEEP_ALIVE_S: Final = 28.0
 """Between an idle expert's packets. Longer saves battery, but NATs forget after 30 s."""
-KNOCK_S: Final = 2.0
-"""A phone that looks for hubs knocks on each one that it knows of this often."""
-SEARCH_S: Final = 2 * KNOCK_S
-"""To find one, though a knock is lost, or to tell one that has returned from one that is apart."""
+PING_S: Final = 2.0
+"""A node that looks for hubs pings each one that it knows of this often."""
+SEARCH_S: Final = 2 * PING_S
+"""To find one, though a ping is lost, or to tell one that has returned from one that is apart."""
 RETRY_S: Final = 0.6
-"""Before a hub repeats what another has not acknowledged."""
+"""The least that a hub waits before it repeats what another has not acknowledged."""
 SPREAD_S: Final = 3.0
-"""Allowed for a hub's new card to reach every other hub."""
+"""Allowed for all hubs to see that a zone has a new keeper."""
 
 # Memory
 
 REFRESH_S: Final = 30.0
 """A home tells each keeper about all its experts this often."""
 REST_S: Final = 130.0
-"""How long a bar holds an offer back, and so the longest silence of a phone that is no expert."""
+"""How long a cut-off holds an offer back: the longest silence of a phone that is no expert."""
 LOST_MEMORY_S: Final = TRUST_S + KEEP_ALIVE_S
 """Offers are remembered this long after their home lost the expert, which may not have noticed."""
 OFFER_MEMORY_S: Final = LOST_MEMORY_S + REFRESH_S
 """And this long after each report, since the home may have died just before the next."""
-BAR_MEMORY_S: Final = TRUST_S + REST_S + SPREAD_S
-"""A bar may hide an offer for this long. A keeper with nobody to catch up from waits as long."""
+CUT_OFF_MEMORY_S: Final = TRUST_S + REST_S + SPREAD_S
+"""A cut-off may hide an offer for this long, even after it has fallen."""
+UNAIDED_S: Final = CUT_OFF_MEMORY_S + REFRESH_S + SPREAD_S
+"""A keeper with nobody to catch up from waits this long. Offers that it never had may set a
+cut-off until their next report is overdue."""
+ROSTER_S: Final = 30 * 86_400.0
+"""The authority counts on no list that is older, so a phone trusts no older roster."""
 
 # Each of the delays that one fault can cause must end within the grace.
-assert BREAK_S + PULSE_S + 2 * RETRY_S < GRACE_S  # a silence that is forgiven
-assert VIGIL_S + SEARCH_S + 4 * RETRY_S < GRACE_S  # an expert that must find another home
-assert ABSENT_PULSES * PULSE_S + VIGIL_S + SEARCH_S < GRACE_S  # an asker between two sides
-assert 2 * VIGIL_S < BREAK_S  # one lost probe is no break
-assert BAR_MEMORY_S >= OFFER_MEMORY_S  # so waiting out the bars waits out the offers too
+assert BREAK_S + 2 * EPOCH_S < GRACE_S  # a cut of a whole grace is seen as a break
+assert OVERDUE_S + TROUBLE_S + 2 * EPOCH_S < GRACE_S  # an offer that is held up for as long
+assert PROBE_S + SEARCH_S + 4 * RETRY_S < GRACE_S  # an expert that must find another home
+assert PRESENT_S + SEARCH_S + PING_S < GRACE_S  # an asker between two sides
+assert 2 * PROBE_S < BREAK_S  # one lost probe is no break
+assert CUT_OFF_MEMORY_S >= OFFER_MEMORY_S  # so waiting out the cut-offs waits out the offers too

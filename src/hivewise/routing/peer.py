@@ -1,26 +1,29 @@
 """One node's routing. It is either a phone with homes or a hub, and may change between the two.
 
-overlay/   who is linked to whom
-tables/    offers on their way to keepers, what leads to confidence, and the rule for labels
-queries/   a question from the app to its reply: start at `asking.py`, then `serving.py`
+phone/      its homes, its questions and its summary: a question starts in `asking.py`
+hub/        membership, homes and keepers: a question goes on in `relay.py`
+labels.py   the rule for labels
 """
 
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Final
 
 from msgspec import MsgspecError, msgpack
+from msgspec.structs import replace
 
 from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.role import Hub
-from hivewise.routing.interface import Event, Host, Outcome, Status
+from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
+from hivewise.routing.params import ENOUGH_HUBS, ROSTER_S
 from hivewise.routing.phone.asking import Asking
 from hivewise.routing.phone.homes import Homes
-from hivewise.routing.ring import ENOUGH_HUBS
+from hivewise.routing.phone.search import roster_of
+from hivewise.routing.ring import FIRST_LISTED, seating_of
 from hivewise.routing.summary import OwnSummary
 
 _READY_S: Final = 2.6
@@ -34,6 +37,19 @@ def _ignore(link: Neighbour, message: object) -> None:
 
 
 _IGNORED: Final = dict.fromkeys(m.ON_LINKS, _ignore)
+
+
+def _recall(host: Host) -> m.Memory:
+    settings = host.settings
+    try:
+        memory = msgpack.decode(host.memory, type=m.Memory)
+    except MsgspecError:  # what another release wrote still shows that the network has a past
+        return m.Memory(not settings.newcomer, initialised=bool(host.memory))
+    if settings.restored:
+        return replace(memory, recently_partitioned=True)
+    if host.memory_age_s > ROSTER_S:
+        return replace(memory, roster=m.encode(replace(roster_of(memory.roster), complete=False)))
+    return memory
 
 
 class Peer:
@@ -53,20 +69,15 @@ class Peer:
         self.summary = OwnSummary(host)
         self.answering = Answering(host, self.summary)
         self.hub: Hub | None = None
-        settings = host.settings
-        try:
-            memory = msgpack.decode(host.memory, type=m.Memory)
-        except MsgspecError:
-            memory = m.Memory(adrift=not settings.newcomer)
-        self._be_phone(memory)
-        if self.links.willing and (settings.founder or (memory.cards and settings.kind == "fog")):
-            self._be_hub(m.Recruit(None, memory.cards, []))
+        self._be_phone(_recall(host))
+        host.hubs.on_change = self._list_changed
+        self._take_listed_seat()
 
     # Roles
 
     def _be_phone(self, memory: m.Memory) -> None:
         host, links = self._host, self.links
-        links.card = self.hub = None
+        links.member = self.hub = None
         links.role = self.homes = homes = Homes(host, links, self.summary, memory, self._step_up)
         self.asking = Asking(host, homes, self.answering)
         self._handle(
@@ -74,22 +85,48 @@ class Peer:
                 m.Reply: self.asking.on_reply,
                 m.Ask: self._on_ask,
                 m.Query: self._on_query,
+                m.InformedQuery: self._on_query,
                 m.View: homes.on_view,
-                m.Suspects: homes.on_suspects,
-                m.Born: homes.on_born,
-                m.Standing: homes.on_standing,
+                m.NetworkAge: homes.on_network_age,
+                m.SummaryAck: homes.on_summary_ack,
                 m.Advise: homes.on_advise,
                 m.Advice: homes.on_advice,
                 m.Recruit: self._on_recruit,
+                m.Members: self._on_members,
             }
         )
 
-    def _be_hub(self, recruit: m.Recruit) -> None:
+    def _be_hub(self, seat: int, members: list[m.Member] | None, strangers: list[Address]) -> None:
+        """With no `members`, it goes by those that it remembers."""
+        host, settings, links = self._host, self._host.settings, self.links
+        if settings.address is None or not links.willing or self._last_memory is not None:
+            return
+        memory = self.homes.memory()
+        if members is not None:
+            memory = replace(memory, members=members)
         self.homes.stop()
-        hub = Hub(self._host, self.links, self.summary, self.answering, recruit, self._step_down)
-        self.links.role = self.hub = hub
+        before = [one for one in memory.members if one.seat == seat]
+        term = max([one.term + 1 for one in before], default=0) if seat < FIRST_LISTED else 0
+        key = b"" if settings.kind == "fog" else settings.alias_key or settings.name.encode()[:32]
+        own = m.Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)
+        hub = Hub(
+            host, links, self.summary, self.answering, own, memory, strangers, self._step_down
+        )
+        links.role = self.hub = hub
         self._handle({**hub.handlers(), m.Reply: self._on_reply})
+        if host.observer is not None and settings.kind != "fog":
+            host.observer.volunteered(True)
         hub.start()
+
+    def _take_listed_seat(self) -> None:
+        seat = seating_of(self._host.hubs.current).seat_of.get(self._host.settings.name)
+        if self.hub is None and seat is not None:
+            self._be_hub(seat, None, [])
+
+    def _list_changed(self) -> None:
+        if self.hub is not None:
+            self.hub.adopt_list()
+        self._take_listed_seat()
 
     def _handle(self, handlers: Mapping[type, Callable[[Neighbour, Any], None]]) -> None:
         links = self.links
@@ -101,22 +138,32 @@ class Peer:
         links.endpoint.handle({**_IGNORED, **common, **handlers})
 
     def _step_up(self, strangers: list[Address]) -> None:
-        self._be_hub(m.Recruit(None, [], strangers))
+        """No hub is in reach. Should another take the same seat, one of them will give way."""
+        self._be_hub(self._host.random.randrange(ENOUGH_HUBS), [], strangers)
 
     def _step_down(self) -> None:
         if (hub := self.hub) is not None:
             hub.stop()
-            homes = [(link.name, link.card.address) for link in hub.mesh.neighbours() if link.card]
-            memory = hub.memory()
+            hubs = [link.member for link in hub.mesh.peers if link.usable and link.member]
+            hubs.sort(key=lambda member: bool(member.alias_key))
+            homes = [(member.name, member.address) for member in hubs[:2]]
+            memory = replace(hub.memory(), homes=homes)
             self.links.close_all()
             self.summary.rest_until = self._host.agenda.now
-            self._be_phone(m.Memory(memory.adrift, homes[:2], memory.roster))
+            if self._host.observer is not None and self._host.settings.kind != "fog":
+                self._host.observer.volunteered(False)
+            self._be_phone(memory)
+            self._take_listed_seat()
 
     def _on_recruit(self, link: Neighbour, recruit: m.Recruit) -> None:
-        """A phone that is short of processor time would be no help to full hubs."""
-        needless = self._host.agenda.starved and len(recruit.cards) >= ENOUGH_HUBS
-        if link.card is not None and self.links.willing and not needless:
-            self._be_hub(recruit)
+        if link.member is not None and recruit.seat < ENOUGH_HUBS and self.links.willing:
+            self._host.hubs.accept(recruit.signed_list)
+            if self.hub is None:
+                self._be_hub(recruit.seat, recruit.members, [])
+
+    def _on_members(self, link: Neighbour, message: m.Members) -> None:
+        """A fog box that has no list, or an old one without its name, has asked for the list."""
+        self._host.hubs.accept(message.signed_list)
 
     def _on_reply(self, link: Neighbour, reply: m.Reply) -> None:
         """Some may be for questions that it sent while it was a phone."""
@@ -129,11 +176,11 @@ class Peer:
         self.links.close(link)  # the sender takes this node for a hub
 
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
-        if link.card is None:
+        if link.member is None:
             return
         link.cast(self.answering.answer(ask))
         zone = self._host.city.zone_of.get(ask.segment)
-        if ask.keeper and not ask.opinion and zone is not None:
+        if ask.keeper is not None and not ask.opinion and zone is not None:
             detours = self.summary.detours[zone] = self.summary.detours.get(zone, 0) + 1
             if detours == _DETOURS:
                 self.homes.want_advice()
@@ -172,17 +219,17 @@ class Peer:
         links.greet_all()
         if self.hub is not None and not links.willing:
             self.hub.retire()
-        elif self.hub is None and links.willing and settings.founder and not self.homes.all:
-            self._step_up([])
+        self._take_listed_seat()
 
     def notify(self, event: Event) -> None:
-        self.homes.wake()
+        if self.hub is None:
+            self.homes.notify(event)
 
     def init(self) -> None:
-        if self.hub is None and self.links.willing:
-            self._step_up([])
         if self.hub is not None:
-            self.hub.mesh.init()
+            self.hub.mesh.age.init()
+        elif self.homes.memory().initialised:
+            raise AlreadyInitialised
 
     def leave(self) -> None:
         self._last_memory = self.memory()
@@ -202,17 +249,20 @@ class Peer:
     def status(self) -> Status:
         host, hub, homes = self._host, self.hub, self.homes
         role = self.hub or self.homes
-        joined = hub is not None or homes.joined or host.settings.founder
+        settings = host.settings
+        # Ready means that any side which can vouch will come to have its offers.
+        first = settings.founder or settings.address in settings.seeds
+        joined = homes.joined or (hub is not None and (hub.knows_others or first))
+        knows = joined or homes.search.known().complete
         overdue = host.agenda.now > self._started_at + _READY_S
-        knows = joined or bool(homes.search.roster)
-        alone = hub is None and host.settings.founder and not homes.search.roster
+        alone = hub is None and settings.founder and not homes.search.roster
         self._ready |= alone or (joined and role.delivered) or (knows and overdue)
         ready = self._ready and self._last_memory is None
         links = self.links.all.values()
         hellos = [link.hello for link in links if link.hello is not None]
         gauges: dict[str, float] = {
             "links": len(links),
-            "hub_links": sum([link.card is not None for link in links]),
+            "hub_links": sum([link.member is not None for link in links]),
             "suspect_links": sum([not link.usable for link in links]),
             "other_maps": sum([hello.map != host.city.digest for hello in hellos]),
             "pending_queries": len(self.asking.pending),
@@ -221,6 +271,6 @@ class Peer:
         counters = {"forwards": self.asking.forwards, "malformed": self.links.endpoint.malformed}
         if hub is not None:
             hub.report(gauges, counters)
-        name = "fog" if host.settings.kind == "fog" else "leaf" if hub is None else "volunteer"
+        name = "leaf" if hub is None else "fog" if settings.kind == "fog" else "volunteer"
         settled = ready and (alone or role.settled)
         return Status(ready, settled, name, sorted(self.links.all), gauges, counters)

@@ -1,16 +1,24 @@
-"""How much this node does for others, and when it must say that it is busy."""
+"""How much this node does for others, when it must say that it is busy, and how repair backs off.
+
+`Agenda.behind` is the one signal that the processor is short. A hub then gives up, in this order:
+opinions; advice and handshakes; relaying; new questions. Its capacity is shared out in that order.
+"""
 
 from math import inf
+from random import Random
 from typing import Final
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.wire import Wire
+from hivewise.routing.params import EPOCH_S, OVERDUE_S, RETRY_S, SEARCH_S
 
 _SLICES: Final = 21
 _SLICE_S: Final = 0.05
 """Together, a second and the slice that is under way."""
 _SMOOTHING: Final = 0.15
 MAX_WAIT_S: Final = 0.15
-"""What has waited longer for the processor is refused, since its reply would be late."""
+"""What has waited longer for the processor is refused, since its reply would be late. Work with
+a reserve is refused sooner."""
 
 # The further a question has come, the more is wasted by refusing it. These shares are kept from:
 ASK: Final = 0.0
@@ -19,6 +27,54 @@ NEW: Final = 0.05
 RELAYED: Final = 0.12
 """A new question that would cost another hub a visit too."""
 OPINION: Final = 0.25
+
+
+class Backoff:
+    """The pause between tries of one repair. It doubles, and no two nodes keep in step."""
+
+    __slots__ = ("at", "pause_s")
+
+    def __init__(self, at: float, pause_s: float = 0.25) -> None:
+        self.at, self.pause_s = at, pause_s
+
+    def allows(self, now: float, random: Random, longest_s: float = SEARCH_S) -> bool:
+        if now < self.at:
+            return False
+        self.at = now + self.pause_s * (0.5 + random.random() / 2)
+        self.pause_s = min(2 * self.pause_s, longest_s)
+        return True
+
+
+class RoundTrip:
+    """How long other hubs have lately taken to answer, and so how long to wait for them."""
+
+    def __init__(self, random: Random) -> None:
+        self._random, self._mean_s = random.random, 0.0
+
+    def measured(self, seconds: float) -> None:
+        self._mean_s += (seconds - self._mean_s) / 8
+
+    def wait_s(self, tries: int) -> float:
+        wait_s = max(RETRY_S, 2 * self._mean_s) * 1.5 ** min(max(tries - 1, 0), 8)
+        return min(wait_s, OVERDUE_S) * (0.9 + self._random() / 5)
+
+
+class Door:
+    """Tells whether a hub is keeping phones or their offers out, and not only for a moment."""
+
+    def __init__(self, agenda: Agenda, wire: Wire) -> None:
+        self._agenda, self._wire, self._turned_away = agenda, wire, wire.turned_away
+        self._first_at = self._last_at = -inf
+
+    def is_shut(self) -> bool:
+        agenda, now = self._agenda, self._agenda.now
+        if self._wire.turned_away != self._turned_away or agenda.dropped_at > self._last_at:
+            self._turned_away = self._wire.turned_away
+            if now > self._last_at + SEARCH_S + EPOCH_S:  # no caller backs off for longer
+                self._first_at = now
+            self._last_at = now
+        lasting = self._last_at > max(self._first_at + 2 * EPOCH_S, now - EPOCH_S)
+        return lasting or agenda.chores_late_s > 2 * EPOCH_S
 
 
 class Load:
@@ -42,7 +98,8 @@ class Load:
         if self._agenda.now >= self._ends_at:
             self.advance()
         self._asked += 1
-        if self._room <= int(reserve * self._capacity) or self._agenda.waited_s > MAX_WAIT_S:
+        patience_s = MAX_WAIT_S * (1 - 3.5 * reserve)
+        if self._room <= int(reserve * self._capacity) or self._agenda.waited_s > patience_s:
             return False
         self._room -= 1
         return True

@@ -1,54 +1,174 @@
-"""Arithmetic on the line: where a seat lies, which seats are neighbours, and who keeps what."""
+"""Which hubs keep each zone, and which link to each other: pure functions of the list and the map.
 
-from functools import cache
+Zones and hubs lie on one ring. A zone falls to the `KEEPERS` nearest listed hubs, present or not,
+so a death moves nothing. Only where too few of those are present do the next hubs stand in.
+
+A set of hubs is an integer with a bit for each *seat*. The first seats are for volunteers, and
+each has the same place on the ring as one of the list's first seats.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from functools import lru_cache
 from typing import Final
+from zlib import crc32
 
 from hivewise.model.citymap import LINE, ZONES, CityMap
-from hivewise.routing.messages import Span
+from hivewise.pki.hublist import HubList
+from hivewise.routing.messages import Range
+from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS
 
-KEEPERS: Final = 4
-"""For each zone. Fewer leave more zones with nobody to catch up from; more enlarge each table."""
-ENOUGH_HUBS: Final = 15
-"""The fewest with which no hub keeps over 30% of the line."""
-NEAR: Final = 40
-"""A hub links to this many on each side of it, and looks no further for its span."""
-GRID: Final = 64
-"""Seats fill rows of this length. Hubs in one row or column are neighbours, so any two are at
-most two links apart."""
-NOTHING: Final[Span] = (0, 0)
-EVERYTHING: Final[Span] = (0, ZONES)
+VOLUNTEERS: Final = (1 << ENOUGH_HUBS) - 1
+IN_CHARGE: Final = 16
+"""A volunteer sets the bit so far above its own once it may relieve a listed hub of its place."""
+FIRST_LISTED: Final = 32
+NOTHING: Final[Range] = (0, 0)
+EVERYTHING: Final[Range] = (0, ZONES)
+_GOLDEN: Final = 0x9E3779B9
 
 
-@cache
+def seats_in(hubs: int) -> Iterator[int]:
+    while hubs:
+        seat = hubs.bit_length() - 1
+        yield seat
+        hubs ^= 1 << seat
+
+
 def place_of(seat: int) -> int:
-    """Reversing the bits puts each next seat in the middle of one of the widest gaps."""
-    return int(f"{seat:032b}"[::-1], 2)
+    """Steps of the golden ratio spread any run of seats evenly, and any stride through them too.
 
-
-def in_line(one: int, other: int) -> bool:
-    """Whether two seats share a row or a column."""
-    return one // GRID == other // GRID or one % GRID == other % GRID
+    So boxes that were enrolled together, and may fail together, are not fellow keepers.
+    """
+    return (seat - FIRST_LISTED if seat >= FIRST_LISTED else seat) * _GOLDEN % LINE
 
 
 def corners(one: int, other: int) -> tuple[int, int]:
-    """The two seats that are in line with both of these."""
+    """The two seats that share a row or a column with both of these."""
     return one - one % GRID + other % GRID, other - other % GRID + one % GRID
 
 
-def distance(one: int, other: int) -> int:
-    ahead = (other - one) % LINE
-    return min(ahead, LINE - ahead)
-
-
-def holds(span: Span, zone: int) -> bool:
-    first, end = span
+def holds(zones: Range, zone: int) -> bool:
+    first, end = zones
     return first <= zone < end if first <= end else zone >= first or zone < end
 
 
-def span_between(city: CityMap, place: int, before: int, after: int) -> Span:
-    """The zones that lie within these distances to either side of a place."""
-    first, end = city.zone_from(place - before), city.zone_from(place + after)
-    holds_first = (city.place_of[first] - place + before) % LINE < before + after
-    if (first == end and holds_first) or before + after >= LINE:
-        return EVERYTHING
-    return NOTHING if first == end else (first, end)
+@lru_cache(maxsize=8)
+def layout_of(city: CityMap) -> int:
+    """Equal for maps that put the same segments in the same zones."""
+    return crc32(repr(sorted(city.zone_of.items())).encode())
+
+
+class Seating:
+    """One list, in the form that routing uses."""
+
+    def __init__(self, hubs: HubList) -> None:
+        self.number, self.oldest, self.count = hubs.number, hubs.contents.oldest, len(hubs.names)
+        self.listed = hubs.members << FIRST_LISTED
+        self.lists = [members << FIRST_LISTED for members in reversed(hubs.in_use)]
+        self.names = {seat + FIRST_LISTED: name for seat, name in hubs.names.items()}
+        self.seat_of = {name: seat for seat, name in self.names.items()}
+        seats = {*self.names, *range(FIRST_LISTED, FIRST_LISTED + ENOUGH_HUBS)}
+        self.order = sorted(seats, key=place_of)
+        self.shuffled = sorted(
+            self.names, key=lambda seat: crc32(b"%d seat" % seat) * _GOLDEN % LINE
+        )
+        """For drawing rosters."""
+        self.places = [place_of(seat) for seat in self.order]
+
+    def neighbours(self, seat: int) -> int:
+        """Each hub is a neighbour of its own neighbours, so no link is wanted at one end only."""
+        if self.count <= FULL_MESH:
+            return (self.listed | VOLUNTEERS) & ~(1 << seat)
+        hubs = (1 << GRID) - 1 << seat - seat % GRID
+        for other in range(seat % GRID, self.listed.bit_length(), GRID):
+            hubs |= 1 << other
+        here = bisect_left(self.places, place_of(seat))
+        for step in range(-KEEPERS, KEEPERS + 1) if seat >= FIRST_LISTED else ():
+            hubs |= 1 << self.order[(here + step) % len(self.order)]
+        return hubs & (self.listed | VOLUNTEERS) & ~(1 << seat)
+
+
+@lru_cache(maxsize=8)
+def seating_of(hubs: HubList) -> Seating:
+    return Seating(hubs)
+
+
+class Ring:
+    """The keepers of each zone, as one hub sees them."""
+
+    def __init__(self, city: CityMap, seating: Seating, present: int) -> None:
+        self._city, self.seating, self.present = city, seating, present
+        self.zones = city.place_of
+        self._known: dict[int, tuple[list[int], int]] = {}
+        """For each zone that was asked about: its keepers, and the seats that decided them."""
+
+    def keepers(self, zone: int) -> list[int]:
+        """The nearest first, whether or not they are present."""
+        known = self._known.get(zone)
+        if known is None:
+            known = self._known[zone] = self._work_out(zone)
+        return known[0]
+
+    def update(self, seating: Seating, present: int) -> list[tuple[int, int]]:
+        """Returns each zone that was asked about and has a new keeper, with that keeper."""
+        changed = present ^ self.present if seating is self.seating else -1
+        self.seating, self.present = seating, present
+        gained = []
+        for zone, (were, deciding) in self._known.items():
+            if deciding & changed:
+                self._known[zone] = known = self._work_out(zone)
+                gained += [(zone, seat) for seat in known[0] if seat not in were]
+        return gained
+
+    def has_place(self, seat: int) -> bool:
+        """A listed hub that a volunteer has relieved only votes."""
+        volunteer = seat - FIRST_LISTED
+        return not (0 <= volunteer < ENOUGH_HUBS and self.present >> volunteer + IN_CHARGE & 1)
+
+    def nearest(self, zone: int) -> Iterator[int]:
+        """The list's seats, going outward from a zone."""
+        order, places, place = self.seating.order, self.seating.places, self._city.place_of[zone]
+        after = bisect_left(places, place)
+        before = after - 1
+        for _ in range(min(len(order), FULL_MESH + ENOUGH_HUBS)):
+            before, after = before % len(order), after % len(order)
+            if (place - places[before]) % LINE <= (places[after] - place) % LINE:
+                yield order[before]
+                before -= 1
+            else:
+                yield order[after]
+                after += 1
+
+    def range_of(self, seat: int) -> Range:
+        zones = self._city.zones
+        after = bisect_left(zones, self._city.zone_from(place_of(seat)))
+        before, most = after, len(zones)
+        while after - before < most and seat in self.keepers(zones[after % most]):
+            after += 1
+        while after - before < most and seat in self.keepers(zones[(before - 1) % most]):
+            before -= 1
+        if after - before == most:
+            return EVERYTHING
+        return NOTHING if after == before else (zones[before % most], zones[after % most])
+
+    def _work_out(self, zone: int) -> tuple[list[int], int]:
+        present, names = self.present, self.seating.names
+        keepers: list[int] = []
+        places = live = deciding = 0
+        for seat in self.nearest(zone):
+            volunteer, relieved = seat - FIRST_LISTED, False
+            deciding |= 1 << seat
+            if volunteer < ENOUGH_HUBS:
+                deciding |= (1 << IN_CHARGE | 1) << volunteer
+                if present >> volunteer & 1:
+                    keepers.append(volunteer)
+                    live += 1
+                    relieved = bool(present >> volunteer + IN_CHARGE & 1)
+            here = present >> seat & 1
+            if seat in names and not relieved and (here or places < KEEPERS):
+                keepers.append(seat)
+                live += here
+            places += relieved or seat in names
+            if places >= KEEPERS and live >= LIVE_KEEPERS:
+                break
+        return keepers, deciding

@@ -6,7 +6,15 @@ from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import MAX_ADVISED_ZONES, Offers, Standing, Summary, pack, unpack
+from hivewise.routing.messages import (
+    MAX_ADVISED_ZONES,
+    Offers,
+    Summary,
+    SummaryAck,
+    ZoneOffers,
+    pack,
+    unpack,
+)
 
 _MESSAGE_BYTES: Final = 1 << 16
 _DETOUR_WEIGHT: Final = 2500
@@ -15,15 +23,15 @@ _DETOUR_WEIGHT: Final = 2500
 
 class OwnSummary:
     __slots__ = (
-        "_city", "_model", "detours", "expert_in", "homes", "life", "moved_at", "offers",
-        "rest_until", "stamps", "version",
+        "_city", "_model", "detours", "expert_in", "homes", "incarnation", "moved_at", "offers",
+        "rest_until", "stamp", "stamps", "version",
     )  # fmt: skip
 
     def __init__(self, host: Host) -> None:
         self._city, self._model = host.city, host.model
-        self.life = host.random.getrandbits(47)
+        self.incarnation = self.stamp = host.random.getrandbits(47)
         self.stamps: dict[int, int] = {}
-        """A zone's stamp changes with every publication there, which ends the leases on it."""
+        """`stamp` as of each zone's latest publication. A change ends the leases on the zone."""
         self.version = 0
         self.homes: list[str] = []
         self.moved_at = -inf
@@ -48,29 +56,34 @@ class OwnSummary:
                     changed[zone] = unpack(self.offers.get(zone, b""))
                 estimate = estimates.get(context)
                 changed[zone][context] = round(estimate.confidence * 1000) if estimate else 0
+        self.stamp += bool(changed)
         for zone, offers in changed.items():
             self.offers[zone] = pack([offer for offer in offers.items() if offer[1]])
-            self.stamps[zone] = self.stamps.get(zone, self.life) + 1
+            self.stamps[zone] = self.stamp
         if changed:
             self.rest_until = -inf
         return list(changed)
 
-    def messages(self, zones: Iterable[int]) -> list[Summary]:
-        """The next version, with these zones in it."""
-        parts: list[list[tuple[int, Offers]]] = [[]]
+    def parts(self, zones: Iterable[int]) -> list[list[ZoneOffers]]:
+        parts: list[list[ZoneOffers]] = [[]]
         size = 0
         for zone in zones:
             if size > _MESSAGE_BYTES:
                 parts.append([])
                 size = 0
-            parts[-1].append((zone, self.offers[zone]))
+            parts[-1].append((zone, self.stamps[zone], self.offers[zone]))
             size += len(self.offers[zone])
-        first, self.version = self.version + 1, self.version + len(parts)
-        return [Summary(self.life, first + n, self.homes, part) for n, part in enumerate(parts)]
+        return parts
 
-    def stands(self, standing: Standing, now: float, calm: bool) -> None:
-        self.expert_in = standing.zones
-        self.rest_until = now + standing.rest_ms / 1000 if calm else -inf
+    def message(self, part: list[ZoneOffers], base: int, first: bool) -> Summary:
+        """The next version. `first` is for an agent that has just been appointed."""
+        self.version += 1
+        shown = (self.expert_in or []) if first else []
+        return Summary(self.incarnation, self.version, self.homes, part, base, shown)
+
+    def stands(self, ack: SummaryAck, now: float) -> None:
+        self.expert_in = ack.zones
+        self.rest_until = now + ack.rest_ms / 1000 if ack.rest_ms else -inf
 
     def weights(self) -> list[tuple[int, int]]:
         """How much it matters to have a home that keeps each zone."""

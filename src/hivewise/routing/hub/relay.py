@@ -7,29 +7,31 @@ on_query, ask -> _route -> a repeated reply, a hub that is nearer, or this hub's
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Final
+
+from msgspec.structs import replace
 
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
 from hivewise.routing.answering import Answering
-from hivewise.routing.calls import Call, outcome, refusal
+from hivewise.routing.calls import Call, is_sound, outcome, refusal, thousandths
 from hivewise.routing.hub.keeper.consulting import Consultation, Consulting
 from hivewise.routing.hub.keeper.keeper import Keeper, Zone
 from hivewise.routing.hub.keeper.leases import Leases
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Host, Outcome, Reason
-from hivewise.routing.messages import Query, Reply, Working
+from hivewise.routing.messages import InformedQuery, Query, Reply, Working, unpack_seats
 from hivewise.routing.neighbour import UNTRUSTED, Neighbour
-from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way, Ways, choose, score
+from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way, choose, score
 from hivewise.routing.pressure import NEW, PASSED_ON, RELAYED
 from hivewise.routing.recent import Recent
-from hivewise.routing.ring import holds
 
 STALE_S: Final = 0.45
 """What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
 _DEGRADED_LEASE: Final = 0.25
 """A labelled answer is repeated for this share of a lease."""
-_LEAD_TURNS: Final = 12
 
 
 class Served(Consultation):
@@ -54,24 +56,21 @@ class _Repeat:
 
 class Serving:
     def __init__(
-        self, host: Host, mesh: Mesh, keeper: Keeper, leases: Leases, answering: Answering
-    ) -> None:
+        self, host: Host, mesh: Mesh, paths: Paths, keeper: Keeper, leases: Leases,
+        consulting: Consulting, answering: Answering,
+    ) -> None:  # fmt: skip
         self._agenda, self._random = host.agenda, host.random.random
         self._name, self._lease_s = host.settings.name, host.settings.lease_s
         self._zone_of, self._estimates = host.city.zone_of, host.model.estimates
         self._mesh, self._keeper, self._answering = mesh, keeper, answering
         self._load = answering.load
-        self._consulting = Consulting(host, keeper, leases, answering)
-        self.ways = Ways(host, mesh)
+        self._consulting, self._paths = consulting, paths
         self.pending: dict[int, Served] = {}
         self.replied: Recent[bytes] = Recent()
         self.repeats: Recent[_Repeat] = Recent()
         self.served = self.busy = self.repeated = self.forwards = self.corrected = 0
-        self.asked = 0
-        """Phones' first attempts, since the hub last looked."""
         self.judged: dict[tuple[bool, Reason | None], int] = {}
         """The queries that ended here, by whether they had an answer and by label."""
-        self._turns = 0
         leases.resume = self._resume
 
     def ask(
@@ -116,12 +115,17 @@ class Serving:
                 visited,
                 message.explain,
             )
+            if message.avoid:
+                query.avoid = unpack_seats(message.avoid)
+            if isinstance(message, InformedQuery) and message.answer and is_sound(message.answer):
+                query.known = message.answer
+                if link.member is None:  # it is the asker's own, whatever its map calls it
+                    query.known = replace(query.known, node=visited[-1])
             self._begin(query, link)
 
     def _admit(self, link: Neighbour, message: Query) -> bool:
-        if link.card is not None:
+        if link.member is not None:
             return self._answering.admit(message.id, PASSED_ON)
-        self.asked += not message.visited
         kept = self._zone_of.get(message.segment) in self._keeper.zones
         return self._answering.admit(message.id, NEW if kept else RELAYED)
 
@@ -129,6 +133,9 @@ class Serving:
         now = query.began_at = self._agenda.now
         query.serving, query.origin, query.open = self, origin, True
         self._mesh.catch_up_with_clock()
+        if query.context in self._estimates:
+            own = self._answering.own(query.context)
+            query.known = own if thousandths(own) > thousandths(query.known) else query.known
         repeat = self.repeats.get(query.context)
         if repeat is None or now >= repeat.until or query.steps is not None or not query.hops_left:
             self._route(query)
@@ -153,36 +160,37 @@ class Serving:
 
     def _choose(self, query: Served, zone: Zone | None) -> Way | None:
         """A keeper hands a query to a fellow only if that one is better placed, and only once."""
-        now, origin, number = self._agenda.now, query.origin, query.zone
+        now, origin, number, mesh = self._agenda.now, query.origin, query.zone, self._mesh
+        own = KEEPS if mesh.trust.steady else KEEPS - UNTRUSTED
         if zone is None:
-            lead = self.ways.leads.get(query.context) or ""
-            return choose(self.ways.toward(number), query.visited, number, now, self._random, lead)
-        card = None if origin is None else self._mesh.directory.cards.get(origin.name)
-        if query.ways or query.hops_left < 2 or (card is not None and holds(card.span, number)):
+            own, ways = -inf, self._paths.toward(number)
+        elif query.ways or query.hops_left < 2:
             return None
-        own = KEEPS if self._mesh.steady else KEEPS - UNTRUSTED
-        filled = zone.tenure.may_catch_up(now)  # before then, offers are still on their way here
-        if not self._keeper.sure(zone) and (self._mesh.steady or not filled):
-            own -= UNTRUSTED if filled else 2 * UNTRUSTED
-            ways = [way for way in self.ways.toward(number) if way.first > RELAYS]
+        elif not self._keeper.sure(zone) and (mesh.trust.steady or not zone.is_filled(now)):
+            own -= UNTRUSTED if zone.is_filled(now) else 2 * UNTRUSTED
+            ways = [way for way in self._paths.toward(number) if way.first > RELAYS]
         elif (expert := self._consulting.out_of_reach(query)) is not None:
             own -= UNTRUSTED - 2 * HOP
-            ways = [way for way in self.ways.toward(number) if way.link.name in expert.homes]
-            ways = [way for way in ways if not way.link.share]  # it could not spare the visit
+            ways = [way for way in self._paths.toward(number) if way.link.name in expert.homes]
         else:
             return None
+        if zone is not None and origin is not None and origin.seat in mesh.ring.keepers(number):
+            return None
+        if query.avoid:
+            ways = [way for way in ways if not query.avoid >> max(way.link.seat, 0) & 1]
         way = choose(ways, query.visited, number, now, self._random)
-        return way if way is not None and score(way, now, self._random) > own else None
+        if way is None or (zone is not None and score(way, now, self._random) <= own):
+            return None
+        self.corrected += any(other.first > way.first for other in ways)
+        return way
 
     def _forward(self, query: Served, way: Way) -> None:
-        now = self._agenda.now
         self.pending[query.id] = query
         self.forwards += 1
-        self.corrected += way.estimate(now) != way.first
         if query.steps is not None:
             why = "keeps the zone" if way.first > RELAYS else "leads toward the zone's keepers"
             names = self._answering.public(query.zone), way.link.public(query.zone)
-            query.note(*names, way.estimate(now), why)
+            query.note(*names, max(way.first - way.link.cost(), 0.0), why)
         query.send(way)
 
     def on_reply(self, link: Neighbour, reply: Reply) -> None:
@@ -190,13 +198,20 @@ class Serving:
         if query is None or (way := query.way) is None or way.link is not link:
             return
         query.replied(way, reply)
-        if reply.answer is None:
-            if query.may_retry(reply):
-                self._route(query)
-                return
-        else:
-            if reply.reached and reply.keeper == reply.reached[0]:
-                self.ways.leads.new[query.context] = reply.keeper
+        if reply.referral is not None and self._consulting.take_over(query, reply.referral):
+            self._consult(query)
+            return
+        if reply.answer is None and query.may_retry(reply):
+            self._route(query)
+            return
+        # A reply that this query's own limits or knowledge shaped is no reply to another.
+        limited = reply.reason in ("hop_limit", "timeout") or reply.referral is not None
+        if (
+            reply.answer is not None
+            and not limited
+            and not query.avoid
+            and (query.known is None or query.known.estimate != reply.answer.estimate)
+        ):
             asked_at = query.sent_at - reply.age_ms / 1000
             lease_s = self._lease_s if reply.reason is None else self._lease_s * _DEGRADED_LEASE
             until = min(asked_at + self._lease_s, self._agenda.now + lease_s)
@@ -235,10 +250,12 @@ class Serving:
         query.open = False
         self.pending.pop(query.id, None)
         own = self._answering.own(query.context) if query.context in self._estimates else None
-        query.conclude(reply, own, self._mesh.steady)
+        query.conclude(reply, own, self._mesh.trust.steady)
         if query.origin is None:
             query.done(outcome(reply, self._name, self._answering.public(query.zone)))
         else:
+            if query.origin.member is None:
+                reply.referral = None  # it names experts and their homes
             reply.id, reply.load = query.id, self._load.percent
             reply.held_ms = int((self._agenda.now - query.began_at) * 1000)
             self._send(query.origin, reply)
@@ -250,9 +267,6 @@ class Serving:
         """Call at intervals of over `MAX_DEADLINE_S`, which outlasts any caller's resends."""
         self.replied.turn()
         self.repeats.turn()
-        self._turns += 1
-        if self._turns % _LEAD_TURNS == 0:
-            self.ways.leads.turn()
 
     def end_all(self) -> None:
         for query in list(self.pending.values()):

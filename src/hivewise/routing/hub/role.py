@@ -1,6 +1,8 @@
 """A node while it is a hub: its parts, the messages that go to each, and the tick."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
+from math import inf
 from typing import Any, Final
 
 from hivewise.links.agenda import Timer, cancel
@@ -10,19 +12,22 @@ from hivewise.routing.answering import Answering
 from hivewise.routing.hub.home.advice import Adviser
 from hivewise.routing.hub.home.agent import Agent
 from hivewise.routing.hub.home.riders import Riders
+from hivewise.routing.hub.keeper.catching_up import CatchingUp
+from hivewise.routing.hub.keeper.consulting import Consulting
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Leases
-from hivewise.routing.hub.membership.census import Census
-from hivewise.routing.hub.membership.membership import Membership
-from hivewise.routing.hub.membership.mesh import Mesh
-from hivewise.routing.hub.membership.spans import Spans
+from hivewise.routing.hub.keeper.reaching import Reaching
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
+from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.hub.membership.volunteers import Volunteers
 from hivewise.routing.hub.relay import Serving
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import PULSE_S, SPREAD_S
-from hivewise.routing.pressure import ASK
+from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, REFRESH_S, SPREAD_S
+from hivewise.routing.pressure import Door
+from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.summary import OwnSummary
 
 _TURN_S: Final = MAX_DEADLINE_S + 0.5
@@ -30,41 +35,39 @@ _TURN_S: Final = MAX_DEADLINE_S + 0.5
 
 class Hub:
     def __init__(
-        self,
-        host: Host,
-        links: Links,
-        summary: OwnSummary,
-        answering: Answering,
-        recruit: m.Recruit,
-        step_down: Callable[[], None],
-    ) -> None:
+        self, host: Host, links: Links, summary: OwnSummary, answering: Answering, own: m.Member,
+        memory: m.Memory, strangers: list[Address], step_down: Callable[[], None],
+    ) -> None:  # fmt: skip
         self._host, self._agenda, self._links = host, host.agenda, links
         self._summary, self._answering, self._step_down = summary, answering, step_down
-        self.membership = membership = Membership(host, links, recruit)
-        self.mesh = mesh = Mesh(host, links, membership, recruit.strangers)
-        self.keeper = Keeper(host, mesh)
-        self.agent = Agent(host, mesh)
-        self.leases = Leases(host, mesh, self.keeper.table, links.all)
-        self.serving = Serving(host, mesh, self.keeper, self.leases, answering)
-        self._census = census = Census(mesh, membership)
-        self.riders = Riders(host, links, mesh, membership, census)
-        self.adviser = Adviser(host, mesh, membership, census)
-        self._spans = Spans(host, mesh, membership, census)
-        self._volunteers = Volunteers(host, mesh, membership, census)
-        mesh.deliver, mesh.on_return = self._on_routed, self.agent.returned
-        mesh.directory.on_change = self._card_changed
-        now = self._mended_at = self._met_at = self._turn_at = self._chores_at = host.agenda.now
-        self._saved = -1, False
-        self._retire_at: float | None = None
+        links.member = own
+        directory = Directory(host, links, own, memory.members)
+        self.mesh = mesh = Mesh(host, links, directory, strangers, memory.initialised)
+        self.paths = paths = Paths(host, mesh)
+        self.keeper = keeper = Keeper(host, mesh, paths)
+        self._catching_up = CatchingUp(host, mesh, paths, keeper)
+        self.agent = Agent(host, mesh, paths)
+        self._reaching = reaching = Reaching(host, mesh, paths, links.all, answering)
+        self.leases = leases = Leases(host, reaching, keeper.table)
+        consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
+        self.serving = Serving(host, mesh, paths, keeper, leases, consulting, answering)
+        self.riders = Riders(host, links, mesh)
+        self.adviser = Adviser(host, mesh)
+        self._volunteers = Volunteers(host, mesh)
+        self._door = Door(host.agenda, host.wire)
+        paths.deliver, mesh.on_return = self._deliver, self.agent.returned
+        mesh.on_keepers = self._keepers_changed
+        now = self._mended_at = self._turn_at = self._review_at = self._placed_at = host.agenda.now
+        self.knows_others = len(directory.members) > 1
+        self._memory, self._saved, self._saved_at = memory, (-1, False, False), -inf
+        self._retire_at = inf
         self._timer: Timer = host.agenda.at(now, self._tick)
 
     def start(self) -> None:
         """Once it is the links' role."""
-        self.mesh.tick()
-        self._census.take()
-        self._keep_span()
+        self._keepers_changed([])
         self._summary.homes = [self._host.settings.name]
-        self.published(list(self._summary.offers))
+        self.published(list(self._summary.offers), first=True)
         self._links.greet_all()
         for link in list(self._links.all.values()):
             self.linked(link)
@@ -72,44 +75,48 @@ class Hub:
                 self.greeted(link)
 
     def handlers(self) -> Mapping[type, Callable[[Neighbour, Any], None]]:
+        directory = self.mesh.directory
         return {
             m.Query: self.serving.on_query,
+            m.InformedQuery: self.serving.on_query,
             m.Reply: self.serving.on_reply,
             m.Ask: self._on_ask,
-            m.Told: self._on_told,
-            m.Summary: self.agent.on_summary,
-            m.Advise: self.adviser.on_advise,
-            m.Recruit: self._on_recruit,
-            m.Pulse: self.mesh.on_pulse,
-            m.Cards: self.membership.on_cards,
-            m.Sync: self.membership.on_sync,
-            m.CatchUp: self.keeper.on_catch_up,
-            m.Handover: self.keeper.on_handover,
-            m.Routed: self.mesh.on_routed,
+            m.AskReply: self._on_ask_reply,
+            m.Heartbeat: self.mesh.on_heartbeat,
+            m.Routed: self._on_routed,
+            m.Summary: partial(self._put_off, self.agent.on_summary, False),
+            m.Advise: partial(self._put_off, self.adviser.on_advise, True),
+            m.Sync: partial(self._put_off, directory.on_sync, True),
+            m.Members: partial(self._put_off, directory.on_members, False),
         }
 
-    def published(self, zones: list[int]) -> None:
-        for summary in self._summary.messages(zones):
-            self.agent.take(self._host.settings.name, self._answering.alias_key, summary, None)
+    def published(self, zones: list[int], first: bool = False) -> None:
+        summary, name = self._summary, self._host.settings.name
+        for part in summary.parts(zones):
+            self.agent.take(name, self._answering.alias_key, summary.message(part, 0, first), None)
+
+    def adopt_list(self) -> None:
+        self.mesh.adopt_list()
 
     def retire(self) -> None:
         """Serves on for a moment, while its phones move."""
-        if self._retire_at is None:
-            self._retire_at = self._agenda.now + SPREAD_S
-            self.membership.retire()
-            self.membership.tell(self.mesh.neighbours())
+        self._retire_at = min(self._retire_at, self._agenda.now + SPREAD_S / 2)
+        self.riders.retiring = True
 
     def stop(self) -> None:
         cancel(self._timer)
-        self.retire()
+        self.leases.stop()
         self.serving.end_all()
 
     def memory(self) -> m.Memory:
-        cards = self.mesh.directory.cards
-        kept = [
-            card for name, card in cards.items() if not card.gone or card is self.membership.card
-        ]
-        return m.Memory(self.mesh.adrift(), [], self.adviser.roster(), kept)
+        """Its neighbours will tell it where the other hubs are."""
+        mesh, directory = self.mesh, self.mesh.directory
+        near = (mesh.linking.wanted | 1 << mesh.seat) & directory.known
+        members = [directory.members[seat] for seat in seats_in(near) if seat >= FIRST_LISTED]
+        roster = self.adviser.roster("") if members else self._memory.roster
+        partitioned = mesh.trust.recently_partitioned(self._agenda.now)
+        oldest_list = max(directory.seating.oldest, self._memory.oldest_list)
+        return m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)
 
     @property
     def delivered(self) -> bool:
@@ -117,21 +124,24 @@ class Hub:
 
     @property
     def settled(self) -> bool:
-        mesh = self.mesh
-        linked = all(mesh.present(f) or mesh.absent_s(n) for n, f in mesh.fellows.items())
-        quiet = not (mesh.directory.unseated or self._volunteers.busy or self._spans.shrinking)
-        return linked and quiet and self.delivered and not (mesh.steady and self.keeper.unsure)
+        mesh, keeper = self.mesh, self.keeper
+        linked = mesh.linking.complete and mesh.present == mesh.ring.present
+        known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
+        moving = keeper.others or self._agenda.now < self._placed_at + SPREAD_S
+        quiet = not (self._volunteers.busy or moving or (mesh.trust.steady and keeper.unsure))
+        return linked and known and quiet and self.delivered
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
-        mesh, serving, leases = self.mesh, self.serving, self.leases
-        gauges["hubs"] = len(mesh.directory.seats)
-        gauges["hubs_missing"] = len(mesh.missing())
-        gauges["steady"] = int(mesh.steady)
+        mesh, serving, leases, keeper = self.mesh, self.serving, self.leases, self.keeper
+        gauges["list_number"] = mesh.directory.seating.number
+        gauges["hubs"] = (mesh.present & mesh.directory.known | mesh.missing).bit_count()
+        gauges["hubs_missing"] = mesh.missing.bit_count()
+        gauges["steady"] = int(mesh.trust.steady)
         gauges["demand_per_second"] = mesh.load * self._host.settings.capacity / 100
-        gauges["zones_kept"] = len(self.keeper.zones)
-        gauges["zones_catching_up"] = len(self.keeper.unsure)
-        gauges["contexts_kept"] = len(self.keeper.table.rows)
-        gauges["ways"] = len(serving.ways)
+        gauges["zones_kept"] = len(keeper.zones)
+        gauges["zones_catching_up"] = len(keeper.unsure.keys() & keeper.zones.keys())
+        gauges["contexts_kept"] = len(keeper.table.rows)
+        gauges["ways"] = len(self.paths)
         gauges["summaries"] = len(self.agent.registrations)
         gauges["answers_held"] = len(leases.held)
         gauges["replies_remembered"] = len(serving.replied)
@@ -157,129 +167,120 @@ class Hub:
     def greeted(self, link: Neighbour) -> None:
         self.riders.greeted(link)
         self.mesh.greeted(link)
-        if link.card is not None:
-            self.agent.lost(link)
-        elif link.session.role == "fog" and link.hello is not None and link.hello.willing:
-            self._volunteers.seat(link)
+        if link.member is not None:
+            self.knows_others = True
+            self.agent.parted(link)
 
     def parted(self, link: Neighbour) -> None:
         self.riders.parted(link)
-        self.agent.lost(link)
-        self.doubted(link)
+        self.mesh.parted(link)
+        self.agent.parted(link)
 
     def doubted(self, link: Neighbour) -> None:
-        if link.card is not None:
-            self.mesh.changes += 1
-            if link.open and not link.usable:
-                self.riders.warn(link)
+        self.mesh.changes += link.member is not None
 
     def answered(self, address: Address) -> None:
-        self.mesh.answered(address)
+        self.mesh.linking.answered(address)
 
     # Messages
 
+    def _put_off(
+        self, handler: Callable[[Neighbour, Any], None], repeated: bool, link: Neighbour,
+        message: Any,
+    ) -> None:  # fmt: skip
+        self._agenda.chore(partial(handler, link, message), repeated)
+
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
-        if link.card is not None:
+        if link.member is not None:
             link.cast(self._answering.answer(ask))
 
-    def _on_told(self, link: Neighbour, told: m.Told) -> None:
-        if told.keeper:
-            self.mesh.send(told.keeper, told)
+    def _on_ask_reply(self, link: Neighbour, reply: m.AskReply) -> None:
+        if reply.keeper is not None:
+            self.paths.send(reply.keeper, reply)
         else:
-            self.leases.on_told(told)
+            self.leases.on_reply(reply)
 
-    def _pass_on(self, keeper: str, ask: m.Ask) -> None:
-        """As an expert's home."""
-        if (ask.expert, ask.alias_key) == (self._host.settings.name, self._answering.alias_key):
-            self.mesh.send(keeper, self._answering.answer(ask))
+    def _on_routed(self, link: Neighbour, routed: m.Routed) -> None:
+        body = routed.body
+        if link.member is None:
             return
-        link = self._links.all.get(ask.expert)
-        same = link is not None and link.usable and link.alias_key == ask.alias_key
-        admitted = ask.query is None or self._answering.admit(ask.query, ASK)
-        if link is None or not (same and admitted):
-            self.mesh.send(keeper, m.Told(ask.nonce, 0, None, refusal="absent"))
-            return
-        link.cast(
-            m.Ask(ask.nonce, ask.segment, ask.slot, ask.query, ask.opinion, ask.first, keeper)
-        )
-        if ask.query is None and self._agenda.now > link.heard_at + SPREAD_S:
-            link.probe()
+        if isinstance(body, m.Ask) and body.query is not None and routed.to != self.mesh.seat:
+            self._reaching.pass_on(routed, body)
+        else:
+            self.paths.on_routed(routed)
 
-    def _on_routed(self, origin: str, message: m.Routable) -> None:
+    def _deliver(self, origin: int, message: m.Routable) -> None:
+        """Questions and acknowledgements are handled on arrival, and repair in its turn."""
         if isinstance(message, m.Ask):
-            self._pass_on(origin, message)
-        elif isinstance(message, m.Told):
-            self.leases.on_told(message)
-        elif isinstance(message, m.Deliver):
-            self.keeper.on_deliver(origin, message)
+            self._reaching.as_home(origin, message)
+        elif isinstance(message, m.AskReply):
+            self.leases.on_reply(message)
         elif isinstance(message, m.Delivered):
             self.agent.on_delivered(origin, message)
+        else:
+            repeated = isinstance(message, m.Deliver | m.Check | m.CatchUp)
+            self._agenda.chore(partial(self._repair, origin, message), repeated)
+
+    def _repair(self, origin: int, message: m.Routable) -> None:
+        if isinstance(message, m.Deliver):
+            self.keeper.on_deliver(origin, message)
         elif isinstance(message, m.Check):
             self.keeper.on_check(origin, message)
-        elif isinstance(message, m.Bars):
-            self.agent.on_bars(origin, message)
-        else:
+        elif isinstance(message, m.CutOffs):
+            self.agent.on_cut_offs(message)
+        elif isinstance(message, m.CatchUp):
+            self._catching_up.on_catch_up(origin, message)
+        elif isinstance(message, m.Handover):
+            self._catching_up.on_handover(origin, message)
+        elif isinstance(message, m.Reopen):
             self.keeper.on_reopen(message)
-            self.agent.on_reopen(origin, message)
+            self.agent.on_reopen(message)
 
-    def _on_recruit(self, link: Neighbour, recruit: m.Recruit) -> None:
-        if link.card is not None:
-            self.membership.learn(recruit.cards)
-
-    def _card_changed(self, old: m.Card | None, card: m.Card) -> None:
-        self.mesh.card_changed(old, card)
-        self.agent.card_changed(old, card)
+    def _keepers_changed(self, gained: list[tuple[int, int]]) -> None:
+        zones = self.riders.zones = self.mesh.ring.range_of(self.mesh.seat)
+        if zones != self.keeper.range:
+            self._placed_at = self._agenda.now
+            self.keeper.keep(zones)
+        self.agent.serve(gained)
 
     # The tick
 
     def _tick(self) -> None:
-        now = self._agenda.now
-        self._timer = self._agenda.at(now + PULSE_S / 4, self._tick)
-        if self._retire_at is not None and now >= self._retire_at:
+        now, mesh = self._agenda.now, self.mesh
+        self._timer = self._agenda.at(now + TICK_S, self._tick)
+        if now >= self._retire_at or mesh.directory.unseated:
             self._step_down()
             return
-        mesh = self.mesh
         self._answering.load.advance()
         mesh.load, mesh.phones = self._answering.load.percent, len(self.riders.all)
+        mesh.troubled = self._door.is_shut()
         mesh.tick()
-        if mesh.quorum.mended_at > self._mended_at:
-            self._mended_at = mesh.quorum.mended_at
+        # A hub with another map files offers under other zones.
+        mended_at = now if mesh.other_maps else mesh.trust.quorum.mended_at
+        if mended_at > self._mended_at + mesh.other_maps * EPOCH_S:
+            self._mended_at = mended_at
             self.keeper.start_over()
-            self.membership.start_over()
-        if mesh.met_at > self._met_at:  # that hub may go on barring with offers that it alone had
-            self._met_at = mesh.met_at
-            self.keeper.start_over()
-        self._keep_span()
-        self.membership.tell(mesh.neighbours())
         self.keeper.tick()
         self.agent.tick()
         self.riders.tick()
-        if now >= self._chores_at:
-            self._do_chores()
+        if now >= self._review_at:
+            self._review()
 
-    def _keep_span(self) -> None:
-        if self._retire_at is None:
-            span = self._spans.review(len(self.keeper.unsure) < len(self.keeper.zones))
-            self.keeper.keep(span)
-            self.membership.keep(span)
-
-    def _do_chores(self) -> None:
-        now, registered = self._agenda.now, self.agent.registrations
-        since_s, self._chores_at = now - self._chores_at + PULSE_S, now + PULSE_S
-        self.mesh.asked, self.serving.asked = int(self.serving.asked / since_s), 0
-        self._census.take()
-        if self._retire_at is None and self._volunteers.tick(self.riders.willing, registered):
+    def _review(self) -> None:
+        now, mesh = self._agenda.now, self.mesh
+        self._review_at = now + 0.9 * HEARTBEAT_S
+        self._catching_up.tick()
+        if self._retire_at == inf and self._volunteers.tick(self.riders.willing):
             self.retire()
         if now >= self._turn_at:
             self._turn_at = now + _TURN_S
-            self._agenda.at(now + PULSE_S, self.serving.turn)  # after a pause, repeats are unread
+            # Later, since after a pause the repeats of old queries are still unread.
+            self._agenda.at(now + HEARTBEAT_S, self.serving.turn)
             self.leases.tick()
             self.riders.sweep()
-            self._save()
-        elif self.mesh.adrift() and not self._saved[1]:
-            self._save()
-
-    def _save(self) -> None:
-        if (state := (self.mesh.directory.digest, self.mesh.adrift())) != self._saved:
-            self._saved = state
-            self._host.remember(m.encode(self.memory()))
+        state = mesh.directory.digest, mesh.trust.recently_partitioned(now), mesh.age.initialised
+        pressing = state[1] > self._saved[1] or state[2] > self._saved[2]
+        due_s = SPREAD_S if len(self._memory.members) < 2 else REFRESH_S
+        if pressing or (state != self._saved and now > self._saved_at + due_s):
+            self._saved, self._saved_at, self._memory = state, now, self.memory()
+            self._host.remember(m.encode(self._memory))

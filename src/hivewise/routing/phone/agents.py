@@ -2,43 +2,101 @@
 
 from math import inf
 
-from hivewise.routing.messages import MAX_HOMES
-from hivewise.routing.params import VIGIL_S
+from hivewise.links.agenda import Agenda
+from hivewise.routing.messages import MAX_HOMES, SummaryAck
+from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, UNSEEN, Home
 from hivewise.routing.summary import OwnSummary
 
 
-def tell(summary: OwnSummary, homes: list[Home], zones: list[int]) -> None:
-    if agents := [home for home in homes if home.is_agent]:
-        for message in summary.messages(zones):
+class Agents:
+    __slots__ = ("_agenda", "_delivered", "_former", "_homes", "_hurry_s", "_summary")
+
+    def __init__(self, agenda: Agenda, summary: OwnSummary, homes: list[Home]) -> None:
+        self._agenda, self._summary, self._homes = agenda, summary, homes
+        self._former: dict[str, tuple[int, int]] = {}
+        """The version and stamp that its last few agents have acknowledged."""
+        self._delivered = -1
+        """The latest such stamp."""
+        self._hurry_s = PATIENCE_S / 2
+        """How long news waits for a silent agent. It doubles, since all may only be slow."""
+
+    @property
+    def delivered(self) -> bool:
+        appointed = [home for home in self._homes if home.is_agent and home.link.usable]
+        resting = self._agenda.now < self._summary.rest_until
+        return all(home.settled == home.sent for home in appointed) if appointed else resting
+
+    def tell(self, zones: list[int], agents: list[Home] | None = None) -> None:
+        summary = self._summary
+        agents = [home for home in self._homes if home.is_agent] if agents is None else agents
+        for part in summary.parts(zones) if agents else ():
+            message = summary.message(part, 1, first=False)
             for home in agents:
-                home.sent = message.version
+                home.sent, home.sent_stamp = message.version, summary.stamp
                 home.link.send(message)
 
+    def _begin(self, home: Home) -> None:
+        summary, former = self._summary, self._former.get(home.link.name)
+        base, stamp = former or (0, -1)
+        home.relieved, home.resumed = False, former is not None
+        zones = [zone for zone, changed in summary.stamps.items() if changed > stamp]
+        parts = summary.parts(zones)
+        for number, part in enumerate([*parts, []] if base and zones else parts):
+            message = summary.message(part, 1 if number else base, first=not number)
+            home.sent, home.sent_stamp = message.version, summary.stamp
+            home.link.send(message)
 
-def appoint(
-    summary: OwnSummary, homes: list[Home], advised: list[str], apart: list[Home], now: float
-) -> None:
-    """Sees that the phone has the agents that it needs, and that they know its other homes."""
-    doubted = now - PATIENCE_S / 2  # a link that is only slow must not start a round of deliveries
-    live = [home for home in homes if (home.link.suspect_since or inf) > doubted]
-    staying = [home for home in live if home.link.name in advised] or live
-    names = sorted({home.link.name for home in [*staying, *apart]})[:MAX_HOMES]
-    fit = [home for home in staying if home.view is not UNSEEN]
-    wanted = list(apart)
-    if fit and now >= summary.rest_until and not any(home.is_agent for home in fit):
-        for home in homes:
-            home.relieved = bool(home.sent) and home not in apart
-        wanted.append(max(fit, key=lambda home: (home.view.calm, -home.link.cost())))
-    if new := [home for home in wanted if not home.is_agent]:
-        summary.homes = names
-        for home in new:
-            home.sent, home.relieved = -1, False
-        tell(summary, homes, list(summary.offers))
-    elif not apart and len(spare := [home for home in live if home.is_agent][1:]) > 0:
-        for home in spare:
-            home.relieved = True
-        tell(summary, homes, [])
-    elif names != summary.homes and summary.expert_in != [] and now >= summary.moved_at + VIGIL_S:
-        summary.homes, summary.moved_at = names, now
-        tell(summary, homes, [])
+    def on_ack(self, home: Home, ack: SummaryAck) -> None:
+        name = home.link.name
+        if not ack.version and home.resumed:
+            self._former.pop(name, None)
+            self._begin(home)
+        elif ack.version == home.sent:
+            home.settled, self._hurry_s = home.sent, PATIENCE_S / 2
+            self._former.pop(name, None)
+            self._former = dict([*self._former.items(), (name, (home.sent, home.sent_stamp))][-3:])
+            if home.is_agent:
+                self._delivered = home.sent_stamp
+                self._summary.stands(ack, self._agenda.now)
+
+    def appoint(self, advised: list[str], apart: list[Home], patience_s: float) -> None:
+        """Sees that the phone has the agents that it needs, and that they know its other homes.
+
+        A silent agent keeps its place for `patience_s`, unless there is news: an offer, or that
+        none of the homes which keepers know of can be reached.
+        """
+        now, summary, homes = self._agenda.now, self._summary, self._homes
+        reachable = any(home.link.usable and home.link.name in summary.homes for home in homes)
+        news = self._delivered != summary.stamp or not reachable
+        wait_s = self._hurry_s if news else patience_s
+        live = [home for home in homes if home.link.silent_s < wait_s]
+        staying = [home for home in live if home.link.name in advised] or live
+        names = sorted({home.link.name for home in [*staying, *apart]})[:MAX_HOMES]
+        fit = [home for home in staying if home.view is not UNSEEN]
+        usable = [home for home in fit if home.link.usable]
+        wanted = list(apart)
+        if usable and now >= summary.rest_until and not any(home.is_agent for home in fit):
+            for home in homes:
+                if home.is_agent and not home.link.usable:
+                    self._hurry_s = min(2 * self._hurry_s, PROBE_S - PATIENCE_S)
+                home.relieved = bool(home.sent) and home not in apart
+            wanted.append(max(usable, key=self._fitness))
+        if new := [home for home in dict.fromkeys(wanted) if not home.is_agent]:
+            summary.homes, summary.moved_at = names, -inf
+            older = [home for home in homes if home.is_agent]
+            for home in new:
+                self._begin(home)
+            self.tell([], older)
+        elif not apart and len(spare := [home for home in live if home.is_agent][1:]) > 0:
+            for home in spare:
+                home.relieved = True
+            self.tell([])
+        elif (
+            names != summary.homes and summary.expert_in != [] and now >= summary.moved_at + PROBE_S
+        ):
+            summary.homes, summary.moved_at = names, now
+            self.tell([])
+
+    def _fitness(self, home: Home) -> tuple[bool, bool, float]:
+        return home.view.supermajority, home.link.name in self._former, -home.link.cost()

@@ -4,7 +4,6 @@ Where its homes cannot reach each other, it asks each side in turn and takes the
 """
 
 from collections.abc import Callable
-from typing import Final
 
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
@@ -13,12 +12,11 @@ from hivewise.routing.calls import Call, outcome, refusal, thousandths
 from hivewise.routing.interface import Host, Outcome
 from hivewise.routing.messages import Reply
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import KEEPS, choose
+from hivewise.routing.next_hop import FULL, choose, load_of
+from hivewise.routing.params import LEASE_S
 from hivewise.routing.phone.home import Home
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.ring import holds
-
-_LEASE_MS: Final = 1000
 
 
 class Question(Call):
@@ -34,7 +32,7 @@ class Question(Call):
         best, now = self.best, self.agenda.now
         if best is not None and thousandths(best.answer) > thousandths(reply.answer):
             best.age_ms += int((now - self.best_at) * 1000) if best.age_ms else 0
-            reply = best if best.age_ms <= _LEASE_MS else reply
+            reply = best if best.age_ms <= 1000 * LEASE_S else reply
         self.best, self.best_at = reply, now
         return reply
 
@@ -62,37 +60,45 @@ class Asking:
     ) -> None:
         agenda, zone = self._agenda, self._zone_of[context >> 8]
         self._homes.note_question()
-        visited = [""] if self._homes.split else []  # a blank asks that no hop go unnamed
         question = self.pending[query_id] = Question(
-            agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, visited, explain
+            agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
         question.asking, question.done = self, done
+        question.known = self._answering.own(context)
         if not hop_limit:
             self.finish(question, refusal("hop_limit"))
         elif not self._send(question):
-            if self._homes.all or not self._homes.hopeful:
-                self.finish(question, refusal("no_route"))
-            else:  # a link may open in time
+            if self._homes.hopeful:  # a link may open in time
                 question.timer = agenda.at(question.deadline, question.on_timer)
+            else:
+                self.finish(question, refusal("no_route"))
 
     def _send(self, question: Question) -> bool:
         now, zone, sides = self._agenda.now, question.zone, question.sides
-        homes = self._homes.all if sides is None else self._homes.across(sides)
-        ways = [home.kept if holds(home.span, zone) else home.elsewhere for home in homes]
+        homes = self._homes.all
+        if sides is not None:
+            homes = [home for home in homes if all(asked.misses(home) for asked in sides)]
+        ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
         way = choose(ways, question.visited, zone, now, self._random)
         if way is None or not way.link.usable:
             return False
         if not question.in_time(way):
             self.finish(question, question.or_best(refusal("timeout")))
             return True
-        if way.swamped(now) and (question.ways or way.first < KEEPS):  # it would only say so
+        relays = not any(way is home.kept for home in homes)
+        if (question.ways or relays) and load_of(way.link, now) > FULL:  # it would only say so
             self._homes.want_advice()
             self.finish(question, question.or_best(refusal("busy")))
             return True
         self.forwards += 1
+        if self._homes.split:  # each side's try keeps to that side's hubs, so none gets both
+            home = next(home for home in homes if home.link is way.link)
+            question.avoid = home.absent & (1 << home.view.seats) - 1
+            for asked in sides or ():
+                question.avoid |= ~asked.absent
         if question.steps is not None:
-            expected, name = way.estimate(now), self._name
-            question.note(name, way.link.public(zone), expected, "is the most promising home")
+            expected = max(way.first - way.link.cost(), 0.0)
+            question.note(self._name, way.link.public(zone), expected, "is the most promising home")
         question.send(way)
         return True
 
@@ -109,7 +115,7 @@ class Asking:
             self._homes.want_advice()
         if reply.answer is None and question.may_retry(reply) and self._send(question):
             return
-        if question.handed and not question.unbroken:
+        if question.avoid and not question.unbroken:
             reply = question.or_best(reply)
             replied = [home for home in self._homes.all if home.link is link]
             question.sides = [*(question.sides or ()), *replied]

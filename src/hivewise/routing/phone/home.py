@@ -2,48 +2,50 @@
 
 from typing import Final
 
-from hivewise.links.wire import Address
-from hivewise.routing.labels import Contact
-from hivewise.routing.messages import View
+from hivewise.routing.messages import View, unpack_seats
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way
+from hivewise.routing.next_hop import HOP, KEEPS, Way
 from hivewise.routing.ring import NOTHING
 
-UNSEEN: Final = View(NOTHING, steady=False, calm=False, missing=[])
+UNSEEN: Final = View(NOTHING, steady=True, supermajority=False, list_number=1 << 62)
+"""An advised home is believed until it speaks, since it labels its own replies."""
 STEP_S: Final = 0.15
 """Between a phone's ticks while something is amiss."""
 PATIENCE_S: Final = 1.0
-"""Before a silent home is replaced, a standby steps up, or two sides are taken to be two."""
+"""Before two sides are taken to be two, or a late tick for a pause."""
 
 
 class Home:
     __slots__ = (
-        "contact", "elsewhere", "kept", "link", "relieved", "sent", "settled", "span", "view",
+        "absent", "elsewhere", "kept", "link", "relieved", "resumed", "sent", "sent_stamp",
+        "settled", "view", "zones",
     )  # fmt: skip
 
-    def __init__(self, link: Neighbour, contact: Contact) -> None:
-        self.link, self.contact = link, contact
-        self.view, self.span = UNSEEN, UNSEEN.span
+    def __init__(self, link: Neighbour) -> None:
+        self.link = link
+        self.view, self.zones = UNSEEN, UNSEEN.zones
+        self.absent = 0
+        """The hubs that it cannot reach, those beyond its list included."""
         self.kept = Way(link, KEEPS)
         self.elsewhere = Way(link, KEEPS - HOP)
-        """The phone's table: one entry for the stretch that this home keeps, one for the rest."""
-        self.sent = self.settled = 0
+        """The phone's table: one entry for the zones that this home keeps, one for the rest."""
+        self.sent = self.settled = self.sent_stamp = 0
         """The latest versions of the phone's summary that it was sent, and has delivered."""
         self.relieved = False
         """Whether another agent has taken over, so that this one is sent no more."""
+        self.resumed = False
+        """Whether it was sent only what had changed since an earlier link."""
 
     def see(self, view: View) -> None:
         link = self.link
-        self.view, self.span = view, view.span
-        link.share = link.hello.capacity if view.scarce and link.hello is not None else 0
-        detour = HOP + (link.usual_rtt_s if link.alias_key else 0.0)
-        self.elsewhere.first = RELAYS if view.scarce else KEEPS - detour
+        self.view, self.zones = view, view.zones
+        self.absent = unpack_seats(view.absent) | -1 << view.seats
+        self.elsewhere.first = KEEPS - HOP - (link.usual_rtt_s if link.alias_key else 0.0)
 
     @property
     def is_agent(self) -> bool:
         return bool(self.sent) and not self.relieved
 
-    @property
-    def address(self) -> Address:
-        card = self.link.card
-        return self.link.session.address if card is None else card.address
+    def misses(self, other: "Home") -> bool:
+        member = other.link.member
+        return member is not None and bool(self.absent >> member.seat & 1)

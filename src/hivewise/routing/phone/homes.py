@@ -7,18 +7,20 @@ from collections.abc import Callable
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
-from hivewise.routing.hub.home.advice import HOMES
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import Event, Host
+from hivewise.routing.labels import AskerTrust
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import ACTIVE_S, BREAK_S, SEARCH_S, TRUST_S
-from hivewise.routing.phone import agents
+from hivewise.routing.params import ACTIVE_S, BREAK_S, HOMES, PROBE_S, SEARCH_S, TRUST_S
+from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
 from hivewise.routing.phone.search import Search
-from hivewise.routing.phone.watch import Watch, homes_apart, missing_hubs
+from hivewise.routing.phone.watch import Watch, homes_apart
 from hivewise.routing.summary import OwnSummary
 
 _ADVICE_S: Final = 2.0
@@ -29,57 +31,64 @@ _ADVICE_IDLE_S: Final = 1800.0
 
 class Homes:
     __slots__ = (
-        "_advice_at", "_advice_s", "_agenda", "_confirmed", "_dial_at", "_dialled", "_due",
-        "_failed", "_host", "_links", "_met_at", "_questions", "_saved", "_split_at", "_step_up",
-        "_summary", "_timer", "advised", "all", "joined", "on_home", "search", "watch",
+        "_advice_at", "_advice_s", "_agenda", "_agents", "_confirmed", "_dial_at", "_dialled",
+        "_due", "_edition", "_failed", "_host", "_links", "_met_at", "_patience_s", "_questions",
+        "_saved", "_split_at", "_step_up", "_summary", "_timer", "_trust", "advised", "all",
+        "joined", "on_home", "search", "watch",
     )  # fmt: skip
 
     def __init__(
-        self,
-        host: Host,
-        links: Links,
-        summary: OwnSummary,
-        memory: m.Memory,
+        self, host: Host, links: Links, summary: OwnSummary, memory: m.Memory,
         step_up: Callable[[list[Address]], None],
-    ) -> None:
+    ) -> None:  # fmt: skip
         self._host, self._agenda, self._links = host, host.agenda, links
-        self._summary, self._step_up = summary, step_up
-        now = self._due = host.agenda.now
+        self._summary, self._step_up, self._saved = summary, step_up, memory
+        now = self._due = self._dial_at = host.agenda.now
         self.all: list[Home] = []
         self.advised = memory.homes
         self.search = Search(host, links, memory.roster)
-        self.watch = Watch(host.agenda, self.all, memory.adrift)
+        self._trust = AskerTrust(now, memory.recently_partitioned, memory.oldest_list)
+        self.watch = Watch(host.agenda, self.all, self._trust)
+        self._agents = Agents(host.agenda, summary, self.all)
+        self._patience_s = PROBE_S + SEARCH_S * host.random.random()
+        """How long a silent home keeps its place. It differs, so phones do not move together."""
         self.joined = False
-        self.on_home: Callable[[], None] | None = None
+        self.on_home: Callable[[], None] = lambda: None
         self._questions = 0
         """In this spell of asking."""
         self._split_at = self._met_at = inf
-        self._advice_at, self._advice_s = now, _ADVICE_S / 2
+        self._advice_at, self._advice_s, self._edition = now, _ADVICE_S / 2, -1
         self._confirmed = False
         """Whether the latest advice was to stay."""
-        self._dial_at = now
         self._dialled: dict[Address, float] = {}
         self._failed: dict[str, float] = {}
-        self._saved: m.Memory | None = None
         self._timer: Timer | None = host.agenda.at(now, self._tick)
 
     # What the rest of the node calls
 
     def note_question(self) -> None:
-        now, watching = self._agenda.now, self.watch
+        now = self._agenda.now
         if not self.awake:
             self._tick()
-        idle = now > watching.active_until
+        idle = not self.watch.active
         if idle:
-            watching.excuse()
+            self._trust.excuse(now, 0.0)
             self._questions = 0
         self._questions += 1
-        watching.active_until = now + ACTIVE_S
+        self._trust.active_until = now + ACTIVE_S
         if idle:
             self._tick()
 
+    def notify(self, event: Event) -> None:
+        """A packet from its new address, or before the radio sleeps, keeps each home's way open."""
+        if event == "woke":
+            self.note_question()
+            self._questions -= 1
+        for home in self.all:
+            home.link.probe()
+
     def published(self, zones: list[int]) -> None:
-        agents.tell(self._summary, self.all, zones)
+        self._agents.tell(zones)
         self.wake()
 
     def want_advice(self) -> None:
@@ -100,8 +109,14 @@ class Homes:
         self._timer = None
 
     def memory(self) -> m.Memory:
-        adrift = self.watch.adrift(min(self._agenda.now, self._due))
-        return m.Memory(adrift, self.advised, self.search.roster)
+        now, trust = self._agenda.now, self._trust
+        return replace(
+            self._saved,
+            recently_partitioned=trust.recently_partitioned(now, min(now, self._due)),
+            oldest_list=trust.oldest_list,
+            homes=self.advised,
+            roster=self.search.roster,
+        )
 
     @property
     def awake(self) -> bool:
@@ -112,21 +127,14 @@ class Homes:
     def split(self) -> bool:
         return self._split_at < inf
 
-    def across(self, asked: list[Home]) -> list[Home]:
-        """The homes that none of these can reach, which may lead to other experts."""
-        return [h for h in self.all if all(h.address in one.view.missing for one in asked)]
-
     @property
     def hopeful(self) -> bool:
         """Whether it has only just begun to look for a home."""
-        just_begun = self._agenda.now < self.search.alone_at + PATIENCE_S
-        return just_begun and bool(self._links.endpoint.dialling)
+        return self._agenda.now < self.search.alone_at + PATIENCE_S
 
     @property
     def delivered(self) -> bool:
-        appointed = [home for home in self.all if home.is_agent and home.link.usable]
-        resting = self._agenda.now < self._summary.rest_until
-        return all(home.settled == home.sent for home in appointed) if appointed else resting
+        return self._agents.delivered
 
     @property
     def settled(self) -> bool:
@@ -141,9 +149,12 @@ class Homes:
             self._add(link)
 
     def greeted(self, link: Neighbour) -> None:
-        if link.card is not None:
+        if link.member is not None and link.hello is not None:
             self.joined = True
-            self._add(link)
+            self.watch.remember(self._add(link))
+            number = self._host.hubs.current.number
+            if self._host.settings.kind == "fog" and link.hello.list_number > number:
+                link.send(m.Sync(number))
         elif self._home(link) is not None:
             self._fail(link.name)
             self._links.close(link)
@@ -154,43 +165,44 @@ class Homes:
     def parted(self, link: Neighbour) -> None:
         if (home := self._home(link)) is not None:
             self.all.remove(home)
+            self._trust.remove(link.name)
             if home.is_agent:  # its report of the loss must not be the last word
-                agents.tell(self._summary, self.all, [])
+                self._agents.tell([])
             self.wake()
 
     def doubted(self, link: Neighbour) -> None:
+        if link.usable:
+            self._agenda.at(self._agenda.now, self.on_home)
         self.wake()
 
     def answered(self, address: Address) -> None:
         self.search.answered(address)
-        self.wake(self._agenda.now + PATIENCE_S / 2)
+        self.wake(self._agenda.now + (STEP_S if self.search.alone_at < inf else PATIENCE_S / 2))
 
     # Messages
 
     def on_view(self, link: Neighbour, view: m.View) -> None:
-        if (home := self._home(link)) is not None:
-            if view.retiring:
-                self._fail(link.name)
-            home.see(view)
-            self._tick()
+        if (home := self._home(link)) is None:
+            return
+        if view.retiring:
+            self._fail(link.name)
+        if view.edition not in (self._edition, self.search.known().edition):
+            self._edition = view.edition
+            self.want_advice()
+        self._trust.oldest_list = max(self._trust.oldest_list, view.oldest_list)
+        home.see(view)
+        self._tick()
 
-    def on_suspects(self, link: Neighbour, suspects: m.Suspects) -> None:
-        for home in self.all if link.card is not None else ():
-            if home.link.name in suspects.hubs:
-                home.link.suspect()
-
-    def on_born(self, link: Neighbour, born: m.Born) -> None:
+    def on_network_age(self, link: Neighbour, age: m.NetworkAge) -> None:
         """News that comes late would make the network seem younger, so the first to come counts."""
-        born_at = self._agenda.now - self._agenda.waited_s - born.age_ms / 1000
-        if link.session.role != "phone" and born_at > self.watch.born_at + TRUST_S:
-            self.watch.born_at = born_at
+        born_at = self._agenda.now - self._agenda.waited_s - age.age_ms / 1000
+        if link.session.role != "phone" and born_at > self._trust.born_at + TRUST_S:
+            self._trust.born_at = born_at
             self.wake()
 
-    def on_standing(self, link: Neighbour, standing: m.Standing) -> None:
-        if (home := self._home(link)) is not None and standing.version == home.sent:
-            home.settled = home.sent
-            if home.is_agent:
-                self._summary.stands(standing, self._agenda.now, home.view.lasting)
+    def on_summary_ack(self, link: Neighbour, ack: m.SummaryAck) -> None:
+        if (home := self._home(link)) is not None:
+            self._agents.on_ack(home, ack)
             self.wake()
 
     def on_advise(self, link: Neighbour, advise: m.Advise) -> None:
@@ -200,11 +212,11 @@ class Homes:
     def on_advice(self, link: Neighbour, advice: m.Advice) -> None:
         if link.session.role == "phone":
             return
-        if advice.roster and (link.card is not None or not self.search.roster):
-            self.search.roster = advice.roster
-        if (adviser := self._home(link)) is not None:
-            self.watch.introduce(adviser, advice.trusted)
-        if link.card is not None and advice.homes:
+        if advice.roster and (link.member is not None or not self.search.roster):
+            self.search.learn(advice.roster)
+        if self._home(link) is not None and link.trusted:
+            self._trust.introduce(link.name, advice.trusted, self._agenda.now)
+        if link.member is not None and advice.homes:
             self._confirmed, self.advised = set(advice.homes) == set(self.advised), advice.homes
         self.wake()
 
@@ -220,11 +232,14 @@ class Homes:
                 return home
         return None
 
-    def _add(self, link: Neighbour) -> None:
-        if self._home(link) is None:
-            self.all.append(self.watch.home(link))
-            if self.on_home is not None:
-                self.on_home()
+    def _add(self, link: Neighbour) -> Home:
+        if (home := self._home(link)) is None:
+            now, home = self._agenda.now, Home(link)
+            self.all.append(home)
+            self._trust.add(link.name, now)
+            link.trusted = self._trust.trusts(link.name, now, self.split, UNSEEN.list_number)
+            self.on_home()
+        return home
 
     def _fail(self, name: str) -> None:
         self._failed[name] = self._agenda.now + ACTIVE_S
@@ -247,7 +262,7 @@ class Homes:
             if late_s > PATIENCE_S:
                 self._woke(late_s)
             elif not self.watch.active:
-                self.watch.excuse()  # now, so that a restart does not lose the silence before
+                self._trust.excuse(now, 0.0)  # now, so that a restart does not lose the silence
             if self.watch.active or now >= summary.rest_until or not self.joined:
                 due = self._tend()
             else:
@@ -262,21 +277,21 @@ class Homes:
 
     def _woke(self, slept_s: float) -> None:
         """Its app may have asked meanwhile, and after long its homes have given it up."""
-        now, watching = self._agenda.now, self.watch
-        watching.excuse(slept_s)
-        watching.active_until, self.search.alone_at = now + ACTIVE_S, inf
+        now = self._agenda.now
+        self._trust.excuse(now, slept_s)
+        self._trust.active_until, self.search.alone_at = now + ACTIVE_S, inf
         if slept_s > BREAK_S:
             for link in list(self._links.all.values()):
                 self._links.endpoint.drop(link)
 
     def _tend(self) -> float:
         """Returns when it next has something to do."""
-        now, watching = self._agenda.now, self.watch
+        now, watch, summary = self._agenda.now, self.watch, self._summary
         live = [home for home in self.all if home.link.usable]
         apart = homes_apart(live)
         self._split_at = min(self._split_at, now) if apart else inf
-        if watching.active:
-            watching.judge(live, bool(apart))
+        if watch.active:
+            watch.judge(bool(apart))
         if not live:
             return self._look_for_a_home()
         self.search.alone_at = inf
@@ -284,39 +299,38 @@ class Homes:
         lasting = apart if now > self._split_at + PATIENCE_S else []
         # Each change of agent or homes is posted to every keeper, so the first waits for advice.
         self._met_at = min(self._met_at, now)
-        early = not self._summary.version and now < self._met_at + PATIENCE_S
+        early = not summary.version and now < self._met_at + PATIENCE_S
         lacking = lacking or (early and not self.advised)
         if not (early and lacking):
-            agents.appoint(self._summary, self.all, self._advised_names(), lasting, now)
-        at_ease = self.delivered and any(home.view.lasting and home.is_agent for home in live)
-        vigilant = watching.active or not at_ease
-        due = watching.keep_alive(live, vigilant, bool(apart))
+            self._agents.appoint(self._advised_names(), lasting, self._patience_s)
+        may_sleep = self.delivered and any(home.view.may_sleep and home.is_agent for home in live)
+        vigilant = watch.active or not may_sleep
+        due = watch.keep_alive(live, vigilant, bool(apart))
         if vigilant:
-            due = min(due, self.search.for_missing_hubs(missing_hubs(live, bool(apart))))
+            missing = watch.missing_hubs(live, self.search.known(), bool(apart))
+            due = min(due, self.search.for_missing_hubs(missing))
         if now >= self._advice_at:
-            if self._agenda.starved and len(live) > 1:  # a move would only add to its work
-                self._advice_at = now + _ADVICE_S * self._host.random.random()
-            else:
-                self._ask_advice(live)
+            self._ask_advice(live)
         if lacking or apart or len(live) < len(self.all):
-            return now + STEP_S
-        return min(due, watching.active_until, self._advice_at) if watching.active else due
+            return min(due, now + (STEP_S if early else PATIENCE_S / 2))
+        return min(due, self._trust.active_until, self._advice_at) if watch.active else due
 
     def _look_for_a_home(self) -> float:
-        now, search = self._agenda.now, self.search
-        strangers = search.for_a_home([address for _, address in self.advised], bool(self.all))
-        if strangers is not None:
-            self._step_up(strangers)
+        due = self.search.for_a_home([address for _, address in self.advised], bool(self.all))
         self._dialled = {}
-        hasty = bool(self.advised or self.all) and now < search.alone_at + 2 * SEARCH_S
-        return now + (STEP_S if hasty else PATIENCE_S / 2)  # a seed needs two round trips
+        if self.search.may_step_up():
+            self._step_up(self.search.strangers())
+        return due
 
     def _follow_advice(self, live: list[Home], apart: list[Home]) -> bool:
         """Dials the advised homes and leaves the others. Returns whether any is still lacking."""
         now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
-        for link in [home.link for home in self.all]:
-            if now > (link.suspect_since or inf) + PATIENCE_S and link.name not in self._failed:
-                self._fail(link.name)
+        for home in self.all:
+            gone = not home.link.usable and any(other.misses(home) for other in live)
+            if (
+                gone or home.link.silent_s > self._patience_s
+            ) and home.link.name not in self._failed:
+                self._fail(home.link.name)
         # A rider who asks once in a while is served by one link.
         wanted = self.advised if self._is_expert() or self._questions > 1 else []
         names = {home.link.name for home in live}
@@ -324,14 +338,16 @@ class Homes:
         self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
         for name, address in lacking:
             if address not in self._dialled:
-                if len(live) >= HOMES:  # it is served meanwhile, so it spreads its handshakes out
-                    if now < self._dial_at or self._agenda.starved:
+                if len(live) >= HOMES or self._agenda.behind:  # it is served meanwhile
+                    if now < self._dial_at:
                         continue
                     self._dial_at = now + _ADVICE_S * self._host.random.random()
                 self._dialled[address] = now
                 if name not in links.all:
                     links.dial(address, brief=True)
-            elif now > self._dialled[address] + PATIENCE_S and address not in dialling:
+            elif address not in dialling and (
+                self._agenda.listened_s(self._dialled[address]) > self._patience_s
+            ):
                 self._fail(name)
         advised = set(self._advised_names())
         if len(names & advised) >= max(min(len(wanted), 2), 1):
@@ -360,11 +376,13 @@ class Homes:
         if not greeted:
             self._advice_at = now + STEP_S
             return
-        adviser = max(greeted, key=lambda h: (not h.view.retiring, h.view.calm, -h.link.cost()))
+        adviser = max(
+            greeted, key=lambda h: (not h.view.retiring, h.view.supermajority, -h.link.cost())
+        )
         self._failed = {name: until for name, until in self._failed.items() if until > now}
         appointed = [home.link.name for home in live if home.is_agent]
         names = sorted(self._advised_names(), key=lambda name: name not in appointed)
-        failed = list(self._failed)[-m.MAX_MISSING :]
+        failed = list(self._failed)[-m.MAX_FAILED :]
         adviser.link.send(m.Advise(summary.weights(), names, failed, self.search.checksum))
         summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
         often = self.watch.active and self._questions > 1

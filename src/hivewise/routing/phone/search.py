@@ -1,8 +1,9 @@
 """Where a phone looks for hubs when its homes are not enough.
 
-It knocks, which costs one small packet, and dials only some of those that answer.
+It pings, which costs one small packet and has a fixed budget, and dials one of those that answer.
 """
 
+from functools import lru_cache
 from math import inf
 from typing import Final
 from zlib import crc32
@@ -13,17 +14,28 @@ from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import KNOCK_S, VIGIL_S
+from hivewise.routing.params import PING_S, PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S
+from hivewise.routing.pressure import Backoff
 
-_FIRST_KNOCKS: Final = 12
+_FIRST_PINGS: Final = 8
 """Most often some of these answer, and the whole roster need not be tried."""
-_STARVED_S: Final = 2.0
+_PINGS: Final = 34
+"""At once. A long roster takes a few such rounds, all within `PING_S`."""
+
+
+@lru_cache(maxsize=256)
+def roster_of(encoded: bytes) -> Roster:
+    try:
+        return msgpack.decode(encoded, type=Roster)
+    except MsgspecError:
+        return Roster()
 
 
 class Search:
     __slots__ = (
-        "_answered", "_called_at", "_host", "_knock_at", "_links", "_rounds", "alone_at", "roster",
+        "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_links", "_ping_at",
+        "_pinged", "alone_at", "roster",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
@@ -32,7 +44,9 @@ class Search:
         """Kept encoded, since it is seldom read."""
         self.alone_at = inf
         """Since when the phone has had no home that answers."""
-        self._knock_at, self._rounds = -inf, 0
+        self._ping_at = self._hub_heard_at = -inf
+        self._pinged = 0
+        self._dials = Backoff(-inf)
         self._called_at: dict[Address, float] = {}
         self._answered: dict[Address, float] = {}
 
@@ -41,92 +55,118 @@ class Search:
         return crc32(self.roster)
 
     def known(self) -> Roster:
-        try:
-            return msgpack.decode(self.roster, type=Roster)
-        except MsgspecError:
-            return Roster()
+        return roster_of(self.roster)
+
+    def learn(self, roster: bytes) -> None:
+        """A hub on an island knows few others, and must not make the phone forget them."""
+        if roster_of(roster).complete or not self.known().complete:
+            self.roster = roster
 
     def answered(self, address: Address) -> None:
-        self._answered.setdefault(address, self._host.agenda.now)
-        if self.alone_at < inf and not self._links.endpoint.dialling - self._called_at.keys():
-            self._dial_one()
+        now = self._host.agenda.now
+        self._answered.setdefault(address, now)
+        if self._links.willing and any(address == hub for _, hub in self.known().hubs):
+            self._hub_heard_at = now
+        if self.alone_at < inf:
+            self._dial_one(0.0)
 
     def for_missing_hubs(self, missing: list[Address]) -> float:
         """One that answers has usually just returned, which its homes will soon say.
 
         Returns when to go on.
         """
-        now = self._host.agenda.now
-        self._answered = {to: at for to, at in self._answered.items() if to in missing}
-        if now >= self._knock_at and missing:
-            self._knock_at = now + KNOCK_S
-            for address in missing:
-                self._links.knock(address)
-        if any(now >= at + KNOCK_S for at in self._answered.values()):
-            self._dial_one()
+        if self._answered:
+            self._answered = {to: at for to, at in self._answered.items() if to in missing}
+            self._dial_one(PING_S)
         if not missing:
+            self._dials = Backoff(-inf)
             return inf
-        return min(self._knock_at, now + PATIENCE_S / 2) if self._answered else self._knock_at
+        now = self._host.agenda.now
+        if now >= self._ping_at:
+            self._ping(missing)
+        return min(self._ping_at, now + PATIENCE_S / 2) if self._answered else self._ping_at
 
-    def for_a_home(self, advised: list[Address], hurry: bool) -> list[Address] | None:
-        """Calls its own homes first, then every hub that it knows of, then the standbys.
+    def for_a_home(self, advised: list[Address], hurry: bool) -> float:
+        """Calls its own homes first, and then pings every hub and standby that it knows of.
 
-        If it is time for this node to be a hub itself, returns where to look for others.
+        With `hurry`, it has links to its homes already, and they are silent. Returns when to go on.
         """
-        now, settings = self._host.agenda.now, self._host.settings
+        now, random, links = self._host.agenda.now, self._host.random, self._links
         if self.alone_at == inf:
-            self.alone_at, self._called_at, self._answered, self._rounds = now, {}, {}, 0
-            self._knock_at = now if hurry else now + len(advised) * STEP_S
-        seeds, fog = list(settings.seeds), settings.kind == "fog"
-        if not fog:  # a fog box asks the first for its seat
-            self._host.random.shuffle(seeds)
-        if not hurry:
-            self._call_next(advised or seeds, bool(advised))
-        for link in self._links.all.values():  # a seed that was no hub yet may have restarted
-            if now > link.heard_at + PATIENCE_S:
+            self.alone_at, self._called_at, self._answered, self._pinged = now, {}, {}, -1
+            self._ping_at, self._dials = (
+                now + (0 if hurry else len(advised)) * STEP_S,
+                Backoff(-inf),
+            )
+        seeds, known = list(self._host.settings.seeds), self.known()
+        calling = not hurry and self._call_next(advised, seeds)
+        for link in links.all.values():  # a seed that was no hub yet may have restarted
+            if link.member is None and now > link.heard_at + PING_S:
                 link.probe()
-        self._dial_one()
-        seed = settings.address in seeds  # if all the seeds are wiped, one must begin again
-        wait_s = VIGIL_S if fog and not seed else PATIENCE_S
-        if self._links.willing and now > self.alone_at + wait_s:
-            known = self.known()
-            overdue = seed and now > self.alone_at + VIGIL_S
-            if fog or overdue or settings.address in known.standbys:
-                return [*seeds, *known.hubs, *known.standbys]
-        # While it is behind, the silence may be its own fault, and knocks would add to that.
-        if now >= self._knock_at + _STARVED_S * self._host.agenda.starved:
-            self._knock_round(advised, seeds)
-        return None
+        self._dial_one(0.0)
+        if now >= self._ping_at and (known.hubs or advised):
+            hubs = [address for _, address in known.hubs]
+            if self._pinged < 0:
+                self._ping([*advised, *random.sample(hubs, min(len(hubs), _FIRST_PINGS))])
+                self._ping_at, self._pinged = now + 3 * STEP_S, random.getrandbits(16)
+            else:
+                self._ping([*advised, *hubs, *seeds, *known.standbys])
+        if calling or self._answered or links.endpoint.dialling:
+            return now + STEP_S * (1 if now < self.alone_at + PATIENCE_S else 3)
+        return max(min(self._ping_at, now + PING_S), now + STEP_S)
 
-    def _knock_round(self, advised: list[Address], seeds: list[Address]) -> None:
+    def may_step_up(self) -> bool:
+        """Whether no hub is in reach, not even a busy one, and this phone is meant to be one."""
+        settings, agenda = self._host.settings, self._host.agenda
+        if not self._links.willing or settings.kind == "fog":
+            return False
+        alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at))
+        chosen = settings.address in settings.seeds or settings.address in self.known().standbys
+        return alone_s > PROBE_S and (chosen or settings.founder)
+
+    def strangers(self) -> list[Address]:
         known = self.known()
-        self._rounds += 1
-        self._knock_at = self._host.agenda.now + min(2 * STEP_S * self._rounds, KNOCK_S)
-        places = [*known.hubs, *seeds] if known.hubs or advised else []
-        if self._rounds == 1:
-            places = self._host.random.sample(places, min(len(places), _FIRST_KNOCKS))
-        else:
-            places += known.standbys
-        for address in dict.fromkeys([*advised, *places]):
-            self._links.knock(address)
+        return [*self._host.settings.seeds, *[to for _, to in known.hubs], *known.standbys]
 
-    def _call_next(self, addresses: list[Address], met_before: bool) -> None:
-        """A seed is given time for a full handshake before the next is called."""
-        now, called_at = self._host.agenda.now, self._called_at
-        if not met_before and now < max(called_at.values(), default=-inf) + PATIENCE_S / 2:
-            return
-        linked = {link.session.address for link in self._links.all.values() if link.usable}
-        waiting = [a for a in addresses if a not in linked and not (met_before and a in called_at)]
-        if waiting:
-            address = min(waiting, key=lambda address: called_at.get(address, -inf))
-            called_at[address] = now
-            self._links.dial(address, brief=now > self.alone_at + KNOCK_S)
+    def _ping(self, addresses: list[Address]) -> None:
+        addresses, now = list(dict.fromkeys(addresses)), self._host.agenda.now
+        batch = min(len(addresses), _PINGS)
+        for step in range(batch):
+            self._links.ping(addresses[(self._pinged + step) % len(addresses)])
+        self._pinged += batch * (self._pinged >= 0)
+        share = batch / len(addresses) if addresses else 1.0
+        self._ping_at = now + PING_S * share * (1 - self._host.random.random() / 4)
 
-    def _dial_one(self) -> None:
-        links = self._links
+    def _call_next(self, advised: list[Address], seeds: list[Address]) -> bool:
+        """Each home is called once. Seeds are called in turn until one answers with a roster."""
+        now, called_at, links = self._host.agenda.now, self._called_at, self._links
         linked = {link.session.address for link in links.all.values() if link.usable}
-        for address in list(self._answered):
-            del self._answered[address]
-            if address not in linked:
-                links.dial(address)
+        waiting = [to for to in advised if to not in called_at and to not in linked]
+        if not advised and (seeds := [seed for seed in seeds if seed not in linked]):
+            self._host.random.shuffle(seeds)
+            recent = now < max(called_at.values(), default=-inf) + PATIENCE_S / 2
+            if recent or not self._dials.allows(now, self._host.random):
+                return True
+            waiting = [min(seeds, key=lambda seed: called_at.get(seed, -inf))]
+        if waiting:
+            called_at[waiting[0]] = now
+            links.dial(waiting[0], brief=now > self.alone_at + PING_S)
+        return bool(waiting)
+
+    def _dial_one(self, after_s: float) -> None:
+        """A hub that was only slow is given a moment to be heard on its old link."""
+        now, links = self._host.agenda.now, self._links
+        if not self._answered or links.endpoint.dialling - self._called_at.keys():
+            return
+        linked = {link.session.address: link for link in links.all.values()}
+        for address, at in list(self._answered.items()):
+            link = linked.get(address)
+            if (link is not None and link.usable) or now > at + after_s + 2 * PING_S:
+                del self._answered[address]
+            elif now >= at + max(after_s, 0.0 if link is None else STEP_S):
+                if self._dials.allows(now, self._host.random):
+                    del self._answered[address]
+                    links.dial(address)
                 return
+            elif link is not None:
+                link.probe()

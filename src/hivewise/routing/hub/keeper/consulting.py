@@ -3,23 +3,24 @@
 from functools import cache
 from typing import Final
 
-from hivewise.model.consensus import pool
+from hivewise.model.consensus import weigh
 from hivewise.model.context import SLOTS, Context, slot_distance
-from hivewise.model.estimate import Estimate
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
-from hivewise.routing.hub.keeper.offers import Expert, Holding, Row
+from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable, Row
+from hivewise.routing.hub.keeper.reaching import Reaching
+from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.labels import judge, near
-from hivewise.routing.messages import Reply
+from hivewise.routing.messages import MAX_REFERRED, Referral, Reply, pack
 from hivewise.routing.neighbour import public_name
+from hivewise.routing.params import LEASE_S, OPINION_S, REFRESH_S, SPREAD_S
 
 OPINIONS: Final = 3
 _RENEW_FROM: Final = 0.7
 """An answer that is served this far into its lease has the lease renewed, before anyone waits."""
-_LONGEST_LEASE_S: Final = 1.0
 _TIE: Final = 0.98
 """An answer in hand is as good as one on offer that is no further above it than this."""
 
@@ -37,175 +38,267 @@ class Consultation(Call):
     """Whether it had a hop left when it came."""
     shortfall: Reason
     """What to say if the answer is not near the best."""
+    referred: tuple[Referral, Row | None] | None = None
+    """The row of a keeper further on, which could not reach its expert but through this hub."""
 
 
 class Consulting:
-    def __init__(self, host: Host, keeper: Keeper, leases: Leases, answering: Answering) -> None:
+    def __init__(
+        self, host: Host, mesh: Mesh, keeper: Keeper, leases: Leases, reaching: Reaching,
+        answering: Answering,
+    ) -> None:  # fmt: skip
         self._agenda, self._name = host.agenda, host.settings.name
         self._lease_s = host.settings.lease_s
-        self._keeper, self._rows = keeper, keeper.table.rows
-        self._leases, self._answering = leases, answering
+        self._mesh, self._keeper, self._rows = mesh, keeper, keeper.table.rows
+        self._leases, self._reaching, self._answering = leases, reaching, answering
 
     def begin(self, query: Consultation) -> None:
         context = query.target = query.context
         query.may_ask = query.hops_left > 0
         query.shortfall = "expert_lost" if query.may_ask else "hop_limit"
-        if context not in self._rows and query.may_ask:
+        if context not in self._rows and query.may_ask and query.known is None:
             for slot in _stand_ins(context & 255):
                 if context & ~255 | slot in self._rows:
                     query.target = context & ~255 | slot
                     break
 
+    def take_over(self, query: Consultation, referral: Referral) -> bool:
+        """Returns whether this hub is the way to any of those experts."""
+        now, table = self._agenda.now, OfferTable()
+        if query.hops_left < 1 or not any(self._name in one.homes for one in referral.experts):
+            return False
+        for report in referral.experts:
+            for zone, stamp, offers in report.zones[:1]:
+                table.take(report, zone, stamp, offers, now)
+        query.target, query.may_ask, query.shortfall = query.context, True, "expert_lost"
+        query.referred, query.avoid = (referral, table.rows.get(query.context)), -1
+        return True
+
     def out_of_reach(self, query: Consultation) -> Expert | None:
         """The best expert, if it would have to be asked by way of a home."""
         row = self._rows.get(query.context)
-        if row is None or not row.entries:
+        if row is None or not row.entries or thousandths(query.known) >= -_TIE * row.entries[0][0]:
             return None
         holding = row.entries[0][2]
         expert = holding.expert
-        near_by = expert.name == self._name or self._leases.link_to(expert) is not None
+        near_by = expert.name == self._name or self._reaching.link_to(expert) is not None
         held = query.context in holding.answers and self._fresh(holding, query)
         return None if near_by or held or not expert.present else expert
 
     def consult(self, query: Consultation, last: bool = False) -> Reply | None:
         """None while it must wait for an expert. With `last`, there is no more time for that."""
-        row = self._rows.get(query.target)
-        if row is None:
-            return self._reply(query, None, None, 0)
-        answer: Answer | None = None
+        row = self._rows.get(query.target) if query.referred is None else query.referred[1]
+        answer, have, hope = query.known, thousandths(query.known), 0
         source: Holding | None = None
-        have = hope = 0
-        best = row.fallen_bar(self._agenda.now)
-        leased = query.may_ask or bool(query.visited)  # else its own app asks this node alone
+        if row is None:
+            return self._reply(query, answer, None, have, None)
+        best = max(row.fallen_cut_off(self._agenda.now), have)
+        alone = not query.may_ask and not query.visited  # its own app asks this node alone
         for minus, _, holding in row.entries:
             expert, offered = holding.expert, -minus
+            if query.known is not None and self._is_known(expert, query):
+                continue  # its answer corrects its offer
             if have >= _TIE * offered:
                 best = max(best, offered)
                 break
             if expert.name == self._name:
                 held = self._answering.own(query.target)
-            elif leased and query.target in holding.answers and self._fresh(holding, query):
+            elif not alone and query.target in holding.answers and self._fresh(holding, query):
                 held = holding.answers[query.target]
             else:
                 tries = 0 if last else self._ask(query, holding, offered)
-                best, hope = max(best, offered), max(hope, offered if tries else 0)
-                if tries == 1 or (tries and query.target != query.context):
+                best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
+                if tries < 0 and not hope and not near(have, offered):
+                    return self._refer(query, row, answer, source, best)
+                if tries == 1 or (tries > 0 and query.target != query.context):
                     break
                 continue  # it is late or lost, so a runner-up is asked too
             delivered = thousandths(held)  # it corrects the offer, for as long as it is fresh
             best = max(best, delivered)
             if delivered > have:
                 answer, source, have = held, holding, delivered
-        pooled = row.pooled_for is not None and (answer is None or answer is row.pooled_for)
-        if query.target == query.context and not pooled and (hope or answer is not None):
-            expected = source if answer is not None else row.entries[0][2] if hope else None
-            if self._weigh_opinions(query, row, answer, expected) and not last:
-                return None
         if not near(have, hope):
+            self._opinions(query, row, row.entries[0][2].expert, [], [])  # to come meanwhile
             return None
-        return self._reply(query, answer, source, best)
+        if answer is None or alone:
+            return self._reply(query, answer, source, best, None)
+        return self._weigh(query, row, answer, source, best, last)
+
+    def _is_known(self, expert: Expert, query: Consultation) -> bool:
+        known = query.known
+        name = public_name(expert.name, expert.alias_key, query.zone)
+        return known is not None and known.node == name
 
     def _fresh(self, holding: Holding, query: Consultation) -> bool:
         """Under a lease, or told while this query waited."""
+        if holding.asked_beside == query.id:
+            return False
         waited = holding.answered_at >= query.began_at
-        return self._agenda.now - holding.asked_at < (_LONGEST_LEASE_S if waited else self._lease_s)
+        return self._agenda.now - holding.asked_at < (LEASE_S if waited else self._lease_s)
 
     def _ask(self, query: Consultation, holding: Holding, offered: int) -> int:
-        """Has the query wait for an ask of this expert. Returns its tries, or 0 for no hope."""
+        """Has the query wait for an ask of this expert, and returns the ask's tries.
+
+        That is 0 for no hope, and -1 if the way there is through a hub that the query has visited.
+        """
         if not query.may_ask:
             return 0
         leases, zone, expert = self._leases, query.zone, holding.expert
-        if expert.failing and (link := leases.link_to(expert)) is not None:
+        if expert.failing and (link := self._reaching.link_to(expert)) is not None:
             expert.failing = link.heard_at <= expert.failed_at
-        fetch = leases.pending(holding, query.target)
+        fetch = leases.pending(holding, query.target, query)
         if fetch is None:
-            first = len(query.visited) == query.handed and not expert.failing
-            fetch = leases.fetch(holding, query.target, zone, query if first else None)
-            if fetch is not None and query.steps is not None:
+            fetch = leases.fetch(holding, query.target, zone, None if expert.failing else query)
+            if fetch is not None and fetch.carried and query.steps is not None:
                 chose = public_name(expert.name, expert.alias_key, zone)
-                why = "offers the best confidence" if first else "is the next best"
-                query.note(self._answering.public(zone), chose, offered / 1000, why)
+                query.note(self._answering.public(zone), chose, offered / 1000, "is the best left")
         if fetch is None or expert.failing:
             return 0
-        fetch.opinion = False
+        if fetch.starter is query and not fetch.carried:
+            if query.hops_left < 3:
+                query.shortfall = "hop_limit"
+            may_refer = query.referred is None and query.target == query.context
+            return -1 if may_refer and self._reaching.is_behind(expert, query) else 0
+        fetch.urgent = True
         fetch.waiters.append(query)
         return fetch.tries + fetch.refused
 
-    def _weigh_opinions(
-        self, query: Consultation, row: Row, answer: Answer | None, source: Holding | None
-    ) -> bool:
-        """Pools the answer with the next experts'. Returns whether to wait for more of them."""
-        if source is None:
-            return False
-        context, leases, names = query.context, self._leases, [source.expert.name]
-        opinions: list[Estimate] = []
+    def _refer(
+        self, query: Consultation, row: Row, answer: Answer | None, source: Holding | None,
+        best: int,
+    ) -> Reply:  # fmt: skip
+        now, zone = self._agenda.now, query.zone
+        reply = self._reply(query, answer, source, best, None)
+        experts = [
+            holding.report(zone, pack([(query.context, -minus)]), now)
+            for minus, _, holding in row.entries[:MAX_REFERRED]
+        ]
+        rest = [-minus for minus, _, _ in row.entries[MAX_REFERRED : MAX_REFERRED + 1]]
+        cut_off = max([row.fallen_cut_off(now), *rest])
+        reply.referral = Referral(self._answering.public(zone), self._sure(query), cut_off, experts)
+        return reply
+
+    # Second opinions
+
+    def _weigh(
+        self, query: Consultation, row: Row, answer: Answer, source: Holding | None, best: int,
+        last: bool,
+    ) -> Reply | None:  # fmt: skip
+        answers, sources = [answer], [source]
+        expert = None if source is None else source.expert
+        awaited = self._opinions(query, row, expert, answers, sources)
+        seconds = answer.estimate.seconds
+        backed = any(a.estimate.low_s <= seconds <= a.estimate.high_s for a in answers[1:])
+        if awaited and not backed and not last:
+            for fetch in awaited:
+                fetch.waiters.append(query)
+            return None
+        if row.verdict is None or answers != row.weighed:
+            row.weighed, row.verdict = answers, weigh([one.estimate for one in answers])
+        lead = row.verdict[1]
+        holding = sources[lead]
+        if holding is not None and holding.expert.name != self._name and lead:
+            if self._fresh(holding, query):
+                return self._reply(query, answers[lead], holding, best, row)
+            if not last and self._ask(query, holding, thousandths(answers[lead])) in (1, 2):
+                return None
+            lead = 0  # an opinion is too old to be an answer
+        return self._reply(query, answers[lead], sources[lead], best, row)
+
+    def _opinions(
+        self, query: Consultation, row: Row, answering: Expert | None, answers: list[Answer],
+        sources: list[Holding | None],
+    ) -> list[Fetch]:  # fmt: skip
+        """Adds those of the next experts. Returns the asks for others that are worth a wait."""
+        context, leases, now = query.target, self._leases, self._agenda.now
+        names = [] if answering is None else [answering.name]
         awaited: list[Fetch] = []
+        wanted = OPINIONS
         for _, _, holding in row.entries:
             expert = holding.expert
-            if len(opinions) + len(awaited) == OPINIONS:
+            if not wanted:
                 break
             if expert.name in names:
                 continue
-            own = expert.name == self._name
-            if own or context in holding.answers:
-                if held := self._answering.own(context) if own else holding.answers[context]:
-                    opinions.append(held.estimate)
-            elif query.may_ask and not expert.failing and self._agenda.now >= expert.busy_until:
-                fetch = leases.pending(holding, context)
-                if fetch := fetch or leases.fetch(holding, context, query.zone, None, opinion=True):
-                    awaited.append(fetch)
-                else:
+            if query.known is not None and self._is_known(expert, query):
+                held: Answer | None = query.known
+                if answering is None:
                     continue
+            elif expert.name == self._name:
+                held = self._answering.own(context)
+            elif not expert.present:
+                continue
+            elif context in holding.answers and self._still_stands(holding):
+                held = holding.answers[context]
+            elif query.may_ask and not expert.failing and now >= expert.busy_until:
+                held, fetch = None, leases.pending(holding, context)
+                if fetch is None and not self._agenda.behind:
+                    fetch = leases.fetch(holding, context, query.zone, query, opinion=True)
+                if fetch is None:
+                    continue
+                if fetch.tries <= 2:
+                    awaited.append(fetch)
             else:
                 continue
+            if held is not None:
+                answers.append(held)
+                sources.append(None if held is query.known else holding)
             names.append(expert.name)
-        if answer is None:
+            wanted -= 1
+        return awaited
+
+    def _still_stands(self, holding: Holding) -> bool:
+        """Whether the expert was asked lately, or else its agent would have told of a change."""
+        now, mesh = self._agenda.now, self._mesh
+        if holding.asked_at < holding.changed_at:
             return False
-        row.consensus, row.disputed = pool([answer.estimate, *opinions])
-        row.pooled_for = answer if query.may_ask and not awaited else None
-        seconds = answer.estimate.seconds
-        if any(opinion.low_s <= seconds <= opinion.high_s for opinion in opinions):
-            return False
-        awaited = [fetch for fetch in awaited if fetch.tries <= 2]
-        for fetch in awaited:
-            fetch.waiters.append(query)
-        return bool(awaited)
+        reported = mesh.prompt and now < holding.told_at + REFRESH_S + SPREAD_S
+        watched = reported and mesh.has_unbroken_contact(holding.agent)
+        return watched or now < holding.asked_at + OPINION_S
+
+    # The reply
+
+    def _sure(self, query: Consultation) -> bool:
+        if query.referred is not None:
+            return query.referred[0].sure
+        zone = self._keeper.zones.get(query.zone)
+        return zone is not None and self._keeper.sure(zone)
 
     def _reply(
-        self, query: Consultation, answer: Answer | None, source: Holding | None, best: int
-    ) -> Reply:
-        row = self._rows.get(query.context)
-        zone = self._keeper.zones.get(query.zone)
-        sure = zone is not None and self._keeper.sure(zone)
+        self, query: Consultation, answer: Answer | None, source: Holding | None, best: int,
+        weighed: Row | None,
+    ) -> Reply:  # fmt: skip
+        verdict = None if weighed is None else weighed.verdict
+        disputed, sure = verdict is not None and verdict[2], self._sure(query)
+        age_ms, keeper = self._renew(query, source), self._answering.public(query.zone)
+        if query.referred is not None:
+            keeper, best = query.referred[0].keeper, max(best, query.referred[0].cut_off)
         if query.target != query.context:
+            row = self._rows.get(query.context)
             best = 0 if row is None else row.remembered(self._agenda.now)
-            nearby = None if answer is None else (query.target & 255, answer)
-            self._renew(query, source)
-            return Reply(0, 0, None, judge(0, best, sure, "catching_up"), nearby=nearby)
-        reason = judge(thousandths(answer), best, sure, query.shortfall)
-        if answer is None or row is None or source is None:
+            nearby = None if answer is None else (query.target & 255, answer, disputed)
+            return Reply(0, 0, None, judge(0, best, sure, False, "catching_up"), nearby=nearby)
+        reason = judge(thousandths(answer), best, sure, disputed, query.shortfall)
+        if answer is None:
             return Reply(0, 0, None, reason)
-        if row.disputed and (reason is None or reason == "catching_up"):
-            reason = "disputed"
-        age_ms = self._renew(query, source)
-        keeper = self._answering.public(query.zone)
         if query.steps is not None:
-            verdict = f"replies: {reason or 'vouched for'}"
-            query.note(keeper, "", answer.estimate.confidence, verdict)
-        return Reply(0, 0, answer, reason, age_ms, keeper, row.consensus, best if reason else 0)
+            said = f"replies: {reason or 'vouched for'}"
+            query.note(self._answering.public(query.zone), "", answer.estimate.confidence, said)
+        consensus = (verdict or weigh([answer.estimate]))[0]
+        return Reply(0, 0, answer, reason, age_ms, keeper, consensus, best if reason else 0)
 
     def _renew(self, query: Consultation, holding: Holding | None) -> int:
         """Keeps a lease that is in use from running out. Returns the answer's `age_ms`."""
-        if holding is None or holding.expert.name == self._name or not self._lease_s:
+        if holding is None or holding.expert.name == self._name:
             return 0
-        expert = holding.expert
+        expert, leases = holding.expert, self._leases
         age_s = self._agenda.now - holding.asked_at
-        leases = self._leases
-        due = age_s > _RENEW_FROM * self._lease_s and leases.pending(holding, query.target) is None
-        if due and not leases.fellow_is_nearer(expert, query.zone):
+        due = 0 < _RENEW_FROM * self._lease_s < age_s and query.referred is None
+        due = due and leases.pending(holding, query.target) is None
+        if due and not self._reaching.fellow_is_nearer(expert, query.zone):
             leases.fetch(holding, query.target, query.zone, None)
         if holding.asked_at >= query.began_at and len(query.visited) > query.handed:
             name = public_name(expert.name, expert.alias_key, query.zone)
-            if query.visited[-1] == name and not query.silent:
+            if name in query.visited[query.handed :] and name not in (query.silent or ()):
                 return 0  # it was asked this very query
         return max(int(age_s * 1000), 1)

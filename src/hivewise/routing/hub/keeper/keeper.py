@@ -1,96 +1,132 @@
-"""A hub as the keeper of its zones: it takes offers in, hands out bars, and catches up."""
+"""A hub as the keeper of its zones: it takes offers in, and hands out cut-offs."""
 
+from math import inf
 from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.hub.keeper.offers import EXPERTS, Holding, OfferTable
 from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure
-from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S, SPREAD_S
+from hivewise.routing.params import EPOCH_S, GRACE_S, REST_S, SPREAD_S
+from hivewise.routing.ring import NOTHING
 
 _SWEEP_S: Final = 5.0
+_HAND_OVER_S: Final = 3 * SPREAD_S
+"""A zone's table is held this long after it has passed to others, for them to catch up from."""
 
 
 class Zone:
-    __slots__ = ("catch_up_at", "checkers", "holdings", "tenure")
+    __slots__ = ("catch_up_at", "checkers", "holdings", "list_number", "tenure", "tries", "until")
 
-    def __init__(self, now: float) -> None:
-        self.tenure = Tenure(now)
+    def __init__(self) -> None:
+        self.tenure = Tenure(inf)
+        self.list_number = 0
+        """Of the list under which the tenure began."""
         self.holdings: dict[int, Holding] = {}
-        """By their experts' lives."""
-        self.checkers: dict[str, float] = {}
-        """The homes that hold bars from this keeper, and until when."""
-        self.catch_up_at = now
+        """By their experts' incarnations."""
+        self.checkers: dict[int, float] = {}
+        """The homes that hold cut-offs from this keeper, and until when."""
+        self.catch_up_at = self.until = -inf
+        self.tries = 0
+
+    def is_filled(self, now: float) -> bool:
+        """Before then, offers are still on their way here."""
+        return now >= self.tenure.since + SPREAD_S
 
 
 class Keeper:
-    def __init__(self, host: Host, mesh: Mesh) -> None:
-        self._agenda, self._random, self._city = host.agenda, host.random, host.city
-        self._mesh = mesh
+    def __init__(self, host: Host, mesh: Mesh, paths: Paths) -> None:
+        self._agenda, self._city, self._mesh, self._paths = host.agenda, host.city, mesh, paths
+        self._incarnation = host.random.getrandbits(32)
         self.table = OfferTable()
+        self.range = NOTHING
         self.zones: dict[int, Zone] = {}
-        self.unsure: set[int] = set()
-        self._span: m.Span | None = None
+        self.others: dict[int, Zone] = {}
+        """Those that it has just handed on, or that some agent already takes to be its own."""
+        self.unsure: dict[int, Zone] = {}
         self._sweep_at = host.agenda.now + _SWEEP_S
 
     def sure(self, zone: Zone) -> bool:
-        return zone.tenure.sure(self._agenda.now, self._mesh.born_at)
+        return zone.tenure.sure(self._agenda.now, self._mesh.trust.born_at)
 
-    def keep(self, span: m.Span) -> None:
-        if span == self._span:
+    def keep(self, zones: m.Range) -> None:
+        if zones == self.range:
             return
-        self._span, now = span, self._agenda.now
-        wanted = self._city.zones_between(*span)
+        self.range, now = zones, self._agenda.now
+        wanted = self._city.zones_between(*zones)
         for number in self.zones.keys() - set(wanted):
-            for holding in self.zones.pop(number).holdings.values():
-                self.table.drop(holding, number, now)
-            self.unsure.discard(number)
+            zone = self.others[number] = self.zones.pop(number)
+            zone.tenure.ended_at, zone.until = now, now + _HAND_OVER_S
         for number in wanted:
             if number not in self.zones:
-                self.zones[number] = Zone(now)
-                self.unsure.add(number)
+                zone = self.zones[number] = self.others.pop(number, Zone())
+                if now < zone.tenure.ended_at + EPOCH_S < inf:  # agents deliver again on its return
+                    zone.tenure.ended_at = inf
+                else:
+                    self._begin(number, zone)
+
+    def _begin(self, number: int, zone: Zone) -> None:
+        zone.tenure, zone.tries, zone.catch_up_at = Tenure(self._agenda.now), 0, -inf
+        zone.list_number = self._mesh.directory.seating.number
+        self.unsure[number] = zone
 
     def start_over(self) -> None:
         """After a break in the quorum. What it remembers still counts against answers."""
-        for zone in self.zones.values():
-            zone.tenure = Tenure(self._agenda.now)
-        self.unsure = set(self.zones)
+        self.unsure = {}
+        for number, zone in self.zones.items():
+            self._begin(number, zone)
+        for zone in self.others.values():
+            zone.tenure = Tenure(inf)
 
     def tick(self) -> None:
-        now = self._agenda.now
-        if self.table.shaken:
+        now, mesh = self._agenda.now, self._mesh
+        if self.table.to_recheck:
             self._reopen()
-        if self.unsure and self._mesh.steady:
-            self._catch_up()
+        for number, zone in list(self.others.items()):
+            if mesh.agreed_list < mesh.directory.seating.number:
+                zone.until = max(zone.until, now + _HAND_OVER_S)
+            elif now > zone.until:
+                self.unsure.pop(number, None)
+                for holding in self.others.pop(number).holdings.values():
+                    self.table.drop(holding, number, now)
         if now >= self._sweep_at:
             self._sweep_at = now + _SWEEP_S
             for number, zone in self.zones.items():
-                for life in [life for life, held in zone.holdings.items() if held.until < now]:
-                    self.table.drop(zone.holdings.pop(life), number, now)
+                for whose in [whose for whose, held in zone.holdings.items() if held.until < now]:
+                    self.table.drop(zone.holdings.pop(whose), number, now)
             self.table.forget_empty_rows(now)
 
-    # Offers and bars
+    def on_deliver(self, home: int, deliver: m.Deliver) -> None:
+        for holding in self.take(deliver.reports):
+            holding.told_at, holding.agent = self._agenda.now, home
+        self._paths.send(home, m.Delivered(deliver.number, self._incarnation))
 
-    def on_deliver(self, home: str, deliver: m.Deliver) -> None:
-        for holding in self._take(deliver.reports):
-            holding.told_at = self._agenda.now
-        self._mesh.send(home, m.Delivered(deliver.number))
-
-    def _take(self, reports: list[m.Report]) -> list[Holding]:
+    def take(self, reports: list[m.Report]) -> list[Holding]:
+        """Returns the holdings for which these were the latest word."""
         now, taken = self._agenda.now, []
         for report in reports:
             self.table.locate(report)
-            for number, offers in report.zones:
-                if (zone := self.zones.get(number)) is not None:
-                    held = zone.holdings.get(report.life)
+            for number, stamp, offers in report.zones:
+                if (zone := self.zones.get(number) or self._other(number)) is not None:
+                    held = zone.holdings.get(report.incarnation)
                     known = held is not None and held.offers == offers
                     sound = offers if known else self._within(number, offers)
-                    zone.holdings[report.life] = self.table.take(report, number, sound, now)
-                    taken.append(zone.holdings[report.life])
+                    held = self.table.take(report, number, stamp, sound, now)
+                    zone.holdings[report.incarnation] = held
+                    if held.version == report.version:
+                        taken.append(held)
         return taken
+
+    def _other(self, number: int) -> Zone | None:
+        """An agent may see a moment before this hub does that the zone has fallen to it."""
+        if number not in self._city.place_of:
+            return None
+        zone = self.others.setdefault(number, Zone())
+        zone.until = max(zone.until, self._agenda.now + _HAND_OVER_S)
+        return zone
 
     def _within(self, number: int, offers: m.Offers) -> m.Offers:
         """Otherwise one device could have several entries in a row, or rows off the map."""
@@ -98,97 +134,47 @@ class Keeper:
         own = [offer for offer in every.items() if zone_of.get(offer[0] >> 8) == number]
         return offers if len(own) == len(every) else m.pack(own)
 
-    def on_check(self, home: str, check: m.Check) -> None:
-        now, rows, barred = self._agenda.now, self.table.rows, []
-        for life, number, offers in check.offers:
+    def on_check(self, home: int, check: m.Check) -> None:
+        now, rows, found = self._agenda.now, self.table.rows, []
+        rejoined_at = self._mesh.trust.rejoined_at
+        for number, whose, offers in check.offers:
             if (zone := self.zones.get(number)) is None:
                 continue
-            bars = [
-                (context, bar)
+            cut_offs = [
+                (context, cut_off)
                 for context, confidence in m.unpack(offers).items()
                 if (row := rows.get(context)) is not None
                 and len(row.entries) >= EXPERTS
-                and (bar := row.bar_for(confidence, life, self._mesh.rejoined_at, now))
+                and (cut_off := row.cut_off_for(confidence, whose, rejoined_at, now))
             ]
-            if bars:
+            if cut_offs:
                 zone.checkers[home] = now + REST_S
-                barred.append((life, number, m.pack(bars)))
-        self._mesh.send(home, m.Bars(check.number, barred))
+                found.append((number, whose, m.pack(cut_offs)))
+        self._paths.send(home, m.CutOffs(check.number, found))
 
     def _reopen(self) -> None:
-        """Says where a bar is now above every expert that can be asked.
+        """Says where a cut-off is now above every expert that can be asked.
 
         The other keepers are told too. They may have set it, and not be asking those experts.
         """
         now, fallen = self._agenda.now, dict[int, list[tuple[Context, int]]]()
-        for context in self.table.shaken:
+        for context in self.table.to_recheck:
             row = self.table.rows.get(context)
             if row is None:
                 continue
-            if row.granted if now < row.open_until else row.best_present() < row.bar():
+            if row.granted if now < row.open_until else row.best_present() < row.cut_off():
                 number = self._city.zone_of.get(context >> 8, -1)
-                fallen.setdefault(number, []).append((context, row.bar()))
+                fallen.setdefault(number, []).append((context, row.cut_off()))
                 row.granted, row.open_until = 0, now + GRACE_S
-        self.table.shaken.clear()
-        for number, bars in fallen.items():
+        self.table.to_recheck.clear()
+        for number, cut_offs in fallen.items():
             if (zone := self.zones.get(number)) is not None:
                 zone.checkers = {home: to for home, to in zone.checkers.items() if to > now}
-                for hub in dict.fromkeys([*self._mesh.directory.keepers(number), *zone.checkers]):
-                    self._mesh.send(hub, m.Reopen(number, m.pack(bars)))
+                for hub in dict.fromkeys([*self._mesh.ring.keepers(number), *zone.checkers]):
+                    self._paths.send(hub, m.Reopen(number, m.pack(cut_offs)))
 
     def on_reopen(self, reopen: m.Reopen) -> None:
-        for context in m.unpack(reopen.bars):
+        for context in m.unpack(reopen.cut_offs):
             if (row := self.table.rows.get(context)) is not None:
                 row.open_until = self._agenda.now + GRACE_S
-                self.table.shaken.add(context)
-
-    # Catching up
-
-    def _catch_up(self) -> None:
-        now, mesh = self._agenda.now, self._mesh
-        wanted: dict[Neighbour, list[int]] = {}
-        for number in sorted(self.unsure):
-            zone = self.zones[number]
-            if self.sure(zone):
-                self.unsure.remove(number)
-            elif now >= zone.catch_up_at and zone.tenure.may_catch_up(now):
-                zone.catch_up_at = now + SPREAD_S
-                links = [mesh.link_to(name) for name in mesh.directory.keepers(number)]
-                trusted = [link for link in links if link is not None and link.trusted]
-                if trusted:
-                    zone.catch_up_at = now + SPREAD_S / len(trusted)
-                    wanted.setdefault(self._random.choice(trusted), []).append(number)
-        for link, numbers in wanted.items():
-            if link.drained:
-                link.send(m.CatchUp(numbers))
-
-    def on_catch_up(self, link: Neighbour, catch_up: m.CatchUp) -> None:
-        if link.card is None or not (self._mesh.steady and link.trusted and link.drained):
-            return
-        for number in dict.fromkeys(catch_up.zones):
-            if (zone := self.zones.get(number)) is not None and self.sure(zone):
-                link.send(self._handover(number, zone))
-
-    def _handover(self, number: int, zone: Zone) -> m.Handover:
-        now, reports = self._agenda.now, []
-        for held in zone.holdings.values():
-            e, left_ms = held.expert, int(min(max(held.until - now, 0.0), OFFER_MEMORY_S) * 1000)
-            about = e.name, e.life, e.alias_key, held.version, e.homes, e.present
-            reports.append(m.Report(*about, left_ms, [(number, held.offers)]))
-        bars = [
-            (context, bar)
-            for context in self.table.with_fallen_bars(zone.holdings.values())
-            if self._city.zone_of.get(context >> 8) == number
-            and (fallen := self.table.rows[context].fallen) is not None
-            and (bar := fallen.value(now))
-        ]
-        return m.Handover(number, reports, m.pack(bars))
-
-    def on_handover(self, link: Neighbour, handover: m.Handover) -> None:
-        now, zone = self._agenda.now, self.zones.get(handover.zone)
-        if zone is None or link.card is None or zone.tenure.caught_up:
-            return
-        self._take(handover.reports)
-        for context, bar in m.unpack(handover.bars).items():
-            self.table.remember_bar(context, bar, now)
-        zone.tenure.caught_up = self._mesh.steady and link.trusted and zone.tenure.may_catch_up(now)
+                self.table.to_recheck.add(context)

@@ -3,6 +3,9 @@
 An expert's reply carries a stamp that changes only when it publishes in the zone. So one ask renews
 every answer that is held from that expert there, and none is served for longer than a lease after
 it. A lease never spans zones: equal ages would show that two aliases are one phone.
+
+An ask that a query starts and waits for is part of that query: every node on its way is a hop.
+Where the query has no such way left, the keeper asks for later queries' sake, and this one goes on.
 """
 
 from collections import deque
@@ -13,10 +16,11 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.model.context import Context
 from hivewise.routing.calls import MAX_TRIES, SUSPECT_AT_TRY, Call, is_sound, resend_s
 from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable
-from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.keeper.reaching import Reaching, Route
 from hivewise.routing.interface import Answer, Host, Reason
-from hivewise.routing.messages import Ask, Told
-from hivewise.routing.neighbour import Neighbour, public_name
+from hivewise.routing.messages import Ask, AskReply
+from hivewise.routing.neighbour import public_name
+from hivewise.routing.ring import layout_of
 
 HELD_FOR_CAPACITY: Final = 40
 MAX_HELD: Final = 400_000
@@ -24,32 +28,30 @@ MAX_HELD: Final = 400_000
 HELD_S: Final = 600.0
 """An answer is let go this long after it was fetched, or sooner to make room."""
 _BUSY_S: Final = 1.0
-_VIA_RTT_S: Final = 0.05
-"""What an expert's own link is taken to add, where a home stands between."""
 
 
 class Fetch:
     """An ask that has yet to be answered."""
 
     __slots__ = (
-        "carried", "context", "expert", "holding", "leases", "link", "nonce", "opinion", "path",
-        "refused", "sent_at", "timer", "tries", "waiters", "zone",
+        "carried", "context", "expert", "holding", "leases", "nonce", "opinion", "refused", "route",
+        "sent_at", "starter", "timer", "tried", "tries", "urgent", "waiters", "zone",
     )  # fmt: skip
 
     def __init__(
-        self, leases: "Leases", holding: Holding, context: Context, zone: int, nonce: int
+        self, leases: "Leases", holding: Holding, context: Context, zone: int, route: Route
     ) -> None:
         self.leases, self.holding, self.context, self.zone = leases, holding, context, zone
-        self.expert, self.nonce = holding.expert, nonce
+        self.expert, self.route = holding.expert, route
         self.sent_at = 0.0
-        self.tries = 0
-        self.opinion = self.refused = False
+        self.nonce = self.tries = self.tried = 0
+        """The last is the homes that it has been sent to."""
+        self.opinion = self.refused = self.carried = False
+        self.urgent = False
+        """Whether some query wants it for its answer."""
+        self.starter: Call | None = None
+        """The query that wanted it. That may wait only while the ask has `carried` it along."""
         self.timer: Timer | None = None
-        self.link: Neighbour | None = None
-        """The expert's own, if the first copy went straight there."""
-        self.carried: Call | None = None
-        """The query that its first copy took along, and `path` the nodes that it was sent to."""
-        self.path: list[str] = []
         self.waiters: list[Call] = []
 
     def on_timer(self) -> None:
@@ -57,10 +59,10 @@ class Fetch:
 
 
 class Leases:
-    def __init__(self, host: Host, mesh: Mesh, table: OfferTable, links: dict[str, Neighbour]):
-        self._agenda, self._random, self._name = host.agenda, host.random, host.settings.name
-        self._mesh, self._table, self._links = mesh, table, links
-        self._zone_of = host.city.zone_of
+    def __init__(self, host: Host, reaching: Reaching, table: OfferTable) -> None:
+        self._agenda, self._random = host.agenda, host.random
+        self._reaching, self._table = reaching, table
+        self._zone_of, self._layout = host.city.zone_of, layout_of(host.city)
         self.resume: Callable[[Call, Reason | None], None] = lambda call, failure: None
         """Is given each waiter when its ask has been answered, is late or has failed."""
         self._room = min(HELD_FOR_CAPACITY * host.settings.capacity, MAX_HELD)
@@ -69,23 +71,14 @@ class Leases:
         self.held: deque[tuple[float, Holding, Context]] = deque()
         self.direct = self.via_home = self.opinions = 0
 
-    def link_to(self, expert: Expert) -> Neighbour | None:
-        link = self._links.get(expert.name)
-        same = link is not None and link.usable and link.alias_key == expert.alias_key
-        return link if same else None
+    def pending(self, holding: Holding, context: Context, call: Call | None = None) -> Fetch | None:
+        """An ask under way that will settle this context: any will, if its answer is held.
 
-    def fellow_is_nearer(self, expert: Expert, zone: int) -> bool:
-        """Whether another keeper has the link to it that this one lacks, and could take over."""
-        if self.link_to(expert) is not None:
-            return False
-        links = [
-            self._mesh.link_to(h) for h in self._mesh.directory.keepers(zone) if h in expert.homes
-        ]
-        return any(link is not None and link.trusted and not link.share for link in links)
-
-    def pending(self, holding: Holding, context: Context) -> Fetch | None:
-        """An ask under way that will settle this context: any will, if its answer is held."""
+        An opinion that the `call` wanted cannot become its answer, since it was no hop.
+        """
         for fetch in self._by_expert.get(holding.expert, ()):
+            if call is not None and fetch.opinion and fetch.starter is call:
+                continue
             if fetch.holding is holding and (
                 fetch.context == context or context in holding.answers
             ):
@@ -93,141 +86,120 @@ class Leases:
         return None
 
     def fetch(
-        self,
-        holding: Holding,
-        context: Context,
-        zone: int,
-        call: Call | None,
+        self, holding: Holding, context: Context, zone: int, call: Call | None,
         opinion: bool = False,
-    ) -> Fetch | None:
+    ) -> Fetch | None:  # fmt: skip
         """None if there is no way to the expert. With a `call`, the query goes along if it may."""
-        expert = holding.expert
+        expert, reaching = holding.expert, self._reaching
         if expert.failing and expert in self._by_expert:
             return None
-        link = self.link_to(expert)
-        home = "" if link is not None else self._home(expert, 0)
-        if link is None and not home:
+        taken = (
+            None if call is None or opinion else reaching.take_along(expert, call, 0, first=True)
+        )
+        route = taken or reaching.route(expert, 0)
+        if route is None:
             return None
-        fetch = Fetch(self, holding, context, zone, self._random.getrandbits(32))
-        fetch.sent_at, fetch.link, fetch.opinion = self._agenda.now, link, opinion
+        fetch = Fetch(self, holding, context, zone, route)
+        fetch.sent_at, fetch.opinion, fetch.urgent = self._agenda.now, opinion, not opinion
+        fetch.nonce, fetch.starter, fetch.carried = self._random.getrandbits(32), call, bool(taken)
         self._by_nonce[fetch.nonce] = fetch
         self._by_expert.setdefault(expert, []).append(fetch)
         if opinion:
             self.opinions += 1
-        elif link is not None:
+        elif route.home < 0:
             self.direct += 1
         else:
             self.via_home += 1
-        if call is not None:
-            self._carry(fetch, call, home)
-        self._transmit(fetch, link, home, None if fetch.carried is None else fetch.carried.id)
+        self._transmit(fetch)
         return fetch
 
-    def _carry(self, fetch: Fetch, call: Call, home: str) -> None:
-        """Otherwise the keeper asks in its own name, and the query waits as any merged one does."""
-        expert, zone = fetch.expert, fetch.zone
-        path = [public_name(expert.name, expert.alias_key, zone)]
-        if home:
-            link = self._mesh.link_to(home)
-            if link is None or not link.trusted or link.share or "" in call.visited:
-                return
-            path = list(dict.fromkeys([link.public(zone), *path]))
-        if len(path) <= call.hops_left and not any(name in call.visited for name in path):
-            fetch.carried, fetch.path = call, path
-            call.hops_left -= len(path)
-            call.visited += path
-            call.silent = [*(call.silent or ()), *path]
-            if expert.alias_key and len(path) > 1:
-                call.unnamed = path[0]
-
-    def _home(self, expert: Expert, tries: int) -> str:
-        """Neighbours first, and another at each try."""
-        mesh = self._mesh
-        if not expert.present:
-            return ""
-        homes = [h for h in expert.homes if h != self._name and not mesh.unreachable(h)]
-        costs = [(link.cost() if (link := mesh.link_to(h)) else 1.0, h) for h in homes]
-        return sorted(costs)[tries % len(costs)][1] if costs else ""
-
-    def _transmit(self, fetch: Fetch, link: Neighbour | None, home: str, query: int | None) -> None:
-        agenda, context = self._agenda, fetch.context
+    def _transmit(self, fetch: Fetch) -> None:
+        agenda, context, starter = self._agenda, fetch.context, fetch.starter
         fetch.tries += 1
+        query = starter.id if fetch.carried and starter is not None else None
+        first = context not in fetch.holding.answers
         ask = Ask(
-            fetch.nonce,
-            context >> 8,
-            context & 255,
-            query,
-            fetch.opinion,
-            context not in fetch.holding.answers,
+            fetch.nonce, context >> 8, context & 255, self._layout, query, not fetch.urgent, first
         )
-        if link is not None:
-            link.cast(ask)
-            rtt_s = link.rtt_s
-        else:
-            ask.keeper, ask.expert = self._name, fetch.expert.name
-            ask.alias_key = fetch.expert.alias_key
-            self._mesh.send(home, ask)
-            link = self._mesh.link_to(home)
-            rtt_s = _VIA_RTT_S + (_VIA_RTT_S / 2 if link is None else link.rtt_s)
+        rtt_s = self._reaching.send(ask, fetch.expert, fetch.route)
         cancel(fetch.timer)
-        wait_s = resend_s(rtt_s, fetch.tries) + agenda.lag_s
-        fetch.timer = agenda.at(agenda.now + wait_s, fetch.on_timer)
+        fetch.timer = agenda.at(
+            agenda.now + resend_s(rtt_s, fetch.tries) + agenda.lag_s, fetch.on_timer
+        )
 
-    def resend(self, fetch: Fetch) -> None:
-        expert = fetch.expert
-        link = self.link_to(expert)
+    def resend(self, fetch: Fetch, dead_end: bool = False) -> None:
+        """The second copy goes the same way, and later ones by another home if there is one."""
+        route, expert = fetch.route, fetch.expert
+        link = route.link
         if (
             link is not None
             and fetch.tries + 1 >= SUSPECT_AT_TRY
             and link.heard_at <= fetch.sent_at
         ):
             link.suspect()
-        home = self._home(expert, fetch.tries)
+        dead_end |= link is not None and not link.usable
         if fetch.refused and fetch.tries >= MAX_TRIES:
             self._end(fetch, "busy")
             return
-        if fetch.tries >= MAX_TRIES or (link is None and not home):
+        if dead_end or (fetch.tries % 2 == 0 and not fetch.refused):
+            dead_end = not self._reroute(fetch, dead_end) and dead_end
+        if fetch.tries >= MAX_TRIES or dead_end:
             expert.failing, expert.failed_at = True, self._agenda.now
-            self._table.shake(expert)
+            self._table.recheck(expert)
             self._end(fetch, "expert_lost")
             return
-        self._transmit(fetch, None if home and fetch.tries == 2 else link, home, None)
+        self._transmit(fetch)
         self._wake(fetch, None)
 
-    def on_told(self, told: Told) -> None:
-        fetch = self._by_nonce.get(told.nonce)
+    def _reroute(self, fetch: Fetch, must: bool) -> bool:
+        reaching, expert, starter = self._reaching, fetch.expert, fetch.starter
+        fetch.tried |= 1 << (reaching.own_seat if fetch.route.home < 0 else fetch.route.home)
+        route = None
+        if fetch.carried and starter is not None:
+            route = reaching.take_along(expert, starter, fetch.tried, first=False)
+        if route is None and (must or not fetch.carried):
+            route, fetch.carried = reaching.route(expert, fetch.tried), False
+        fetch.route = route or fetch.route
+        return route is not None
+
+    def on_reply(self, reply: AskReply) -> None:
+        fetch = self._by_nonce.get(reply.nonce)
         if fetch is None:
             return
-        now, expert, call = self._agenda.now, fetch.expert, fetch.carried
-        if told.refusal == "absent":  # that home has no link to it
-            self.resend(fetch)
+        now, expert, starter, route = self._agenda.now, fetch.expert, fetch.starter, fetch.route
+        if reply.refusal == "absent":  # that home has no link to it
+            self.resend(fetch, dead_end=True)
             return
-        if told.visited and call is not None and call.silent is not None:
-            call.silent = [name for name in call.silent if name not in fetch.path]
-        if fetch.link is not None and fetch.tries == 1:
-            fetch.link.measured(max(now - fetch.sent_at, 0.001))
-        if told.refusal is None:
-            self._hold(fetch, told)
+        name = public_name(expert.name, expert.alias_key, fetch.zone)
+        if fetch.carried and starter is not None and starter.silent and name in starter.silent:
+            starter.silent.remove(name)
+        if route.link is not None and route.home < 0 and fetch.tries == 1:
+            route.link.measured(max(now - fetch.sent_at, 0.001))
+        if reply.refusal is None:
+            self._hold(fetch, reply, name)
             self._end(fetch, None)
             return
         expert.busy_until = now + _BUSY_S
-        if fetch.opinion or fetch.tries >= MAX_TRIES:
-            self._end(fetch, None if fetch.opinion else "busy")
+        if not fetch.urgent or fetch.tries >= MAX_TRIES:
+            self._end(fetch, "busy" if fetch.urgent else None)
         else:  # the resend may find room, and a runner-up may do meanwhile
             fetch.refused = True
             self._wake(fetch, "busy")
 
-    def _hold(self, fetch: Fetch, told: Told) -> None:
-        now, expert, holding, answer = self._agenda.now, fetch.expert, fetch.holding, told.answer
-        if told.stamp != holding.stamp:
-            holding.stamp, holding.answers, holding.asked_at = told.stamp, {}, fetch.sent_at
-        holding.asked_at, holding.answered_at = max(holding.asked_at, fetch.sent_at), now
-        expert.failing = False
-        if fetch.context in holding.answers and not told.beside:
-            return
-        name = public_name(expert.name, expert.alias_key, fetch.zone)
-        self._keep(holding, fetch.context, answer if answer and answer.node == name else None)
-        for segment, slot, version, estimate in told.beside:
+    def _hold(self, fetch: Fetch, reply: AskReply, name: str) -> None:
+        holding, answer = fetch.holding, reply.answer
+        if reply.stamp != holding.stamp:
+            holding.stamp, holding.answers, holding.asked_at = reply.stamp, {}, fetch.sent_at
+        if reply.stamp == holding.reported:
+            holding.changed_at = min(holding.changed_at, fetch.sent_at)
+        holding.asked_at = max(holding.asked_at, fetch.sent_at)
+        starter = fetch.starter
+        holding.asked_beside = -1 if fetch.carried or starter is None else starter.id
+        holding.answered_at, fetch.expert.failing = self._agenda.now, False
+        if answer is not None and answer.node != name:  # its own map has other zones
+            answer = Answer(name, answer.version, answer.estimate)
+        self._keep(holding, fetch.context, answer)
+        for segment, slot, version, estimate in reply.beside:
             if self._zone_of.get(segment) == fetch.zone:
                 self._keep(holding, segment << 8 | slot, Answer(name, version, estimate))
 
@@ -235,8 +207,6 @@ class Leases:
         if context in holding.answers:
             return
         holding.answers[context] = answer if answer is not None and is_sound(answer) else None
-        if (row := self._table.rows.get(context)) is not None:
-            row.pooled_for = None
         self.held.append((self._agenda.now + HELD_S, holding, context))
         if len(self.held) > self._room:
             self._let_go()
@@ -248,6 +218,10 @@ class Leases:
     def tick(self) -> None:
         while self.held and self.held[0][0] < self._agenda.now:
             self._let_go()
+
+    def stop(self) -> None:
+        for fetch in self._by_nonce.values():
+            cancel(fetch.timer)
 
     def _end(self, fetch: Fetch, failure: Reason | None) -> None:
         cancel(fetch.timer)

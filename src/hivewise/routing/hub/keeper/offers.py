@@ -5,28 +5,35 @@ from collections.abc import Iterable
 from math import inf
 from typing import Final, TypeAlias
 
-from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
+from hivewise.model.estimate import Consensus
 from hivewise.routing.interface import Answer
-from hivewise.routing.labels import FallenBar, may_bar
+from hivewise.routing.labels import FallenCutOff, known_to_all
 from hivewise.routing.messages import Offers, Report, unpack
-from hivewise.routing.params import OFFER_MEMORY_S, SPREAD_S
+from hivewise.routing.params import OFFER_MEMORY_S
 
 EXPERTS: Final = 6
 """An offer with this many better ones ahead of it is held back. With more, all of them are less
 often lost together, but more phones must stay in touch."""
+_FIRM: Final = 3
+"""Of those, so many must be known to every keeper. With all six, each expert that left would let
+every offer in until its successor had been reported for half a minute."""
 
 
 class Expert:
     """One run of a device that has offers here."""
 
     __slots__ = (
-        "alias_key", "busy_until", "failed_at", "failing", "holdings", "homes", "life", "name",
-        "present", "version",
+        "alias_key", "busy_until", "failed_at", "failing", "holdings", "homes", "incarnation",
+        "name", "present", "version",
     )  # fmt: skip
 
     def __init__(self, report: Report) -> None:
-        self.name, self.life, self.alias_key = report.name, report.life, report.alias_key
+        self.name, self.incarnation, self.alias_key = (
+            report.name,
+            report.incarnation,
+            report.alias_key,
+        )
         self.version = -1
         self.homes: list[str] = []
         self.present = False
@@ -42,8 +49,8 @@ class Holding:
     """One expert's offers in one zone, and the lease on its answers there."""
 
     __slots__ = (
-        "answered_at", "answers", "asked_at", "expert", "offers", "since", "stamp", "told_at",
-        "until", "version",
+        "agent", "answered_at", "answers", "asked_at", "asked_beside", "changed_at", "expert",
+        "offers", "reported", "since", "stamp", "told_at", "until", "version",
     )  # fmt: skip
 
     def __init__(self, expert: Expert) -> None:
@@ -52,44 +59,49 @@ class Holding:
         self.offers: Offers = b""
         self.since = self.told_at = self.until = -inf
         """When an offer last rose, its home last reported it, and it is to be forgotten."""
+        self.agent = self.reported = -1
+        """The home that last reported it, and the stamp that it gave."""
+        self.changed_at = -inf
+        """When a report last showed that the answers below are out of date."""
         # These answers all stood at some moment between `asked_at` and `answered_at`.
         self.answers: dict[Context, Answer | None] = {}
-        self.stamp = -1
+        self.stamp = self.asked_beside = -1
+        """The last is the query that had it asked, if the ask was not part of that query."""
         self.asked_at = self.answered_at = -inf
+
+    def report(self, zone: int, offers: Offers, now: float) -> Report:
+        e, left_ms = self.expert, int(min(max(self.until - now, 0.0), OFFER_MEMORY_S) * 1000)
+        zones = [(zone, max(self.reported, 0), offers)]
+        return Report(
+            e.name, e.incarnation, e.alias_key, self.version, e.homes, e.present, left_ms, zones
+        )
 
 
 Entry: TypeAlias = tuple[int, int, Holding]
-"""Minus the confidence, then the expert's life, so that every keeper ranks a row alike."""
+"""Minus the confidence, then the expert's incarnation, so that every keeper ranks a row alike."""
 
 
 class Row:
-    __slots__ = (
-        "barring", "barring_until", "consensus", "disputed", "entries", "fallen", "granted",
-        "open_until", "pooled_for",
-    )  # fmt: skip
+    __slots__ = ("entries", "fallen", "granted", "open_until", "verdict", "weighed")
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
-        self.barring: list[Entry] | None = None
-        """Of a long row, the best entries that could lately bar. Each is judged again when used."""
-        self.barring_until = -inf
-        self.fallen: FallenBar | None = None
+        self.fallen: FallenCutOff | None = None
         self.granted = 0
-        """The highest bar that this keeper has handed out, since it last took that back."""
+        """The highest cut-off that this keeper has handed out, since it last took that back."""
         self.open_until = -inf
-        """It sets no bar until then, since a keeper has found all its experts silent."""
-        self.pooled_for: Answer | None = None
-        """The answer that the next two are about."""
-        self.consensus: Consensus | None = None
-        self.disputed = False
+        """It sets no cut-off until then, since a keeper has found all its experts silent."""
+        self.weighed: list[Answer] = []
+        self.verdict: tuple[Consensus, int, bool] | None = None
+        """What `weigh` last made of those."""
 
-    def fallen_bar(self, now: float) -> int:
+    def fallen_cut_off(self, now: float) -> int:
         return 0 if self.fallen is None else self.fallen.value(now)
 
     def remembered(self, now: float) -> int:
-        return max(-self.entries[0][0] if self.entries else 0, self.fallen_bar(now))
+        return max(-self.entries[0][0] if self.entries else 0, self.fallen_cut_off(now))
 
-    def bar(self) -> int:
+    def cut_off(self) -> int:
         """The highest that this keeper or another may have handed out."""
         full = len(self.entries) >= EXPERTS
         return max(self.granted, -self.entries[EXPERTS - 1][0] if full else 0)
@@ -100,54 +112,41 @@ class Row:
                 return -minus
         return 0
 
-    def bar_for(self, confidence: int, life: int, rejoined_at: float, now: float) -> int:
-        """0 if it is among the best. Only offers that all keepers have by now can bar it."""
+    def cut_off_for(self, confidence: int, incarnation: int, rejoined_at: float, now: float) -> int:
+        """0 if it is among the best. Only offers that all keepers have by now can cut-off it."""
         if now < self.open_until:
             return 0
-        ahead: set[str] = set()  # by name, since one device may have had many lives
-        for minus, other, holding in self._candidates(rejoined_at, now):
-            if (minus, other) >= (-confidence, life):
+        ahead: set[str] = set()  # by name, since one device may have had many incarnations
+        firm = 0
+        for minus, other, holding in self.entries[: 16 * EXPERTS]:  # thousands may offer it
+            if (minus, other) >= (-confidence, incarnation):
                 break
             expert = holding.expert
-            live = other != life and expert.present and not expert.failing
-            if live and may_bar(holding.since, holding.told_at, rejoined_at, now):
+            live = other != incarnation and expert.present and not expert.failing
+            if live and expert.name not in ahead:
                 ahead.add(expert.name)
-                if len(ahead) == EXPERTS:
+                firm += known_to_all(holding.since, holding.told_at, rejoined_at, now)
+                if len(ahead) >= EXPERTS and firm >= _FIRM:
                     self.granted = max(self.granted, -minus)
                     return -minus
         return 0
 
-    def _candidates(self, rejoined_at: float, now: float) -> list[Entry]:
-        """Thousands may offer a busy context, so not every check can walk its row."""
-        if len(self.entries) <= 2 * EXPERTS:
-            return self.entries
-        if self.barring is None or now >= self.barring_until:
-            self.barring, self.barring_until = [], now + SPREAD_S
-            for entry in self.entries:
-                holding = entry[2]
-                live = holding.expert.present and not holding.expert.failing
-                if live and may_bar(holding.since, holding.told_at, rejoined_at, now):
-                    self.barring.append(entry)
-                    if len(self.barring) == 2 * EXPERTS:
-                        break
-        return self.barring
-
-    def remember_bar(self, bar: int, now: float) -> None:
-        self.fallen = self.fallen or FallenBar()
-        self.fallen.note(bar, now)
+    def remember_cut_off(self, cut_off: int, now: float) -> None:
+        self.fallen = self.fallen or FallenCutOff()
+        self.fallen.note(cut_off, now)
 
 
 class OfferTable:
     def __init__(self) -> None:
         self.rows: dict[Context, Row] = {}
         self.experts: dict[int, Expert] = {}
-        """By life."""
-        self.shaken: set[Context] = set()
-        """Rows with bars out, whose experts may no longer be above them."""
+        """By incarnation."""
+        self.to_recheck: set[Context] = set()
+        """Rows with cut-offs out, whose experts may no longer be above them."""
         self._empty: set[Context] = set()
 
     def locate(self, report: Report) -> None:
-        expert = self.experts.get(report.life)
+        expert = self.experts.get(report.incarnation)
         if expert is None or report.version < expert.version:
             return
         if report.version > expert.version:
@@ -155,13 +154,13 @@ class OfferTable:
             expert.failing = False
         if expert.present and not report.present:
             expert.present = False
-            self.shake(expert)
+            self.recheck(expert)
 
-    def take(self, report: Report, zone: int, offers: Offers, now: float) -> Holding:
+    def take(self, report: Report, zone: int, stamp: int, offers: Offers, now: float) -> Holding:
         """Later versions win, whichever way they came. Nothing is matched by value."""
-        expert = self.experts.get(report.life)
+        expert = self.experts.get(report.incarnation)
         if expert is None:
-            expert = self.experts[report.life] = Expert(report)
+            expert = self.experts[report.incarnation] = Expert(report)
             self.locate(report)
         holding = expert.holdings.get(zone)
         if holding is None:
@@ -169,6 +168,9 @@ class OfferTable:
         if report.version >= holding.version:
             holding.until = max(holding.until, now + min(report.remember_ms / 1000, OFFER_MEMORY_S))
             holding.version = report.version
+            if stamp not in (holding.reported, holding.stamp):
+                holding.changed_at = now
+            holding.reported = stamp
             if offers != holding.offers:
                 self._replace(holding, offers, now)
         return holding
@@ -178,19 +180,21 @@ class OfferTable:
         expert = holding.expert
         del expert.holdings[zone]
         if not expert.holdings:
-            del self.experts[expert.life]
+            del self.experts[expert.incarnation]
 
-    def shake(self, expert: Expert) -> None:
+    def recheck(self, expert: Expert) -> None:
         for holding in expert.holdings.values():
-            self.shaken.update([c for c in unpack(holding.offers) if self.rows[c].bar()])
+            self.to_recheck.update(
+                [c for c in unpack(holding.offers) if (row := self.rows.get(c)) and row.cut_off()]
+            )
 
-    def remember_bar(self, context: Context, bar: int, now: float) -> None:
+    def remember_cut_off(self, context: Context, cut_off: int, now: float) -> None:
         row = self.rows.setdefault(context, Row())
-        row.remember_bar(bar, now)
+        row.remember_cut_off(cut_off, now)
         if not row.entries:
             self._empty.add(context)
 
-    def with_fallen_bars(self, holdings: Iterable[Holding]) -> list[Context]:
+    def with_fallen_cut_offs(self, holdings: Iterable[Holding]) -> list[Context]:
         """Of these holdings' contexts, and of all that nobody offers any more."""
         contexts = self._empty.union(*[unpack(holding.offers) for holding in holdings])
         return sorted([c for c in contexts if c in self.rows and self.rows[c].fallen is not None])
@@ -204,7 +208,7 @@ class OfferTable:
                 del self.rows[context]
 
     def _replace(self, holding: Holding, offers: Offers, now: float) -> None:
-        old, new, life = unpack(holding.offers), unpack(offers), holding.expert.life
+        old, new, incarnation = unpack(holding.offers), unpack(offers), holding.expert.incarnation
         if any(confidence > old.get(context, 0) for context, confidence in new.items()):
             holding.since = now
         holding.offers = offers
@@ -213,29 +217,24 @@ class OfferTable:
         for context, was in old.items():
             confidence = new.pop(context, 0)
             row = self.rows[context]
-            row.pooled_for = None
             if confidence != was:
-                self._move(context, row, (-was, life, holding), confidence, now)
+                self._move(context, row, (-was, incarnation, holding), confidence, now)
         for context, confidence in new.items():
             if context not in self.rows:
                 self.rows[context] = Row()
-            row = self.rows[context]
-            row.pooled_for = None
-            insort(row.entries, (-confidence, life, holding))
+            insort(self.rows[context].entries, (-confidence, incarnation, holding))
 
     def _move(self, context: Context, row: Row, entry: Entry, confidence: int, now: float) -> None:
-        """Any keeper may have handed out the row's bar, so its fall is remembered by all."""
-        entries, (minus, life, holding) = row.entries, entry
+        """Any keeper may have set a cut-off as high as the last firm offer, so all remember it."""
+        entries, (minus, incarnation, holding) = row.entries, entry
         place = bisect_left(entries, entry)
-        if confidence < -minus and place < EXPERTS <= len(entries):
-            row.remember_bar(-entries[EXPERTS - 1][0], now)
+        if confidence < -minus and place < _FIRM <= len(entries):
+            row.remember_cut_off(-entries[_FIRM - 1][0], now)
         del entries[place]
-        if row.barring is not None and entry in row.barring:
-            row.barring.remove(entry)
         if confidence:
-            insort(entries, (-confidence, life, holding))
+            insort(entries, (-confidence, incarnation, holding))
         if row.granted:
-            self.shaken.add(context)
+            self.to_recheck.add(context)
         if not entries and row.fallen is None:
             del self.rows[context]
         elif not entries:

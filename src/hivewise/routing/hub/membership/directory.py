@@ -1,122 +1,145 @@
-"""The latest card of every hub, and from them the keepers of each zone."""
+"""Where each hub is. The list says who they are, and each box makes the record of its own address.
+
+Neighbours compare digests in their heartbeats, and a hub fetches what differs from one at a time.
+A false address gains nothing, since a dial checks the name in the certificate.
+"""
 
 from collections.abc import Callable
 from functools import lru_cache
 from hashlib import blake2s
+from math import inf
 from typing import Final
-from zlib import crc32
 
-from hivewise.model.citymap import CityMap
-from hivewise.routing.messages import MAX_HUBS, Card
-from hivewise.routing.ring import NOTHING
+from msgspec.structs import replace
 
-BUCKETS: Final = 128
-"""Two directories are compared by this many digests, so that only what differs is sent."""
-_NOBODY: Final[list[str]] = []
+from hivewise.routing import messages as m
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.params import ENOUGH_HUBS, EPOCH_S, GRID, SEARCH_S
+from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
+
+_RECORDS: Final = 512
+"""In one message. A seed that sent each of a city's boxes all of them would serve nobody."""
+_LEAP: Final = 1 << 32
+"""No honest record is further ahead. One at the end of its range could never be outbid."""
+_ROW: Final = (1 << GRID) - 1
 
 
 @lru_cache(maxsize=1 << 14)
-def _shared(card: Card) -> Card:
-    """Where one process holds many hubs, they share one copy of each card."""
-    return card
+def _shared(member: m.Member) -> tuple[m.Member, int]:
+    """With its digest. Where one process holds many hubs, they share one copy of each record."""
+    return member, int.from_bytes(blake2s(m.encode(member), digest_size=4).digest())
 
 
-@lru_cache(maxsize=1 << 14)
-def _bucket_of(name: str) -> int:
-    return crc32(name.encode()) % BUCKETS
-
-
-def _bucket(card: Card) -> int:
-    return _bucket_of(card.name)
-
-
-def _digest(card: Card) -> int:
-    """Not a checksum: those are linear, so like changes to two cards would cancel."""
-    text = f"{card.name} {card.version} {card.life}".encode()
-    return 0 if card.gone else int.from_bytes(blake2s(text, digest_size=4).digest())
-
-
-def _rank(card: Card) -> tuple[bool, int, str]:
-    return bool(card.alias_key), card.seniority, card.name
-
-
-def newer(card: Card, old: Card) -> bool:
-    return (card.version, card.gone, card.life) > (old.version, old.gone, old.life)
+def _rank(member: m.Member) -> tuple[int, str, int, int]:
+    return member.term, member.name, member.version, _shared(member)[1]
 
 
 class Directory:
-    def __init__(self, city: CityMap) -> None:
-        self.cards: dict[str, Card] = {}
-        """Of hubs that have gone too, until they are forgotten."""
-        self.seats: dict[int, Card] = {}
-        """Each seat's rightful holder."""
-        self.unseated: set[str] = set()
-        """Hubs that have yet to leave a seat which is another's."""
-        self.digests = [0] * BUCKETS
-        self.digest = 0
-        self.on_change: Callable[[Card | None, Card], None] = lambda old, new: None
-        self._city = city
-        self._keepers: dict[int, list[str]] = {}
+    def __init__(self, host: Host, links: Links, own: m.Member, others: list[m.Member]) -> None:
+        self._agenda, self._hubs, self._links = host.agenda, host.hubs, links
+        self.seating = seating_of(host.hubs.current)
+        self.own = own
+        self.members: dict[int, m.Member] = {}
+        self.known = self.digest = 0
+        self.unseated = False
+        """Whether this hub's seat has gone to another, or off the list."""
+        self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
+        self._digests = [0] * (m.SEATS // GRID)
+        self._sync_at = -inf
+        self._keep(own)
+        self.learn(others)
 
-    def keepers(self, zone: int) -> list[str]:
-        """Whether or not they can be reached."""
-        return self._keepers.get(zone, _NOBODY)
+    @property
+    def edition(self) -> int:
+        """Changes when a phone's roster should."""
+        return self.seating.number + (self.known & self.seating.listed).bit_count()
 
-    def learn(self, card: Card) -> bool:
-        """Returns whether that was news."""
-        old = self.cards.get(card.name)
-        if old is None:
-            if card.gone or len(self.cards) >= MAX_HUBS:
-                return False
-        elif not newer(card, old):
-            return False
-        card = self.cards[card.name] = _shared(card)
-        change = _digest(card) ^ (0 if old is None else _digest(old))
-        self.digests[_bucket(card)] ^= change
-        self.digest ^= change
-        self._index(old, card)
-        self._seat(old, card)
-        self.on_change(old, card)
-        return True
+    def adopt_list(self) -> None:
+        self.seating = seating = seating_of(self._hubs.current)
+        own = self.own
+        self.unseated |= seating.seat_of.get(own.name, -1) != (
+            own.seat if own.seat >= FIRST_LISTED else -1
+        )
+        for seat, member in list(self.members.items()):
+            if seat >= FIRST_LISTED and seating.names.get(seat) != member.name:
+                self._count(self.members.pop(seat))
 
-    def forget(self, name: str) -> None:
-        """Only a card that says that its hub has gone."""
-        del self.cards[name]
+    def name_standbys(self, standbys: tuple[tuple[int, tuple[str, int]], ...]) -> None:
+        if standbys != self.own.standbys:
+            self._publish(replace(self.own, standbys=standbys))
 
-    def differing(self, digests: list[int]) -> list[Card]:
-        pairs = enumerate(zip(digests, self.digests, strict=False))
-        buckets = {bucket for bucket, (theirs, ours) in pairs if theirs != ours}
-        return [card for card in self.cards.values() if _bucket(card) in buckets] if buckets else []
+    def learn(self, members: list[m.Member]) -> None:
+        names = self.seating.names
+        for member in members:
+            seat = member.seat
+            if seat >= ENOUGH_HUBS and (names.get(seat) != member.name or member.term):
+                continue
+            old = self.members.get(seat)
+            if old is not None and _rank(member) <= _rank(old):
+                continue
+            if max(member.term, member.version) > _LEAP + (0 if old is None else old.version):
+                continue
+            if seat != self.own.seat:
+                self._keep(member)
+            elif member.name == self.own.name:  # from before a restart
+                self._publish(replace(self.own, term=member.term, version=member.version))
+            else:
+                self.unseated = True
 
-    def free_seat(self, skip: int = 0, promised: frozenset[int] = frozenset()) -> int:
-        for seat in range(MAX_HUBS):
-            if seat not in self.seats and seat not in promised:
-                if not skip:
-                    return seat
-                skip -= 1
-        return MAX_HUBS - 1
+    def compare(self, link: Neighbour, digest: int, list_number: int) -> None:
+        now, seating = self._agenda.now, self.seating
+        differs = digest != self.digest or list_number > seating.number
+        if differs and now >= self._sync_at and link.drained:
+            self._sync_at = now + SEARCH_S  # or sooner, once it is answered
+            rows = self._digests[: self.known.bit_length() // GRID + 1]
+            link.send(m.Sync(seating.number, m.pack_seats(self.known), rows))
 
-    def _index(self, old: Card | None, card: Card) -> None:
-        was, now = NOTHING if old is None else old.span, card.span
-        if was != now:
-            for zone in self._city.zones_between(*was):
-                self._keepers[zone].remove(card.name)
-            for zone in self._city.zones_between(*now):
-                self._keepers.setdefault(zone, []).append(card.name)
+    def on_sync(self, link: Neighbour, sync: m.Sync) -> None:
+        """The asker's own neighbours come first, so that it can go on without this hub."""
+        if link.session.role == "phone":
+            return
+        theirs = m.unpack_seats(sync.known)
+        wanted = self.known & ~theirs if link.member is not None else 0
+        for row, digest in enumerate(sync.digests):
+            seats = self.known & _ROW << row * GRID
+            if digest != self._digests[row] and not (seats and seats & ~theirs):
+                wanted |= seats
+        near = 0 if link.member is None else wanted & self.seating.neighbours(link.member.seat)
+        chosen = [*seats_in(near)]
+        for seat in seats_in(wanted & ~near):
+            if len(chosen) >= _RECORDS:
+                break
+            chosen.append(seat)
+        signed = self._hubs.current.signed if sync.list_number < self.seating.number else b""
+        link.send(m.Members([self.members[seat] for seat in chosen], signed))
 
-    def _seat(self, old: Card | None, card: Card) -> None:
-        self.unseated.discard(card.name)
-        if old is not None and self.seats.get(old.seat) is old:
-            del self.seats[old.seat]
-            for name in [n for n in self.unseated if self.cards[n].seat == old.seat]:
-                self.unseated.remove(name)
-                self._claim(self.cards[name])
-        if not card.gone:
-            self._claim(card)
+    def on_members(self, link: Neighbour, message: m.Members) -> None:
+        if link.member is not None:
+            self._sync_at = min(self._sync_at, self._agenda.now + EPOCH_S / 2)
+            if message.signed_list:
+                self._hubs.accept(message.signed_list)
+            self.learn(message.members)
 
-    def _claim(self, card: Card) -> None:
-        rival = self.seats.setdefault(card.seat, card)
-        if rival is not card:
-            if _rank(card) < _rank(rival):
-                self.seats[card.seat], card = card, rival
-            self.unseated.add(card.name)
+    def _publish(self, own: m.Member) -> None:
+        self.own = self._links.member = replace(own, version=own.version + 1)
+        self._keep(self.own)
+        for link in self._links.all.values():
+            if link.member is not None:
+                link.send(m.Members([self.own]))
+
+    def _keep(self, member: m.Member) -> None:
+        old = self.members.get(member.seat)
+        if old is not None:
+            self._count(old)
+        member = self.members[member.seat] = self._count(member)
+        self.on_change(old, member)
+
+    def _count(self, member: m.Member) -> m.Member:
+        """Adds it to the digests, or takes it out again."""
+        member, digest = _shared(member)
+        self._digests[member.seat // GRID] ^= digest
+        self.digest ^= digest
+        self.known ^= 1 << member.seat
+        return member

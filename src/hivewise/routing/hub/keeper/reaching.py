@@ -1,0 +1,146 @@
+"""The way from a keeper to an expert: its own link, or by one of the expert's homes."""
+
+from typing import Final
+
+from hivewise.routing.answering import Answering
+from hivewise.routing.calls import Call
+from hivewise.routing.hub.keeper.offers import Expert
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.hub.membership.paths import Paths
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Ask, AskReply, Routed
+from hivewise.routing.neighbour import Neighbour, public_name
+from hivewise.routing.params import PROBE_S
+
+_BEYOND_RTT_S: Final = 0.06
+"""What the expert's own link is taken to add, where a home stands between."""
+
+
+class Route:
+    __slots__ = ("home", "link")
+
+    def __init__(self, link: Neighbour | None, home: int) -> None:
+        self.link = link
+        """To the expert, its home, or a hub that has a link to that. None is by any way."""
+        self.home = home
+        """-1 if there is none between."""
+
+
+class Reaching:
+    def __init__(
+        self, host: Host, mesh: Mesh, paths: Paths, links: dict[str, Neighbour],
+        answering: Answering,
+    ) -> None:  # fmt: skip
+        self._agenda, self._name = host.agenda, host.settings.name
+        self._mesh, self._paths, self._links, self._answering = mesh, paths, links, answering
+        self.own_seat = mesh.seat
+
+    def link_to(self, expert: Expert) -> Neighbour | None:
+        link = self._links.get(expert.name)
+        same = link is not None and link.usable and link.alias_key == expert.alias_key
+        return link if same else None
+
+    def homes(self, expert: Expert, tried: int = 0) -> list[int]:
+        """Neighbours first, the best of them first."""
+        mesh, costs = self._mesh, []
+        for name in expert.homes if expert.present else ():
+            seat = mesh.seat_of(name)
+            if seat >= 0 and seat != mesh.seat and not tried >> seat & 1:
+                link = mesh.linking.by_seat.get(seat)
+                unsure = not mesh.has_unbroken_contact(seat)
+                costs.append((0.1 + unsure / 3 if link is None else link.cost(), seat))
+        return [seat for _, seat in sorted(costs)]
+
+    def route(self, expert: Expert, tried: int) -> Route | None:
+        """For an ask that is part of no query."""
+        link = self.link_to(expert)
+        if link is not None and not tried >> self.own_seat & 1:
+            return Route(link, -1)
+        homes = self.homes(expert, tried)
+        return Route(self._mesh.link_to(homes[0]), homes[0]) if homes else None
+
+    def take_along(self, expert: Expert, call: Call, tried: int, first: bool) -> Route | None:
+        """A way that the query may go, which is then counted among its hops."""
+        mesh, name = self._mesh, public_name(expert.name, expert.alias_key, call.zone)
+        own = mesh.seat_of(expert.name) if call.avoid else -1
+        if first and (name in call.visited or (own >= 0 and call.avoid >> own & 1)):
+            return None
+        link = self.link_to(expert) if first else None
+        route, between = (Route(link, -1), []) if link is not None else (None, list[int]())
+        for home in self.homes(expert, tried) if route is None else ():
+            for link in self._paths.first_steps(home) if route is None else ():
+                is_expert = mesh.seat_of(expert.name) == home
+                between = [*dict.fromkeys([link.seat, home])][: -1 if is_expert else None]
+                if len(between) + first <= call.hops_left and self._unvisited(between, call):
+                    route = Route(link, home)
+                    break
+        if route is None or len(between) + first > call.hops_left:
+            return None
+        for seat in between:
+            call.avoid |= 1 << seat
+            call.unbroken &= mesh.has_unbroken_contact(seat)
+            call.visited.append("")
+        if first:
+            call.visited.append(name)
+            call.silent = [*(call.silent or ()), name]
+        call.hops_left -= len(between) + first
+        return route
+
+    def _unvisited(self, seats: list[int], call: Call) -> bool:
+        for seat in seats:
+            hub = self._mesh.directory.members.get(seat)
+            if hub is None or call.avoid >> seat & 1:
+                return False
+            if public_name(hub.name, hub.alias_key, call.zone) in call.visited:
+                return False
+        return True
+
+    def is_behind(self, expert: Expert, call: Call) -> bool:
+        """Whether one of its homes is among the hubs that the query came through."""
+        hubs = [self._mesh.directory.members.get(seat) for seat in self.homes(expert)]
+        came = call.visited[: call.handed]
+        return any(hub and public_name(hub.name, hub.alias_key, call.zone) in came for hub in hubs)
+
+    def fellow_is_nearer(self, expert: Expert, zone: int) -> bool:
+        """Whether another keeper has the link to it that this one lacks, and could take over."""
+        if self.link_to(expert) is not None:
+            return False
+        links = [self._mesh.link_to(seat) for seat in self._mesh.ring.keepers(zone)]
+        return any(link and link.trusted and link.name in expert.homes for link in links)
+
+    def send(self, ask: Ask, expert: Expert, route: Route) -> float:
+        """Returns the round trip to expect."""
+        link = route.link
+        if route.home >= 0:
+            ask.keeper, ask.expert, ask.alias_key = self.own_seat, expert.name, expert.alias_key
+        if link is None:
+            self._paths.send(route.home, ask)
+            return 1.5 * _BEYOND_RTT_S
+        link.cast(ask if route.home < 0 else Routed(route.home, self.own_seat, 1, ask))
+        return link.rtt_s + (route.home >= 0) * _BEYOND_RTT_S
+
+    # As a hub on another keeper's way
+
+    def pass_on(self, routed: Routed, ask: Ask) -> None:
+        """As the hub before a home. Any further hub would be a hop that nobody has counted."""
+        onward = self._mesh.link_to(routed.to)
+        if self._answering.admit_ask(ask) and onward is not None:
+            onward.cast(routed)
+        else:
+            self._paths.send(routed.origin, AskReply(ask.nonce, 0, None, refusal="absent"))
+
+    def as_home(self, keeper: int, ask: Ask) -> None:
+        answering = self._answering
+        if (ask.expert, ask.alias_key) == (self._name, answering.alias_key):
+            self._paths.send(keeper, answering.answer(ask))
+            return
+        link, admitted = self._links.get(ask.expert), answering.admit_ask(ask)
+        if link is None or not link.usable or link.alias_key != ask.alias_key:
+            self._paths.send(keeper, AskReply(ask.nonce, 0, None, refusal="absent"))
+        elif not admitted:
+            self._paths.send(keeper, AskReply(ask.nonce, 0, None, refusal="busy"))
+        else:
+            ask.keeper, ask.expert, ask.alias_key = keeper, "", b""
+            link.cast(ask)
+            if not ask.first and self._agenda.now > link.heard_at + PROBE_S:
+                link.probe()

@@ -1,0 +1,170 @@
+"""A hub's links to other hubs: it dials its neighbours, and pings the hubs that are missing.
+
+A neighbour that is present is dialled. Any other hub is dialled only after it has answered a ping,
+and if it is no neighbour the link is a *bridge*, kept only until the neighbours do the same job.
+Dials and pings have fixed budgets, however many hubs are missing.
+"""
+
+from collections import deque
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PING_S
+from hivewise.routing.pressure import Backoff
+from hivewise.routing.ring import VOLUNTEERS, seats_in
+
+DIALS: Final = 4
+"""Under way at once. More would form a network sooner only where processors are idle."""
+PINGS_A_SECOND: Final = 24
+_BRIDGES: Final = 3
+
+
+class Linking:
+    def __init__(
+        self, host: Host, links: Links, directory: Directory, strangers: list[Address]
+    ) -> None:
+        self._agenda, self._random, self._seeds = host.agenda, host.random, host.settings.seeds
+        self._links, self._directory = links, directory
+        self.by_seat: dict[int, Neighbour] = {}
+        self.wanted = directory.seating.neighbours(directory.own.seat)
+        self._present = self._linked = 0
+        self._strangers = strangers
+        """Where a phone that has become a hub on its own knew hubs to be."""
+        self._bridges: list[Neighbour] = []
+        self._dials: dict[Address, Backoff] = {}
+        self._answered: dict[Address, float] = {}
+        self._pings: deque[Address] = deque()
+        self._round_at = self._pinged_at = self._listed_at = -inf
+        self._queue: list[int] = []
+        self._seat_at: dict[Address, int] = {}
+        self._looked_up: tuple[int, set[Address]] = -1, set()
+
+    def reseat(self) -> None:
+        """After a change of the list."""
+        self.wanted = self._directory.seating.neighbours(self._directory.own.seat)
+        self.by_seat, self._linked = {}, 0
+        for link in self._links.all.values():
+            self.greeted(link)
+
+    def greeted(self, link: Neighbour) -> None:
+        self.parted(link)
+        member = link.member
+        held = None if member is None else self._directory.members.get(member.seat)
+        if member is not None and held is not None and held.name == link.name:
+            self.by_seat[member.seat] = link
+            self._linked |= 1 << member.seat
+            link.seat = member.seat
+        if member is not None and link.session.dialled and not self.wanted >> member.seat & 1:
+            self._bridges.append(link)
+        if link.session.dialled:
+            self._dials.pop(link.session.address, None)
+            self._dial_next()
+
+    def parted(self, link: Neighbour) -> None:
+        if self.by_seat.get(link.seat) is link:
+            del self.by_seat[link.seat]
+            self._linked &= ~(1 << link.seat)
+        link.seat = -1
+        if link in self._bridges:
+            self._bridges.remove(link)
+
+    def answered(self, address: Address) -> None:
+        self._answered[address] = self._agenda.now
+
+    @property
+    def complete(self) -> bool:
+        """Whether it has a link to every neighbour that is present."""
+        return not self.wanted & self._present & ~self._linked
+
+    def tick(self, present: int, supermajority: bool) -> None:
+        now = self._agenda.now
+        self._present = present
+        if now >= self._listed_at + HEARTBEAT_S:
+            self._listed_at = now
+            self._list_dials()
+            for link in list(self._bridges) if supermajority and self.complete else ():
+                if now > link.opened_at + GRACE_S / 2 and self._linked & self.wanted:
+                    self._links.close(link)
+        self._dial_answered()
+        self._dial_next()
+        if not self._pings and now >= self._round_at:
+            self._round_at = now + (PING_S if supermajority else EPOCH_S)
+            self._pings = deque(self._missing(supermajority))
+        due = int(min(now - self._pinged_at, HEARTBEAT_S) * PINGS_A_SECOND)
+        for _ in range(min(due, len(self._pings))):
+            self._pinged_at = now
+            self._links.ping(self._pings.popleft())
+
+    def _list_dials(self) -> None:
+        """Each pair has one end that calls first, or their calls would cross."""
+        own, members = self._directory.own.seat, self._directory.members
+        lacking = self.wanted & self._directory.known & ~self._linked
+        if self._linked:  # else it knows nothing yet of who is present
+            lacking &= self._present
+        first: list[int] = []
+        later: list[int] = []
+        for seat in seats_in(lacking):
+            address, calls = members[seat].address, (own < seat) == bool((own + seat) & 1)
+            if address not in self._dials:
+                self._dials[address] = Backoff(self._agenda.now + (0.0 if calls else EPOCH_S))
+            (first if calls else later).append(seat)
+        self._random.shuffle(first)
+        self._random.shuffle(later)
+        self._queue = [*later, *first]
+
+    def _dial_next(self) -> None:
+        while self._queue and self._has_room():
+            member = self._directory.members.get(self._queue.pop())
+            if member is not None and member.name not in self._links.all:
+                self._dial(member.address, brief=not self._present >> member.seat & 1)
+
+    def _dial_answered(self) -> None:
+        """A hub that was only slow is heard again on its old link meanwhile."""
+        now, members = self._agenda.now, self._directory.members
+        ripe = [to for to, at in self._answered.items() if now > at + HEARTBEAT_S / 5]
+        if not ripe or not self._has_room():
+            return
+        heard = {link.session.address for link in self._links.all.values() if link.usable}
+        near = {members[s].address for s in seats_in(self.wanted & self._directory.known)}
+        self._random.shuffle(ripe)
+        for address in ripe:
+            del self._answered[address]
+            bridging = len(self._bridges) >= _BRIDGES or self._links.endpoint.dialling - near
+            if address not in heard and self._has_room() and (address in near or not bridging):
+                self._dial(address, brief=False)
+
+    def _has_room(self) -> bool:
+        return len(self._links.endpoint.dialling) < (1 if self._agenda.behind else DIALS)
+
+    def _dial(self, address: Address, brief: bool) -> None:
+        if self._dials.setdefault(address, Backoff(-inf)).allows(self._agenda.now, self._random):
+            self._links.dial(address, brief)
+
+    def _missing(self, supermajority: bool) -> list[Address]:
+        """Neighbours always. Others only while they could be a side of their own."""
+        directory, members = self._directory, self._directory.members
+        silent = [s for s, link in self.by_seat.items() if not link.usable and self.wanted >> s & 1]
+        absent = directory.known & ~self._present & ~(VOLUNTEERS if supermajority else 0)
+        seats = [*{*seats_in(absent & self.wanted & ~self._linked), *silent}]
+        if not supermajority or not self._linked:
+            others = [*seats_in(absent & ~self.wanted)]
+            seats += self._random.sample(others, min(len(others), PINGS_A_SECOND))
+        addresses = [members[seat].address for seat in seats if seat in members]
+        self._random.shuffle(addresses)
+        return [*self._unmet_seeds(supermajority), *addresses]
+
+    def _unmet_seeds(self, supermajority: bool) -> list[Address]:
+        """A seed that was wiped knows nobody, and one with a new list is a hub unheard of."""
+        if supermajority:
+            self._strangers = []
+        directory, seeds = self._directory, {*self._seeds, *self._strangers}
+        if (directory.digest, seeds) != self._looked_up:
+            self._looked_up, members = (directory.digest, seeds), directory.members
+            self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
+        seats = self._seat_at
+        return sorted([to for to in seeds if to not in seats or not self._present >> seats[to] & 1])

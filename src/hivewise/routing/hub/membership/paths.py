@@ -1,0 +1,98 @@
+"""How a hub reaches any other: by its own link, by a corner of the grid, or back along the way
+that word of that hub came.
+"""
+
+from collections.abc import Callable
+from math import inf
+from typing import Final
+from zlib import crc32
+
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import Routable, Routed
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.next_hop import KEEPS, RELAYS, Way
+from hivewise.routing.params import PRESENT_S
+from hivewise.routing.ring import corners
+
+_HOPS: Final = 24
+_AFFINITY: Final = 0.01
+"""Breaks ties alike on every hub, so that a zone's questions meet at one keeper's leases."""
+
+
+class Paths:
+    def __init__(self, host: Host, mesh: Mesh) -> None:
+        self._agenda, self._random, self._mesh = host.agenda, host.random, mesh
+        self.deliver: Callable[[int, Routable], None] = lambda origin, message: None
+        self._ways: dict[int, list[Way]] = {}
+        """For the zones that have been asked about since anything changed."""
+        self._changes, self._until = -1, -inf
+
+    def __len__(self) -> int:
+        return sum([len(ways) for ways in self._ways.values()])
+
+    def send(self, to: int, message: Routable, retrace: bool = False) -> None:
+        """It may be lost. `retrace` is for when the usual way has failed."""
+        own = self._mesh.seat
+        if to == own:
+            self._agenda.at(self._agenda.now, lambda: self.deliver(to, message))
+        else:
+            self._forward(Routed(to, own, _HOPS, message, retrace))
+
+    def on_routed(self, routed: Routed) -> None:
+        if routed.to == self._mesh.seat:
+            self.deliver(routed.origin, routed.body)
+        elif routed.hops_left:
+            routed.hops_left -= 1
+            routed.retrace = True  # it has had its corner, and another could send it back
+            self._forward(routed)
+
+    def _forward(self, routed: Routed) -> None:
+        link = self._mesh.link_to(routed.to)
+        if link is None and not routed.retrace and (relays := self._corners(routed.to)):
+            link = self._random.choice(relays)
+        link = link or self._source(routed.to) or self._mesh.linking.by_seat.get(routed.to)
+        if link is not None:
+            link.cast(routed)
+
+    def first_steps(self, seat: int) -> list[Neighbour]:
+        """The link to a hub, or else to those that should lead to it."""
+        if (link := self._mesh.link_to(seat)) is not None:
+            return [link]
+        source = None if (relays := self._corners(seat)) else self._source(seat)
+        return relays if source is None or source.seat < 0 else [source]
+
+    def _corners(self, seat: int) -> list[Neighbour]:
+        mesh = self._mesh
+        if mesh.linking.wanted >> seat & 1:
+            return []
+        return [link for c in corners(mesh.seat, seat) if (link := mesh.link_to(c)) is not None]
+
+    def _source(self, seat: int) -> Neighbour | None:
+        """When a hub dies, all have word of it from about then. Only later word shows a way."""
+        link = self._mesh.linking.by_seat.get(seat)
+        since = -inf if link is None else link.heard_at
+        return self._mesh.presence.source(seat, max(since, self._agenda.now - PRESENT_S))
+
+    def toward(self, zone: int) -> list[Way]:
+        """The neighbours that keep a zone, and those that lead to its other keepers."""
+        if self._changes != self._mesh.changes or self._agenda.now > self._until:
+            self._changes, self._until = self._mesh.changes, self._agenda.now + PRESENT_S / 3
+            self._ways = {}
+        ways = self._ways.get(zone)
+        if ways is None:
+            ways = self._ways[zone] = self._find_ways(zone)
+        return ways
+
+    def _find_ways(self, zone: int) -> list[Way]:
+        mesh, ways = self._mesh, dict[str, Way]()
+        keepers = [seat for seat in mesh.ring.keepers(zone) if seat != mesh.seat]
+        for seat in keepers:
+            if (link := mesh.link_to(seat)) is not None:
+                luck = crc32(link.name.encode(), zone & 0xFFFFFFFF) * 2654435761 % 1024 / 1024
+                ways[link.name] = Way(link, KEEPS + _AFFINITY * (luck - 1))
+        for seat in keepers:
+            if mesh.link_to(seat) is None and mesh.is_present(seat):
+                for link in self.first_steps(seat):
+                    ways.setdefault(link.name, Way(link, RELAYS))
+        return list(ways.values())

@@ -1,0 +1,134 @@
+"""Which hubs this one is in contact with, by any chain of hubs.
+
+Time is cut into epochs of about a second. A hub enters each with only its own bit set, and adds
+what its neighbours' heartbeats have for that epoch. So a bit shows that its hub was heard, through
+others, since the epoch began, and within a second a city's hubs all have the same bits. What each
+hub says of its troubles travels with its bit, so nobody hears of the one without the other.
+"""
+
+from collections.abc import Callable
+from math import inf
+from typing import Final
+
+from hivewise.routing import messages as m
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import EPOCH_S, PRESENT_S
+
+_BYTES: Final = 1040
+"""Of bits in one heartbeat, which then fits a packet."""
+_LEAP: Final = 1 << 40
+"""No honest count of epochs is further ahead. One at the end of its range could not go on."""
+
+
+def fold(hubs: int) -> int:
+    folded = 0
+    while hubs:
+        folded, hubs = folded | hubs & 0xFFFFFFFFFFFFFFFF, hubs >> 64
+    return folded
+
+
+class Epoch:
+    __slots__ = (
+        "began_at", "hubs", "newest_list", "number", "oldest_list", "other_maps", "owed",
+        "sources", "troubled",
+    )  # fmt: skip
+
+    def __init__(self, number: int, began_at: float, list_number: int) -> None:
+        self.number, self.began_at = number, began_at
+        self.oldest_list = self.newest_list = list_number
+        self.hubs = self.owed = self.troubled = 0
+        self.other_maps = False
+        self.sources: list[tuple[Neighbour, int]] = []
+        """Who first told of which hubs. Followed from hub to hub, these lead to each."""
+
+
+class Presence:
+    def __init__(self, seat: int, enter: Callable[[Epoch], None]) -> None:
+        """`enter` adds what this hub has to say of itself to a new epoch."""
+        self._bit, self._enter = 1 << seat, enter
+        self.list_number = 0
+        self.epochs: list[Epoch] = []
+        """The newest first."""
+
+    def advance(self, now: float) -> None:
+        epochs = self.epochs
+        if not epochs or now >= epochs[0].began_at + EPOCH_S:
+            self._begin(epochs[0].number + 1 if epochs else 0, now)
+
+    def merge(self, link: Neighbour, told: list[m.Epoch], sent_at: float, heard: bool) -> bool:
+        """Returns whether the sender hears this hub too. If not, nothing that it says counts.
+
+        It does if it has `heard` a packet just now, or if this hub's own bit has come back.
+        """
+        echoed = counted = False
+        for position in range(len(told) - 1, -1, -1):
+            theirs = told[position]
+            hubs, echoed_before = m.unpack_seats(theirs.hubs), echoed
+            echoed = bool(hubs & self._bit)
+            if echoed or echoed_before or (heard and not position):
+                counted = True
+                self._add(link, theirs, hubs, sent_at - theirs.age_ms / 1000)
+        return counted
+
+    def _add(self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float) -> None:
+        if 0 < theirs.number - self.epochs[0].number < _LEAP:
+            self._begin(theirs.number, began_at)
+        for epoch in self.epochs:
+            if epoch.number == theirs.number:
+                epoch.began_at = min(epoch.began_at, began_at)
+                if news := hubs & ~epoch.hubs:
+                    epoch.hubs |= news
+                    epoch.sources.append((link, news))
+                epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
+                epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
+                epoch.other_maps |= theirs.other_maps
+                if theirs.owed or theirs.troubled:
+                    epoch.owed |= m.unpack_seats(theirs.owed)
+                    epoch.troubled |= m.unpack_seats(theirs.troubled)
+                return
+
+    def _begin(self, number: int, began_at: float) -> None:
+        epoch = Epoch(number, began_at, self.list_number)
+        epoch.hubs = self._bit
+        self._enter(epoch)
+        self.epochs = [epoch, *self.epochs[: 2 * m.MAX_EPOCHS]]
+
+    def since(self, at: float) -> list[Epoch]:
+        return [epoch for epoch in self.epochs if epoch.began_at >= at]
+
+    def present(self, now: float) -> int:
+        hubs = self._bit
+        for epoch in self.since(now - PRESENT_S):
+            hubs |= epoch.hubs
+        return hubs
+
+    def heard_at(self, enough: Callable[[int], bool]) -> float:
+        """The latest moment since which enough hubs have been heard."""
+        hubs, at = 0, inf
+        for epoch in self.epochs[: m.MAX_EPOCHS]:
+            hubs, at = hubs | epoch.hubs, min(at, epoch.began_at)
+            if enough(hubs):
+                return at
+        return -inf
+
+    def source(self, seat: int, after: float) -> Neighbour | None:
+        """The neighbour that first brought word of a hub, in an epoch that began after then."""
+        bit = 1 << seat
+        for epoch in self.since(after):
+            for link, hubs in epoch.sources if epoch.hubs & bit else ():
+                if hubs & bit and link.usable:
+                    return link
+        return None
+
+    def message(self, now: float) -> list[m.Epoch]:
+        told: list[m.Epoch] = []
+        room = _BYTES
+        for e in self.epochs[: m.MAX_EPOCHS]:
+            hubs, age_ms = m.pack_seats(e.hubs), int(max(now - e.began_at, 0.0) * 1000)
+            room -= len(hubs)
+            if room < 0 and told:
+                break
+            lists, owed = (e.oldest_list, e.newest_list), m.pack_seats(e.owed)
+            troubled = m.pack_seats(e.troubled)
+            told.append(m.Epoch(e.number, age_ms, hubs, *lists, owed, troubled, e.other_maps))
+        return told
