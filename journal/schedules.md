@@ -37,7 +37,7 @@ and most schedules have one or two *plots*: faults that belong together.
 | Askers | Each asks all the time, in spells, or only at the end. |
 
 The other map at first only gained and lost roads. On 0.4.0's routing, 155 small schedules then missed
-no label. With its midpoints moved too, so that roads change zones, 9 of 24 schedules with such a map did.
+no label. With its midpoints moved too, so that roads change zones, 10 of 24 schedules with such a map did.
 
 An exact rollback of a disk is no longer drawn. The promise excuses it, and `events.csv` cannot say so.
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-After a 15 s outage, 0.4.0's real network stayed at 0% good. Its simulator recovered from the same
-fault in 2 s, since work there took no time: repair cost nothing, and no hub ever fell behind. So each
+After a 15 s outage, 0.4.0's real network stayed at 0% good. Its simulator could not show
+that, since work there took no time: repair cost nothing, and no hub ever fell behind. So each
 rule for load had been added after a run of real processes, and several could be removed with no test failing.
 
 ## Options

@@ -26,9 +26,9 @@ With the echo router at 20,000 questions a second, a virtual second took 0.43 s 
 and one process is the default.
 
 Later, with routing compiled and [a processor](simulated-processor.md) for each device, the simulator's
-own files were about half of a profile of 110 boxes, and no function of theirs over a tenth. Compiling
+own files were about half of a profile of 110 boxes, and the largest function of theirs a tenth. Compiling
 seven of them took a schedule of 40 boxes from 14.7 and 15.5 s to 13.8 and 10.2 s, on a machine with other
-work. They stay as source: stories patch them, and the gain is small beside what routing sends.
+work. They stay as source, so that a test can patch them.
 
 ## The oracle
 
