@@ -52,9 +52,13 @@ def test_packed_hubs_share_no_process_with_phones(tmp_path, fog, packing, for_hu
     assert of_phones == set(range(2 * packing.processes)) - of_hubs
 
 
-def test_hubs_cannot_have_every_process():
-    with pytest.raises(ClusterError, match="so do the phones"):
-        Packing(3, 3)
+@pytest.mark.parametrize(
+    ("packing", "cause"),
+    [((3, 3), "so do the phones"), ((3, 0), "at least one"), ((3, 1, float("nan")), "0 to 3,600")],
+)
+def test_an_impossible_packing_is_refused(packing, cause):
+    with pytest.raises(ClusterError, match=cause):
+        Packing(*packing)
 
 
 def test_packed_devices_share_a_list_and_a_late_box_brings_a_new_one(tmp_path):

@@ -37,6 +37,8 @@ class Packing(msgspec.Struct, frozen=True):
     hubs a crowd that they should withstand. See journal/packed.md."""
 
     def __post_init__(self) -> None:
+        if not 0 <= self.phones_over_s <= 3600:
+            raise ClusterError(f"phones start over 0 to 3,600 s, not {self.phones_over_s}")
         if self.hub_processes is not None and not 0 < self.hub_processes < self.processes:
             raise ClusterError(
                 f"hubs cannot have {self.hub_processes} of {self.processes} processes: "

@@ -42,8 +42,8 @@ from hivewise.routing.interface import RouterFactory
 
 _STEP_S: Final = 0.01
 _WATCH_S: Final = 0.05
-_LOOKS_A_STEP: Final = 30
-"""How many devices are asked for their status before the switch runs again."""
+_LOOK_S: Final = 0.002
+"""How long devices are asked for their status before the switch runs again."""
 _HUBS_A_REPORT: Final = 3
 _NEVER: Final = 1 << 30
 
@@ -178,10 +178,13 @@ class Worker:
                 begin(device := to_begin.popleft())
                 if is_done:
                     to_finish.append(device)
-            for _ in range(min(len(to_finish), _LOOKS_A_STEP)):
+            enough = clock() + _LOOK_S
+            for _ in range(len(to_finish)):
                 device = to_finish.popleft()
                 if is_done and not is_done(device):
                     to_finish.append(device)
+                if clock() > enough:
+                    break
             self._switch.run_until(clock() + (_STEP_S if to_begin else _WATCH_S))
             self._keep_in_touch()
         self._note_costs()
