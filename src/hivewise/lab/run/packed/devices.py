@@ -26,7 +26,6 @@ from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
-from hivewise.model.publishing import Model
 from hivewise.node.runtime.peering import ANSWERING, GOODBYE_S
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import verify_hubs
@@ -88,19 +87,18 @@ class Devices:
     def prepare(self, rows: Ints, now_and_then: Callable[[], None]) -> None:
         """Enrols these of the part's devices, and trains their models."""
         part, observations = self._part, self._part.world.observations
-        live = observations[~observations.is_history & np.isin(observations.device, rows)]
-        to_learn: dict[int, set[int]] = {}
-        for row, sample in zip(live.device.tolist(), live.samples(), strict=True):
-            to_learn.setdefault(row, set()).add(sample[0])
+        live = np.flatnonzero(~observations.is_history & np.isin(observations.device, rows))
+        to_learn: dict[int, list[int]] = {}
+        for row, number in zip(observations.device[live].tolist(), live.tolist(), strict=True):
+            to_learn.setdefault(row, []).append(number)
         for place, (row, history) in enumerate(part.history(rows)):  # in the order of the rows
             device = Packed(
                 int(part.numbers[row]), place, part.world.devices[row], self._plan.links
             )
             self._enrol(device, first=True)
-            secret, roads = self._random.randbytes(16), part.world.city.segments
-            model = Model.from_history(history.samples(), part.today, secret=secret, roads=roads)
-            model.keep_learning(to_learn.get(row, ()))
-            device.disk = Disk(model)
+            secret, later = self._random.randbytes(16), np.array(to_learn.get(row, ()), np.int64)
+            defends = self._plan.hold_back and device.listed.kind != "fog"
+            device.disk = Disk.trained(part.world, part.today, history, later, secret, defends)
             self.by_row[row] = self._switch.stations[device.number] = device
             now_and_then()
 
