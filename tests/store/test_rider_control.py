@@ -231,8 +231,9 @@ def test_restoring_the_stamp_as_well_undoes_no_control(start, stop, data, tmp_pa
 def test_a_folder_that_is_moved_with_no_control_lost_goes_on_sharing(start, stop, data, tmp_path):
     add(start(stamp=tmp_path / "stamp"), 55, 60, 65)
     stop()
-    store = start(shutil.copytree(data, tmp_path / "new disk"), stamp=tmp_path / "stamp")
-    assert list(shown(store)) == [ROAD] and not store.warnings
+    for disk in ("new disk", "another"):
+        store = start(shutil.copytree(data, tmp_path / disk), stamp=tmp_path / "stamp")
+        assert list(shown(store)) == [ROAD] and not store.warnings
 
 
 def test_a_new_folder_shares_only_if_the_last_one_withheld_nothing(store, start, tmp_path):

@@ -80,9 +80,10 @@ class ControlFiles:
         if self._suspended.exists():
             wishes = replace(wishes, suspended=True)
         self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
-        is_kept = found == [self.wishes] * 2 and all(map(is_original, self._copies))
-        if not is_kept or self._no_share.exists():
+        if found != [self.wishes] * 2 or self._no_share.exists() or not self.wishes.noted:
             self.change(self.wishes)
+        elif not all(map(is_original, self._copies)):
+            self._save()
         elif self._stamp and not is_original(self._stamp):
             self._keep_stamp()
 
@@ -90,6 +91,9 @@ class ControlFiles:
         """Never raises. `unsaved` tells whether the disk refused."""
         lost = wishes.lost and not wishes.share
         self.wishes = replace(wishes, serial=self.wishes.serial + 1, lost=lost, noted=True)
+        self._save()
+
+    def _save(self) -> None:
         try:
             with explained(self._copies[0]):
                 for path in self._copies:
@@ -101,7 +105,7 @@ class ControlFiles:
             self._keep_stamp()
         except StoreError as error:
             self.unsaved = error
-            self._mark(self._no_share, *[self._suspended] * wishes.suspended)
+            self._mark(self._no_share, *[self._suspended] * self.wishes.suspended)
 
     def retry(self) -> None:
         if self.unsaved is not None:
