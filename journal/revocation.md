@@ -1,5 +1,7 @@
 # Revocations that spread
 
+[restores.md](restores.md) supersedes in part how entries are listed and forgotten.
+
 ## The problem
 
 In 0.3.0 the operator copied one X.509 list to every node. Three minutes after every fog box had revoked

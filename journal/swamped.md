@@ -1,5 +1,7 @@
 # Hubs that cannot keep up with their callers
 
+[turns.md](turns.md) supersedes how a hub tells callers to wait.
+
 ## The problem
 
 A city of 1,000 phones with no fog box, started together on 8 cores, never formed: 0.1 to 1% of answers

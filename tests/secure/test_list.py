@@ -164,3 +164,4 @@ def test_retire_says_when_labels_would_not_end_and_its_remedy_works(tmp_path, mo
     assert "labelled" in warning and remedy == "retire ca --switched-off a b c"
     assert "retired  c" in ca("hubs ca") and "warning" not in ca(remedy)
     assert json.loads(ca("hubs ca --json"))["seats"] == [{"seat": 3, "state": "hub", "name": "d"}]
+    assert "no hub is left" in ca("retire ca d")

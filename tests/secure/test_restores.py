@@ -194,8 +194,14 @@ def test_a_file_that_lacks_any_part_is_refused(authority, box):
 
 @pytest.mark.parametrize(
     ("line", "cause"),
-    [("recover ca", "either"), ("recover ca ca", "no data folder"), ("revoke ca", "name a device")],
+    [
+        ("recover ca", "either"),
+        ("recover ca ca", "no data folder"),
+        ("recover ca phones.pem", "a phone's"),
+        ("revoke ca", "name a device"),
+    ],
 )
-def test_a_command_that_lacks_what_it_needs_says_so(authority, monkeypatch, line, cause):
+def test_a_command_that_lacks_what_it_needs_says_so(authority, box, monkeypatch, line, cause):
     monkeypatch.chdir(authority.folder.parent)
+    Path("phones.pem").write_bytes(authority.revocations("phone"))
     assert cause in ca(line, status=1)

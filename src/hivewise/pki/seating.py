@@ -78,6 +78,8 @@ class Seating:
 
     def warnings(self) -> list[str]:
         hubs = HubList(self._ledger.hubs)
+        if hubs.number and not hubs.members:
+            return ["no hub is left on the list; enrol a box with `--role fog`"]
         gone, least = 0, 1.0
         for members in hubs.in_use:
             if (left := (members & hubs.members).bit_count() / members.bit_count()) < 3 / 4:

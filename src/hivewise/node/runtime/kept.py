@@ -119,7 +119,10 @@ def _digest(content: bytes) -> bytes:
 def read_bulletin(source: Path, authority: Roots) -> Bulletin:
     """What a hub's data folder, or a `revoked.pem`, holds of this authority's."""
     if not source.is_dir():
-        return Bulletin.read(source.read_bytes(), authority)
+        found = Bulletin.read(source.read_bytes(), authority)
+        if not found.hubs.number:
+            raise CertificateError(f"{source} has no list of hubs, so it is a phone's or too old")
+        return found
     hubs = verify_hubs(authority, KeptFile(source / HUBS_FILE).load())
     saved = KeptFile(source / REVOCATIONS_FILE).load()
     if hubs is None or not saved:
