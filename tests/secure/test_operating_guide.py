@@ -178,7 +178,9 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     machines.follow("Back up and restore", until="A backup lacks")
     machines.follow("Add or retire a box", until="To bring a box back")
     assert "retired  fog-b" in machines.run("admin", "hivewise ca hubs ca")
+    eventually(lambda: machines.warned("fog-b", "not on the list of hubs"))
     machines.follow("Add or retire a box")
+    assert not machines.warned("fog-b", "list of hubs")
     listed = machines.run("admin", "hivewise ca hubs ca")
     assert "hub      fog-b" in listed
     machines.run(
@@ -189,6 +191,7 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     machines.follow("Back up and restore", until="The node sees that")
     assert machines.run("admin", "hivewise ca hubs ca") == listed
     assert re.search("revoked .* d-81f3", machines.run("admin", "hivewise ca show ca"))
+    assert json.loads(machines.get("van-1", "/v1/status"))["controls"]["share"] is False
     machines.follow("Back up and restore")
     machines.hear_from_the_van()
 
