@@ -100,12 +100,6 @@ def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, fl
     return min(round(low_s / more, 2), low_s), max(round(high_s * more, 2), high_s)
 
 
-def pool(estimates: Sequence[Estimate]) -> tuple[Consensus, bool]:
-    """`weigh`, for a caller that always replies with the first estimate."""
-    consensus, _, disputed = weigh(estimates)
-    return consensus, disputed
-
-
 def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
     """1 if `other` says that `one` is far too slow, -1 if far too quick, and otherwise 0."""
     errors, least = limits

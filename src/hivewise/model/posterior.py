@@ -91,7 +91,7 @@ def evidence_of(trips: list[Trip]) -> tuple[Evidence, set[Trip]]:
         absurd = {trip for trip in trips if not low <= trip[1] <= high}
         trips = [trip for trip in trips if trip not in absurd]
         ordered = [value for value in ordered if low <= value <= high]
-    if len(trips) < STEP:
+    if len(trips) < 2:
         return NO_EVIDENCE, absurd
     today, slowest = trips[-1][0], slowest_moving(ordered)
     if slowest == ordered[-1]:

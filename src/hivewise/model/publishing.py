@@ -253,7 +253,7 @@ def _step(history: bytes, arrivals: list[Arrival]) -> tuple[Evidence, bytes] | N
     history = extended(history, arrivals)
     evidence, absurd = evidence_of(trips_of(history))
     counted = len(arrivals) - (sum([as_held(trip) in absurd for trip in arrivals]) if absurd else 0)
-    return (evidence, history) if evidence.count and counted >= STEP else None
+    return (evidence, history) if min(evidence.count, counted) >= STEP else None
 
 
 def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:
