@@ -336,9 +336,9 @@ def test_a_map_with_another_origin_shares_nothing_until_the_area_is_given_again(
 
 def test_an_area_stays_through_new_ids_and_a_rebuilt_road(store, city):
     store.set_private_areas([HOME])
-    roads = [replace(s, segment=s.segment + 100) for s in city.segments.values()]
+    roads = [replace(s, segment=10 - s.segment) for s in city.segments.values()]
     store.set_map(CityMap([*roads[:2], replace(roads[2], y=400), *roads[3:]]))
-    assert [split(context)[0] for context in shown(store)] == [102] and not store.warnings
+    assert [split(context)[0] for context in shown(store)] == [8] and not store.warnings
 
 
 def test_sharing_can_be_switched_off_and_on_without_a_small_step(store, start):

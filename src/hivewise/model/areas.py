@@ -9,8 +9,7 @@ import msgspec
 
 from hivewise.model.citymap import CityMap, Segment, project
 
-_LANDMARKS: Final = 3
-_SAME_PLACE_M: Final = 25
+_LANDMARKS: Final = 5
 
 
 class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -68,23 +67,16 @@ class Landmarks(msgspec.Struct, frozen=True, array_like=True):
     """The roads nearest an area's centre when it was made. They show whether a new map moved it."""
 
     area: Area
-    roads: tuple[tuple[int, float, float], ...]
-    """The id and the place of each."""
+    roads: tuple[Segment, ...]
 
     @classmethod
     def of(cls, area: Area, city: CityMap, former: Collection[Segment] = ()) -> Self:
         """`former` are roads of the map that it was made on, if that was another."""
         (x, y), roads = area.centre(), former or city.segments.values()
         nearest = nsmallest(_LANDMARKS, roads, key=lambda road: city.distance_m(road, x, y))
-        return cls(area, tuple((road.segment, road.x, road.y) for road in nearest))
+        return cls(area, tuple(nearest))
 
     def stand(self, city: CityMap) -> bool:
-        """Whether most are where they were. One may have been rebuilt, or have another id."""
-
-        def stands(segment: int, x: float, y: float) -> bool:
-            # On a grid, a new origin puts another road in its place, so an id that is left decides.
-            named = city.segments.get(segment)
-            roads = city.segments.values() if named is None else [named]
-            return any(city.distance_m(road, x, y) <= _SAME_PLACE_M for road in roads)
-
-        return 2 * sum(stands(*road) for road in self.roads) > len(self.roads)
+        """Whether most are where they were, under any id. A street or so may have been rebuilt."""
+        found = [city.find(road, geographic=self.area.x is None) for road in self.roads]
+        return 2 * found.count(None) < len(found)
