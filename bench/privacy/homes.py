@@ -2,12 +2,14 @@
 
     python -m bench.privacy.homes [--cities N] [--seed N] [--reach HOME OTHER] [--off]
 
-Each city is played in the simulator with `--hold-back`, or with `--off` without it. The readers are
-given more than any could gather, since every alias comes already joined to its rider. One has the
-answers of a sweep of the map. The other has every offer, as if it had watched for so many days that
-it had seen each phone answer while its betters slept. Both know the quickest routes and the rule
-that hides the ends, and have learned from another city whose homes they were told. Each names one
-junction for a rider.
+Each city is played in the simulator with `--hold-back`, or with `--off` without it. A reader knows
+the quickest routes and the rule that hides the ends, and has learned from another city whose homes
+it was told. It names one junction for each rider. All three readers are handed more than they could
+gather for sure:
+
+- from a sweep of the map, the answers under the one alias of a rider's that is nearest to home;
+- all of a rider's answers in that sweep, with the aliases already joined;
+- every offer of a rider's, as if it had watched each phone answer while its betters slept.
 """
 
 import argparse
@@ -31,6 +33,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import City, generate, make_city
 from hivewise.model import ends
+from hivewise.model.citymap import zone_at
 
 DEVICES, RATE, SECONDS = 1000, 2000, 10
 REACH_M, BLOCK_M = 1300, 250
@@ -89,6 +92,20 @@ class Streets:
         return np.linalg.norm(self.xy[places] - self.xy[other], axis=-1)
 
 
+def homes_of(city: City) -> dict[str, int]:
+    return {city.devices[n].name: home for n, home in zip(city.phones, city.homes, strict=True)}
+
+
+def nearest_alias(city: City, answers: pl.DataFrame) -> pl.DataFrame:
+    roads, homes = city.roads, homes_of(city)
+    answers = answers.filter(pl.col("device").is_in(list(homes)))
+    xy = roads.xy[roads.numbered(answers["segment"].to_numpy())]
+    home_xy = roads.junction_xy[[homes[name] for name in answers["device"]]]
+    zone, away_m = pl.Series([zone_at(*place) for place in xy]), np.hypot(*(xy - home_xy).T)
+    nearest = pl.col("zone").get(pl.col("away_m").arg_min()).over("device")
+    return answers.with_columns(zone=zone, away_m=away_m).filter(pl.col("zone") == nearest)
+
+
 def cases(city: City, streets: Streets, offers: pl.DataFrame) -> list[Case]:
     routes: defaultdict[str, dict[str, np.ndarray]] = defaultdict(dict)
     route = pl.when(pl.col("days") == "weekend").then(pl.lit("errand"))
@@ -96,9 +113,7 @@ def cases(city: City, streets: Streets, offers: pl.DataFrame) -> list[Case]:
     grouped = offers.group_by("device", route=route).agg(pl.col("segment").unique().sort())
     for device, name, segments in grouped.sort("device", "route").rows():
         routes[device][name] = city.roads.numbered(np.array(segments))
-    homes = {
-        city.devices[phone].name: home for phone, home in zip(city.phones, city.homes, strict=True)
-    }
+    homes = homes_of(city)
     return [streets.case(seen, homes[name]) for name, seen in routes.items() if name in homes]
 
 
@@ -140,7 +155,9 @@ def play(seed: int, hold_back: bool) -> tuple[pl.DataFrame, float]:
         world, run = Path(folder, "world"), Path(folder, "run")
         write_world(generate("rush-hour", DEVICES, RATE, SECONDS, seed), world)
         simulate(world, run, seed=seed, hold_back=hold_back, processes=4)
-        print(f"seed {seed}: broken promises: {broken(check_run(run)) or 'none'}", flush=True)
+        report = check_run(run)
+        error = report["accuracy"]["mean_error"]
+        print(f"seed {seed}: broken: {broken(report)}; error: {error:.1%}", flush=True)
         offers = pl.read_csv(run / "offers.csv").filter(
             pl.col("at_s") <= 0, pl.col("confidence") > 0
         )
@@ -161,12 +178,11 @@ def main() -> None:
     for seed in range(args.seed, args.seed + args.cities + 1):
         offers, share = play(seed, not args.off)
         city = make_city("rush-hour", DEVICES, seed)
-        streets, best = (
-            Streets(city),
-            offers.sort("confidence", "device").unique(CONTEXT, keep="last"),
-        )
-        read["a sweep's answers"].append(cases(city, streets, best))
-        read["every offer"].append(cases(city, streets, offers))
+        streets = Streets(city)
+        best = offers.sort("confidence", "device").unique(CONTEXT, keep="last")
+        read["one alias"].append(cases(city, streets, nearest_alias(city, best)))
+        read["a sweep, joined"].append(cases(city, streets, best))
+        read["every offer, joined"].append(cases(city, streets, offers))
         answered.append(share)
         counted.append(found_by_counts(city, offers))
     print(f"\nAnswered: {fmean(answered):.1%}, from {min(answered):.1%} to {max(answered):.1%}.")
