@@ -2,6 +2,10 @@
 
 import pytest
 
+from hivewise.lab.recorder import Recorder
+from hivewise.lab.records import STATEMENT
+from hivewise.model.estimate import Estimate
+from hivewise.model.publishing import Snapshot
 from tests.check.runs import faults
 
 
@@ -39,3 +43,13 @@ def test_an_erase_may_leave_trips_waiting(run):
     run.observe("b", 1, at_s=8)
     run.publish("b", 0.6, at_s=8, count=3, seconds=62)
     assert faults(run.check()) == {}
+
+
+def test_a_real_node_s_records_withdraw_what_it_does_not_load_again(tmp_path):
+    estimate = Estimate(60, 50, 70, 0.5, 3, 0.1, 0.1)
+    for contexts in ([1 << 8, 2 << 8], [2 << 8], [2 << 8]):
+        model = Snapshot(1, dict.fromkeys(contexts, estimate))
+        Recorder.on_disk(tmp_path, "ann").published(model, contexts)
+    tapes = sorted(tmp_path.rglob("statements"))
+    lives = [{row[2]: row[4] for row in STATEMENT.iter_unpack(t.read_bytes())} for t in tapes]
+    assert lives == [{1: 0.5, 2: 0.5}, {1: 0, 2: 0.5}, {2: 0.5}]

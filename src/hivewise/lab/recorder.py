@@ -14,7 +14,7 @@ from mypy_extensions import mypyc_attr
 from hivewise.lab import records
 from hivewise.lab.records import ANSWER, HEARSAY, OFFER, PUBLISHED, STATEMENT, VISIT, Tapes, Write
 from hivewise.model.aliases import ALIAS_MARK
-from hivewise.model.context import Context, split
+from hivewise.model.context import Context, context_of, split
 from hivewise.model.estimate import Estimate, Published
 from hivewise.routing import messages
 from hivewise.routing.interface import Answer, Observer, Status
@@ -60,6 +60,16 @@ class _MappedTape:
             self._write(record)
 
 
+def _on_offer(tapes: Iterable[Path]) -> set[Context]:
+    latest: dict[Context, float] = {}
+    for tape in tapes:
+        content = tape.read_bytes()
+        for row in STATEMENT.iter_unpack(content[: len(content) - len(content) % STATEMENT.size]):
+            if row[-1] == PUBLISHED:
+                latest[context_of(row[2], row[3])] = row[4]
+    return {context for context, confidence in latest.items() if confidence}
+
+
 def _appender(path: Path) -> Write:
     return partial(os.write, os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666))
 
@@ -76,6 +86,8 @@ class Recorder(Observer):
         self.has_aliases = True
         """Then any answer under an alias may be its own. Clear it for a fog box, to save time."""
         self._disclosed: set[object] = set()
+        self._offered_before: set[Context] = set()
+        """In earlier lives. After a restore, the model that is loaded may lack some or all."""
         self._messages = self._packets = self._sent_bytes = 0
 
     @classmethod
@@ -84,7 +96,9 @@ class Recorder(Observer):
         folder = records.node_folder(run, device) / f"{time.time_ns()}-{os.getpid()}"
         folder.mkdir(parents=True)
         state, note = _appender(folder / "statements"), _appender(folder / "notes")
-        return cls(device, clock, _MappedTape(folder / "visits").write, state, note)
+        recorder = cls(device, clock, _MappedTape(folder / "visits").write, state, note)
+        recorder._offered_before = _on_offer(sorted(folder.parent.glob("*/statements")))
+        return recorder
 
     @classmethod
     def in_memory(cls, tapes: Tapes, device: str, clock: Callable[[], float]) -> Self:
@@ -168,6 +182,8 @@ class Recorder(Observer):
     def published(self, model: Published, contexts: Iterable[Context] | None = None) -> None:
         """Call before routing hears of it. With no contexts, the whole model was loaded."""
         now, estimates = self._clock(), model.estimates
+        if before := self._offered_before:
+            contexts, self._offered_before = {*before, *(contexts or estimates)}, set()
         self._state(
             b"".join(
                 _statement(now, model.version_of(context), context, estimates[context], PUBLISHED)
