@@ -125,7 +125,9 @@ def broken_router(host):
 
 def test_a_node_that_cannot_start_stops_the_run_and_is_quoted(tmp_path):
     small_world(tmp_path / "world")
-    with pytest.raises(ClusterError, match=r"fog-0 ended by itself.*out of order"):
+    with pytest.raises(
+        ClusterError, match=r"^(\w+-\d+) ended by itself.*-\1/log ends.*out of order"
+    ):
         replay(tmp_path / "world", tmp_path / "run", Options(router=broken_router))
 
 

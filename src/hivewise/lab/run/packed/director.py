@@ -31,20 +31,22 @@ _UNSETTLED_SHARE: Final = 0.001
 _STUCK_SHARE: Final = 0.02
 _STUCK_S: Final = 20.0
 """So few are not waited for once none has settled for this long. The run counts them."""
-_IDLE_S_A_HUB: Final = 0.02
-_IDLE_S: Final = 0.5, 20.0
-"""The least and most time for which idle hubs are measured. Many hubs have slower rounds."""
+_IDLE_S_A_HUB: Final = 0.05
+_IDLE_S: Final = 0.2, 15.0
+"""The least and most time for which idle hubs are measured. They get as long before it, to finish
+the work of forming."""
 _SHOW_S: Final = 5.0
 
 
 class Stage(IntEnum):
     PREPARING = 0
     STARTING_HUBS = 1
-    IDLING = 2
-    STARTING_PHONES = 3
-    SETTLING = 4
-    COUNTING_LINKS = 5
-    PLAYING = 6
+    QUIETING = 2
+    IDLING = 3
+    STARTING_PHONES = 4
+    SETTLING = 5
+    COUNTING_LINKS = 6
+    PLAYING = 7
 
     @property
     def text(self) -> str:
@@ -127,7 +129,7 @@ class Director:
             self._begun_at, self._least = now, (inf, now)
             return False
         waited_s = now - self._begun_at
-        if stage == Stage.IDLING:
+        if stage in (Stage.QUIETING, Stage.IDLING):
             least_s, most_s = _IDLE_S
             hubs = sum(report.hubs for report in reports)
             return waited_s > min(least_s + _IDLE_S_A_HUB * hubs, most_s)

@@ -131,6 +131,7 @@ class Worker:
         self._hubs.extend(hubs)
         self._go_through(Stage.STARTING_HUBS, hubs, start, has_formed)
         last_s = None if self._to_finish else round(formed_s[-1], 1)
+        self._go_through(Stage.QUIETING)
         began, cpu_s, sent = clock(), time.process_time(), [hub.sent for hub in hubs]
         self._go_through(Stage.IDLING)
         took_s, cpu_s = clock() - began, time.process_time() - cpu_s
