@@ -75,6 +75,9 @@ was enough too, which would have let one stall of a node refuse a burst of quest
 No rule saves the first second. Nothing tells a client of the surge until its node has waited, and by
 then the cluster holds most of a second's work.
 
+*Superseded in part:* a cut now needs a quarter of the replies to be slow, and goes by
+[one signal of pressure](lag.md).
+
 A client's stamps no longer count toward the node's own lag. One frame with a false stamp could
 otherwise make the node shed every other client's questions.
 

@@ -58,6 +58,8 @@ held them 15 s later. Now the least used makes way. That alone was not enough:
 | The same, accepting 4 a turn in place of 16 | 144 MiB | 172 to 198 ms |
 | **Only a socket until the caller speaks** | 61 MiB | 31 to 49 ms |
 
+The smaller buffers are [superseded](installs.md#what-failed-elsewhere) by a lower limit on connections.
+
 The third row was a wrong guess. Timing each callback showed one collection of 40,000 objects, the cycles
 of cancelled handshakes, that took 185 ms. With 3,000 callers that each send a TLS hello, four
 handshakes a turn made the median question wait 126 ms. One at a time, a millisecond apart, made it 13
