@@ -21,6 +21,7 @@ _DENSE: Final = 3
 """So many roads are known to nearly every device, so that some offers are behind bars."""
 _RISING_TRIPS: Final = (3, 6, 11, 20, 36, 64)
 """Each count gives over 10% more confidence than the one before."""
+_STEADY, _ERRATIC = 1.2, 2.5
 _RATE: Final = 8.0
 _AFTERMATH_S: Final = 14.0
 _LEARN_BEFORE_S: Final = 0.6 * CALM_S
@@ -75,15 +76,17 @@ class Traffic:
         later = sorted(self._learning(learners) for _ in range(self._random.integers(1, 6)))
         steps = [(np.nan, self._pick(learners, 1)[0]), *later]
         for count, (at_s, device) in zip(_RISING_TRIPS, steps, strict=False):
-            yield _batch(at_s, device, road, count, 1.2)
+            yield _batch(at_s, device, road, count, _STEADY)
 
     def _crowded(self, road: int) -> Iterator[Observations]:
         """Known to many from the start. Later some know it better, and some lose confidence."""
         devices = self._pick(range(len(self._devices)), 20)
         for device in devices:
-            yield _batch(np.nan, device, road, self._random.choice(_RISING_TRIPS[:4]), 1.2)
+            yield _batch(np.nan, device, road, self._random.choice(_RISING_TRIPS[:4]), _STEADY)
             if (luck := self._random.random()) < 0.3:
-                yield _batch(*self._learning([device]), road, 30, 1.2 if luck < 0.1 else 2.5)
+                yield _batch(
+                    *self._learning([device]), road, 30, _STEADY if luck < 0.1 else _ERRATIC
+                )
 
     def _questions(self) -> Questions:
         """A trickle from the first fault on, more just after each ends, and plenty at the end."""
@@ -129,12 +132,18 @@ def with_surge(world: World, surge: Fault) -> World:
 
 
 def _batch(at_s: float, device: int, road: int, count: int, spread: float) -> Observations:
-    """Trips that are quicker and slower than 30 s by turns."""
+    """Trips that are quicker and slower than 30 s by turns, by up to `spread` times.
+
+    An erratic batch takes many values. With only two, a model would see a road with a red light.
+    """
+    turns = np.resize([1.0, -1.0], count)
+    if spread > _STEADY:
+        turns *= 1 - np.arange(count) // 2 * 0.618 % 1
     return Observations(
         at_s=at_s + np.zeros(count),
         device=np.full(count, device, np.int32),
         segment=np.full(count, road),
         weather=np.zeros(count, np.uint8),
         time=_TODAY - np.arange(count) % 4 * np.timedelta64(1, "D"),
-        seconds=(30 * spread ** np.resize([1.0, -1.0], count)).round(2),
+        seconds=(30 * spread**turns).round(2),
     )
