@@ -200,7 +200,7 @@ class Cluster:
         self.fleet = Fleet(forkers, self.board, options.progress, site.cast.hubs_away)
         self._stack.callback(self.fleet.live.clear)
         for node in self.nodes.values():
-            site.configure(node, options.lease_ms)
+            site.configure(node, options)
 
     def _remove_board(self) -> None:
         for path in self.out.glob("board*"):
@@ -219,20 +219,20 @@ class Cluster:
 
     async def _start_all(self, until: float) -> None:
         """Starts every device that is present, all at once, and waits for the network."""
-        site, lease_ms = self.site, self.options.lease_ms
+        site, options = self.site, self.options
         present = [node for node in self.nodes.values() if node.name not in site.cast.absent]
         if absent := sorted(site.cast.absent.intersection(self.nodes)):
             self._log.event(0.0, "absent", absent)
         self.options.progress(f"starting {len(present)} nodes")
         founder = [node for node in present if node.number == site.seeds[0]]
         for node in founder:
-            site.configure(node, lease_ms, founding=True)
+            site.configure(node, options, founding=True)
         self._started = time.time()
         await asyncio.gather(*map(self.fleet.start, present))
         self._write_nodes()
         await self.fleet.wait_for(founder, "up", until)
         for node in founder:
-            site.configure(node, lease_ms)  # the network will not be new when it starts again
+            site.configure(node, options)  # the network will not be new when it starts again
         hubs = [node for node in present if node.number in site.cast.hubs]
         unformed = len(await self.fleet.wait_for(hubs, "formed", until))
         formed_s = None if unformed else round(time.time() - self._started, 1)

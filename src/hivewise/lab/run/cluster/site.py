@@ -14,7 +14,7 @@ from urllib.parse import quote
 from hivewise.files.maps import read_map
 from hivewise.lab.run.cluster.processes import Forker, processors
 from hivewise.lab.run.cluster.shim import Station
-from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.ports import LOOPBACK
 from hivewise.lab.world import Device, Observations, World
 from hivewise.lab.world.cast import SEEDS, Cast
@@ -127,7 +127,7 @@ class Site:
             for rank, n in enumerate(by_rank)
         }
 
-    def configure(self, node: Node, lease_ms: int, *, founding: bool = False) -> None:
+    def configure(self, node: Node, options: Options, *, founding: bool = False) -> None:
         device = node.device
         seeds = [] if founding else [seed for seed in self.seeds if seed != node.number]
         config = Config(
@@ -142,7 +142,8 @@ class Site:
             api=node.api.removeprefix("http://"),
             capacity=device.capacity,
             relay=device.kind == "phone" and device.dialable,
-            lease_ms=lease_ms,
+            lease_ms=options.lease_ms,
+            hide_ends=options.hold_back,  # so that it shares the same if it is started by hand
             today=self._world.today,
         )
         node.folder.mkdir(parents=True, exist_ok=True)
