@@ -7,7 +7,7 @@ an event that excuses as little as it can: see `Fault.notes`.
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import groupby, product
+from itertools import groupby
 from math import inf
 from random import Random
 from typing import Final
@@ -191,8 +191,7 @@ def other_map(city: City, edition: str) -> CityMap:
         roads.append(Segment(new, new, new + 1, x, y, 250.0, 20.0))
     shift_m = random.choice([0, 200, 200, 100_000])
     other = CityMap(structs.replace(road, x=road.x + shift_m) for road in roads)
-    for zone, name in product({other.zone_of[road] for road in used}, city.devices):
-        city.names.expect(name, zone)  # or only the aliases of the world's own map are resolved
+    city.expect_aliases({other.zone_of[road] for road in used})
     return other
 
 
