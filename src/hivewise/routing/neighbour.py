@@ -23,8 +23,9 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "beat_at", "calls", "fault", "hello", "leaving", "load", "load_at", "member",
-        "phones", "retest_at", "seat", "steady", "trusted", "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "hello",
+        "leaving", "load", "load_at", "member", "phones", "retest_at", "seat",
+        "steady", "trusted", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -42,6 +43,8 @@ class Neighbour(Link):
         self.leaving = False
         """Whether it is to be closed once it has no calls."""
         self.steady, self.phones, self.beat_at = False, 0, -inf
+        self.answered_at = self.answers_since = -inf
+        """The latest and the first of the present run of heartbeats which show that it hears."""
         # Learned from its replies
         self.calls = 0
         """Queries sent to it that await their replies."""
@@ -54,6 +57,10 @@ class Neighbour(Link):
     @property
     def usable(self) -> bool:
         return self.open and self.suspect_since is None
+
+    @property
+    def layout(self) -> int:
+        return -1 if self.hello is None else self.hello.layout
 
     def told_load(self, percent: int) -> None:
         self.load, self.load_at = percent, self._endpoint.agenda.now

@@ -148,7 +148,7 @@ class Consulting:
             expert.failing = link.heard_at <= expert.failed_at
         fetch = leases.pending(holding, query.target, query)
         if fetch is None:
-            fetch = leases.fetch(holding, query.target, zone, None if expert.failing else query)
+            fetch = leases.fetch(holding, query.target, zone, query)
             if fetch is not None and fetch.carried and query.steps is not None:
                 chose = public_name(expert.name, expert.alias_key, zone)
                 query.note(self._answering.public(zone), chose, offered / 1000, "is the best left")

@@ -39,7 +39,7 @@ class Linking:
         self._dials: dict[Address, Backoff] = {}
         self._answered: dict[Address, float] = {}
         self._pings: deque[Address] = deque()
-        self._round_at = self._pinged_at = self._listed_at = -inf
+        self._round_at = self._pinged_at = self._listed_at = self._dialled_at = -inf
         self._queue: list[int] = []
         self._seat_at: dict[Address, int] = {}
         self._looked_up: tuple[int, set[Address]] = -1, set()
@@ -139,10 +139,14 @@ class Linking:
                 self._dial(address, brief=False)
 
     def _has_room(self) -> bool:
-        return len(self._links.endpoint.dialling) < (1 if self._agenda.behind else DIALS)
+        dialling = len(self._links.endpoint.dialling)
+        if self._agenda.behind:
+            return not dialling and self._agenda.now >= self._dialled_at + HEARTBEAT_S
+        return dialling < DIALS
 
     def _dial(self, address: Address, brief: bool) -> None:
         if self._dials.setdefault(address, Backoff(-inf)).allows(self._agenda.now, self._random):
+            self._dialled_at = self._agenda.now
             self._links.dial(address, brief)
 
     def _missing(self, supermajority: bool) -> list[Address]:

@@ -149,14 +149,17 @@ class Mesh:
         link.told_load(beat.load)
         link.phones, link.steady = beat.phones, beat.steady
         self.age.hear(beat, sent_at)
-        if heard_s <= self._overdue_s():
-            self.presence.merge(link, beat.epochs, sent_at, heard_s < EPOCH_S)
-        elif now > link.beat_at + EPOCH_S / 2 or heard_s > 2 * self._overdue_s():
+        overdue_s = self._overdue_s()
+        if sent_at > link.answered_at + overdue_s:
+            link.answers_since = sent_at
+        if heard_s <= overdue_s:
+            link.answered_at = sent_at
+            self.presence.merge(link, beat.epochs, sent_at, link.answers_since, sent_at - heard_s)
+        elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
         self._trust(link)
         self.directory.compare(link, beat.digest, link.hello.list_number)
-        waited_for = not self._is_due(link) or not self.is_present(link.seat)
-        if waited_for and now >= link.beat_at + 0.8 * EPOCH_S:
+        if not self._is_due(link) and now >= link.beat_at + 0.8 * EPOCH_S:
             self._beat(link)
 
     # The tick
@@ -173,7 +176,7 @@ class Mesh:
         # A hub that puts a move off may be leaving a stand-in without its offers.
         if self.troubled or self._agenda.now > self._placed_at + OVERDUE_S:
             epoch.troubled = 1 << self.seat % 64
-        epoch.other_maps = any(p.hello and p.hello.layout != self._layout for p in self.peers)
+        epoch.other_maps = any(link.layout != self._layout for link in self.peers)
 
     def _judge(self) -> None:
         now, presence, trust = self._agenda.now, self.presence, self.trust

@@ -13,7 +13,7 @@ from hivewise.routing.messages import Routable, Routed
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import KEEPS, RELAYS, Way
 from hivewise.routing.params import PRESENT_S
-from hivewise.routing.ring import corners
+from hivewise.routing.ring import corners, layout_of
 
 _HOPS: Final = 24
 _AFFINITY: Final = 0.01
@@ -23,6 +23,7 @@ _AFFINITY: Final = 0.01
 class Paths:
     def __init__(self, host: Host, mesh: Mesh) -> None:
         self._agenda, self._random, self._mesh = host.agenda, host.random, mesh
+        self._layout = layout_of(host.city)
         self.deliver: Callable[[int, Routable], None] = lambda origin, message: None
         self._ways: dict[int, list[Way]] = {}
         """For the zones that have been asked about since anything changed."""
@@ -95,4 +96,5 @@ class Paths:
             if mesh.link_to(seat) is None and mesh.is_present(seat):
                 for link in self.first_steps(seat):
                     ways.setdefault(link.name, Way(link, RELAYS))
-        return list(ways.values())
+        # A hub with another map keeps other zones, and knows the query's nodes by other aliases.
+        return [way for way in ways.values() if way.link.layout == self._layout]

@@ -55,20 +55,20 @@ class Presence:
         if not epochs or now >= epochs[0].began_at + EPOCH_S:
             self._begin(epochs[0].number + 1 if epochs else 0, now)
 
-    def merge(self, link: Neighbour, told: list[m.Epoch], sent_at: float, heard: bool) -> bool:
-        """Returns whether the sender hears this hub too. If not, nothing that it says counts.
-
-        It does if it has `heard` a packet just now, or if this hub's own bit has come back.
+    def merge(
+        self, link: Neighbour, told: list[m.Epoch], sent_at: float, since: float, heard_at: float
+    ) -> None:
+        """Contact must go both ways. So an epoch counts only if it was under way `since` the link
+        last began to work, and the sender has heard this hub about as lately: on the link itself,
+        at `heard_at`, or through others.
         """
-        echoed = counted = False
-        for position in range(len(told) - 1, -1, -1):
-            theirs = told[position]
+        echoed = False
+        for theirs in reversed(told):
             hubs, echoed_before = m.unpack_seats(theirs.hubs), echoed
-            echoed = bool(hubs & self._bit)
-            if echoed or echoed_before or (heard and not position):
-                counted = True
-                self._add(link, theirs, hubs, sent_at - theirs.age_ms / 1000)
-        return counted
+            echoed, began_at = bool(hubs & self._bit), sent_at - theirs.age_ms / 1000
+            direct = since - EPOCH_S <= began_at <= heard_at + 1.5 * EPOCH_S
+            if direct or echoed or echoed_before:
+                self._add(link, theirs, hubs, began_at)
 
     def _add(self, link: Neighbour, theirs: m.Epoch, hubs: int, began_at: float) -> None:
         if 0 < theirs.number - self.epochs[0].number < _LEAP:
