@@ -35,7 +35,7 @@ def roster_of(encoded: bytes) -> Roster:
 class Search:
     __slots__ = (
         "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_links", "_ping_at",
-        "_pinged", "alone_at", "roster",
+        "_pinged", "_standby_dials", "alone_at", "roster",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
@@ -46,7 +46,7 @@ class Search:
         """Since when the phone has had no home that answers."""
         self._ping_at = self._hub_heard_at = -inf
         self._pinged = 0
-        self._dials = Backoff(-inf)
+        self._dials, self._standby_dials = Backoff(-inf), Backoff(-inf)
         self._called_at: dict[Address, float] = {}
         self._answered: dict[Address, float] = {}
 
@@ -159,12 +159,14 @@ class Search:
         if not self._answered or links.endpoint.dialling - self._called_at.keys():
             return
         linked = {link.session.address: link for link in links.all.values()}
-        for address, at in list(self._answered.items()):
+        standbys = self.known().standbys  # they answer pings whether or not they are hubs yet
+        for address, at in sorted(self._answered.items(), key=lambda one: one[0] in standbys):
             link = linked.get(address)
             if (link is not None and link.usable) or now > at + after_s + 2 * PING_S:
                 del self._answered[address]
             elif now >= at + max(after_s, 0.0 if link is None else STEP_S):
-                if self._dials.allows(now, self._host.random):
+                backoff = self._standby_dials if address in standbys else self._dials
+                if backoff.allows(now, self._host.random):
                     del self._answered[address]
                     links.dial(address)
                 return

@@ -93,9 +93,9 @@ class Leases:
         expert, reaching = holding.expert, self._reaching
         if expert.failing and expert in self._by_expert:
             return None
-        taken = (
-            None if call is None or opinion else reaching.take_along(expert, call, 0, first=True)
-        )
+        taken = None
+        if call is not None and not opinion and not expert.failing:
+            taken = reaching.take_along(expert, call, 0, first=True)
         route = taken or reaching.route(expert, 0)
         if route is None:
             return None
