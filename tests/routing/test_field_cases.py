@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.relay import Serving
-from hivewise.routing.params import BAR_MEMORY_S, GRACE_S
+from hivewise.routing.messages import pack_seats
+from hivewise.routing.params import CUT_OFF_MEMORY_S, GRACE_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone.asking import Question
 from tests.sim.town import agent_of, any_seed, named, road, shares, town, vouched_for
@@ -64,7 +65,7 @@ def test_an_expert_withdraws_and_offers_again_around_one_ask(seed):
     story.run(0.05)
     story.publish("best", {ROAD: 0.9})
     mend()
-    for wait_s in GRACE_S, BAR_MEMORY_S:
+    for wait_s in GRACE_S, CUT_OFF_MEMORY_S:
         story.run(wait_s)
         asked = story.load(["asker", keeper], [ROAD], 5, 2)
         assert vouched_for(asked) == {"best"} and shares(asked)["ann"] == 0
@@ -203,8 +204,8 @@ def wrongly_split(seed):
     for phone in phones:
         homes = story.devices[phone].router.homes.all
         for home in homes:
-            apart = [other.address for other in homes if other is not home]
-            home.view = replace(home.view, missing=apart)
+            apart = sum(1 << other.link.member.seat for other in homes if other is not home)
+            home.see(replace(home.view, absent=pack_seats(apart)))
     return story, boxes, phones
 
 

@@ -6,7 +6,6 @@ import pytest
 
 from hivewise.lab.sim.medium import NAT_EXPIRY_S
 from hivewise.lab.sim.story import Story
-from hivewise.routing.hub.membership import mesh
 from hivewise.routing.peer import Peer
 from tests.sim.town import SPARE, any_seed, named, road, survey, town
 
@@ -43,14 +42,10 @@ def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved
         pytest.param("p0 p1 p2 p3 p4 p5 p6 p7", id="no seed and no fog box"),
     ],
 )
-def test_sides_merge_within_15_s_of_a_partition_in_which_they_forgot_each_other(
-    inside, monkeypatch
-):
-    monkeypatch.setattr(mesh, "FORGET_PHONE_S", 60)
-    monkeypatch.setattr(mesh, "FORGET_FOG_S", 140)  # a day, as shipped
+def test_sides_merge_within_15_s_of_a_partition_in_which_they_forgot_each_other(inside):
     story, inside = town(), inside.split()
     heal = story.partition(*inside)
-    story.run(220)  # to write a hub off, and then to forget its card
+    story.run(220)  # until links, offers and trust have all run out
     heal()
     story.run(15)
     within = [name for name in inside if name[0] == "p"]
@@ -98,13 +93,23 @@ def test_an_expert_behind_a_nat_is_reached_after_any_idle_time():
         assert asked.node == "p2" and not asked.degraded
 
 
-def test_a_box_that_finds_no_hub_becomes_one():
-    """It changes roles in the middle of a tick, which the compiled build once could not."""
+def test_a_listed_box_that_finds_no_other_is_a_hub_and_knows_what_it_is_missing():
     story = town(fog=2, phones=0)
     story.partition("f1")
     story.wipe("f1")
     story.run(10)
-    assert story.status("f1").gauges["hubs"] == 1
+    status = story.status("f1")
+    assert (status.role, status.gauges["hubs"], status.gauges["hubs_missing"]) == ("fog", 2, 1)
+
+
+def test_a_phone_that_finds_no_hub_becomes_one():
+    """It changes roles in the middle of a tick, which the compiled build once could not."""
+    story = town(fog=15, phones=1)
+    story.run(30)
+    assert story.status("p0").role == "leaf"
+    story.partition("p0")
+    story.run(40)
+    assert story.status("p0").role == "volunteer"
 
 
 @any_seed
@@ -127,9 +132,10 @@ def test_a_network_of_phones_forms_again_after_all_its_hubs_are_wiped(seed):
 def test_a_phone_calls_again_when_a_seed_that_was_no_hub_yet_has_restarted():
     story = Story(Peer, links="none")
     story.fog("absent", start=False)
-    story.fog("box", {SPARE: 0.8})  # it waits for its own seed before it becomes a hub
+    story.phone("box", {SPARE: 0.8})  # it is not listed, and waits for its own seed
     story.phone("ann", dialable=False, seeds=["box"])
     story.run(1)
     assert story.status("ann").neighbours == ["box"] and not story.status("ann").ready
     story.wipe("box")
+    story.start("absent")
     story.run_until(lambda: story.status("ann").ready, within_s=10)

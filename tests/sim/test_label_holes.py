@@ -4,46 +4,18 @@ from dataclasses import replace
 
 import pytest
 
-from hivewise.lab.sim.story import Story
-from hivewise.routing.peer import Peer
+from hivewise.routing.params import GRACE_S, UNAIDED_S
+from tests.sim.poor_answers import (
+    ROAD,
+    ROADS,
+    ask_for,
+    assert_poor_answers_are_labelled,
+    hubs,
+    town,
+)
+from tests.sim.town import any_seed, vouched_for
 
-ROADS = [Story.context(7, hour) for hour in range(8, 12)]
-ROAD = ROADS[0]
-pytestmark = pytest.mark.parametrize("seed", [1])
-
-
-def town(seed, boxes=0, phones=0, riders=()):
-    """`low` knows the roads best, until `ann` or another learns better. `bob` only asks."""
-    story = Story(Peer, seed=seed)
-    for n in range(boxes):
-        story.fog(f"f{n}")
-    for n in range(phones):
-        story.phone(f"p{n}")
-    story.phone("low", dict.fromkeys(ROADS, 0.5), dialable=False)
-    for name in ("ann", *riders):
-        story.phone(name, dict.fromkeys(ROADS, 0.3), dialable=False)
-    story.phone("bob", dialable=False)
-    story.settle()
-    story.run(12)
-    return story
-
-
-def hubs(story):
-    """The roads' keepers, and the other hubs."""
-    zone = story.network.city.zone_of[ROAD >> 8]
-    running = {name: d.router.hub for name, d in story.devices.items() if d.state == "running"}
-    keepers = [name for name, hub in running.items() if hub and zone in hub.keeper.zones]
-    return keepers, [name for name, hub in running.items() if hub and name not in keepers]
-
-
-def ask_for(story, asker, seconds, roads=(ROAD,)):
-    return story.load([asker], roads, 4, seconds)
-
-
-def assert_poor_answers_are_labelled(asked):
-    poor = [one for one in asked if one.node == "low"]
-    assert poor, "the story no longer leads to a poor answer"
-    assert all(one.degraded for one in poor)
+pytestmark = any_seed
 
 
 def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed):
@@ -166,23 +138,62 @@ def test_a_phone_that_becomes_an_expert_has_its_other_bars_checked(seed):
     assert held.checked_at > checked_at
 
 
-def test_an_unsteady_keeper_waits_anew_when_it_meets_the_other_half(seed):
-    story = town(seed, boxes=8)
+def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_back(seed):
+    """Its unaided wait ends soon after the heal, when those that set the cut-off have gone."""
+    six = [f"e{n}" for n in range(6)]
+    story = town(seed, boxes=8, riders=six)
     keepers, others = hubs(story)
     story.start(keepers[0])
-    heal = story.partition(keepers[0], *others[:3])
-    story.run(30)
-    device = story.devices[keepers[0]]
-    healed_at = story.now + device.clock_s
+    heal = story.partition(keepers[0], *others[:3], "low")
+    for name in six:
+        story.publish(name, {ROAD: 0.95})
+    story.run(60)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(UNAIDED_S - 70)
+    story.kill(*six)
     heal()
-    story.run(3)
-    assert all(zone.tenure.since >= healed_at for zone in device.router.hub.keeper.zones.values())
+    story.run(GRACE_S)
+    asked = story.load([keepers[0]], [ROAD], 1, 150)
+    assert vouched_for(asked) == {"ann"}
 
 
-def test_a_hub_that_hears_only_a_sample_needs_nine_tenths_to_be_calm(seed):
-    story = town(seed, boxes=84)
-    mesh = story.devices["f0"].router.hub.mesh
-    assert mesh.calm.holds
-    story.kill(*[f"f{n}" for n in range(71, 84)])
+def test_short_cuts_that_pile_up_hide_no_offer(seed):
+    story = town(seed, boxes=4)
+    rest = ["f0", "f1", "f2"]
+    mend = story.cut(["ann"], ["f3"])
+    story.run(19)
+    mend()
+    story.run(0.5)
+    asked = []
+    for turn in range(4):
+        mend = story.sever(rest, ["f3"])
+        if not turn:
+            story.publish("ann", {ROAD: 0.9})
+        story.run(0.2)
+        asked += ask_for(story, "f3", 4.4 if turn < 3 else 10)
+        mend()
+        story.run(0.3)
+    late = [one for one in asked if one.asked_s > asked[0].asked_s + GRACE_S]
+    assert "low" not in vouched_for(late) and any(one.node for one in late)
+
+
+def test_a_phone_whose_files_are_restored_is_wary_of_a_cut_that_they_do_not_show(seed):
+    story = town(seed, boxes=5)
+    ask_for(story, "bob", 5)
+    backup = story.backup("bob")
+    heal = story.partition("bob", "ann")
+    story.publish("ann", {ROAD: 0.9})
+    ask_for(story, "bob", 20)
+    story.partition("ann")
+    heal()
+    story.restore("bob", backup)
+    assert_poor_answers_are_labelled(ask_for(story, "bob", 115))
+
+
+@pytest.mark.parametrize(("lost", "may_sleep"), [(5, True), (6, False)])
+def test_experts_sleep_only_while_three_quarters_of_the_list_are_heard(seed, lost, may_sleep):
+    story = town(seed, boxes=20)
+    story.kill(*[f"f{n}" for n in range(20 - lost, 20)])
     story.run(4)
-    assert mesh.steady and not mesh.calm.holds
+    trust = story.devices["f0"].router.hub.mesh.trust
+    assert trust.steady and trust.has_supermajority == may_sleep

@@ -8,10 +8,9 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.certs import MAX_NAME_BYTES
-from hivewise.routing.hub.home.advice import HOMES
 from hivewise.routing.interface import MAX_HOP_LIMIT
-from hivewise.routing.messages import Ask, Query, Reply, Told
-from hivewise.routing.params import ACTIVE_S, TRUST_S
+from hivewise.routing.messages import Ask, AskReply, Query, Reply
+from hivewise.routing.params import ACTIVE_S, HOMES, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
@@ -43,11 +42,16 @@ def favourite_hub(story, asker, context):
     return hub
 
 
-def is_returned_to(story, hub):
+def far_asker(story):
+    """The first phone that does not itself keep p4's road."""
+    return next(name for name in named(story, "p") if name not in keepers(story, road("p4")))
+
+
+def is_returned_to(story, asker, hub):
     """Among equal hubs an asker has no cause to go back, so the others are slowed."""
-    story.impair(*set(story.status("p0").neighbours) - {hub, "p4"}, delay_s=0.06)
-    story.load(["p0"], [road("p4")], 20, 10)
-    return visit_share(story.load(["p0"], [road("p4")], 20, 5), hub) > 0.5
+    story.impair(*set(story.status(asker).neighbours) - {hub, "p4"}, delay_s=0.06)
+    story.load([asker], [road("p4")], 20, 10)
+    return visit_share(story.load([asker], [road("p4")], 20, 5), hub) > 0.5
 
 
 @pytest.mark.parametrize("hop", [0, 1, -1], ids=["asker", "hub", "expert"])
@@ -74,7 +78,7 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
     said, packets = listen(story), count()
 
     def drops(*_):
-        of_query = said and isinstance(said.pop()[2], Query | Ask | Told | Reply)
+        of_query = said and isinstance(said.pop()[2], Query | Ask | AskReply | Reply)
         said.clear()
         return of_query and next(packets) == lost
 
@@ -90,27 +94,29 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
 
 def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back(plain):
     story = town(HOMES, **plain)
-    hub = favourite_hub(story, "p0", road("p4"))
+    asker = far_asker(story)
+    hub = favourite_hub(story, asker, road("p4"))
     story.pause(hub)
-    asked = story.load(["p0"], [road("p4")], 5, 4)
+    asked = story.load([asker], [road("p4")], 5, 4)
     assert shares(asked[3:])["p4"] == 1
     story.resume(hub)
-    story.load(["p0"], [road("p4")], 20, ACTIVE_S + 20)  # for which a failed home is shunned
-    assert is_returned_to(story, hub)
+    story.load([asker], [road("p4")], 20, ACTIVE_S + 20)  # for which a failed home is shunned
+    assert is_returned_to(story, asker, hub)
 
 
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.13}, {"loss": 0.3}], ids=["slow", "lossy"])
 def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
     story = town(HOMES, **plain)
-    hub = favourite_hub(story, "p0", road("p4"))
+    asker = far_asker(story)
+    hub = favourite_hub(story, asker, road("p4"))
     story.impair(hub, **trouble)
-    story.load(["p0"], [road("p4")], 20, 5)
-    asked = story.load(["p0"], [road("p4")], 20, 10)
+    story.load([asker], [road("p4")], 20, 5)
+    asked = story.load([asker], [road("p4")], 20, 10)
     assert visit_share(asked, hub) < 0.2
     assert shares(asked)["p4"] >= 0.95
     story.impair(hub)
-    story.load(["p0"], [road("p4")], 20, 30)
-    assert is_returned_to(story, hub)
+    story.load([asker], [road("p4")], 20, 30)
+    assert is_returned_to(story, asker, hub)
 
 
 def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
@@ -122,7 +128,7 @@ def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
     links = story.devices["p0"].router.links.all
     old, address = links[hub], story.devices["p0"].address
     story.network.call(story.devices[hub], lambda router: router.links.endpoint.dial(address))
-    story.run_until(lambda: links[hub] is not old and links[hub].card, within_s=2, step_s=0.01)
+    story.run_until(lambda: links[hub] is not old and links[hub].member, within_s=2, step_s=0.01)
     assert visit_share(story.load(["p0"], [road("p4")], 20, 2), hub) < 0.05
 
 

@@ -3,8 +3,9 @@
 from collections import Counter
 
 from hivewise.links.link import Link
+from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.links.pair import Note, Pair
-from tests.sim.town import SPARE, named, town, vouched_for
+from tests.sim.town import SPARE, named, shares, town, vouched_for
 
 
 def swamp(story, *names, waited_s=0.2):
@@ -20,15 +21,19 @@ def swamped_town():
 
 
 def test_an_expert_that_is_kept_out_is_not_ready_and_is_found_once_it_gets_in():
-    """A device's offers count from when it says that it is ready."""
+    """Answers are labelled for as long as one that is still kept out would count."""
     story = swamped_town()
     swamp(story, "f0")
     story.phone("bob", {SPARE: 0.9}, relay=False, seeds=["f0"])
-    story.run(30)
+    story.run(GRACE_S)
+    asked = story.load(["f0"], [SPARE], 5, 30 - GRACE_S)
     assert not story.status("bob").ready
+    assert shares(asked)["ann"] and not vouched_for(asked)
     swamp(story, "f0", waited_s=0)
     story.run_until(lambda: story.status("bob").ready, within_s=10)
     story.run(2)
+    assert shares(story.load(["f0"], [SPARE], 5, 2))["bob"] == 1
+    story.run(TRUST_S)
     assert vouched_for(story.load(["f0"], [SPARE], 5, 2)) == {"bob"}
 
 

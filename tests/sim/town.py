@@ -84,3 +84,20 @@ def tell(story, sender, receiver, *messages):
             router.links.all[receiver].send(message)
 
     story.network.call(story.devices[sender], send)
+
+
+def lose(story, kind, senders):
+    """Loses each packet in which one of these hubs sends another that kind of message."""
+    said = listen(story)
+
+    def drops(sender, *_):
+        bodies = [getattr(message, "body", message) for _, _, message in said]
+        said.clear()
+        return sender.name in senders and any(isinstance(body, kind) for body in bodies)
+
+    story.network.drops = drops
+
+
+def revoke(story, name, at):
+    device, hub = story.devices[at], story.devices[name].kind == "fog"
+    story.network.call(device, lambda _: device.wire.revocations.revoke(name, hub=hub))

@@ -1,0 +1,82 @@
+"""Second opinions follow what their devices publish, and the first figure is the right one."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import GRACE_S, LEASE_S
+from tests.sim.town import SPARE, any_seed, named, revoke, town
+
+pytestmark = any_seed
+LATER = Story.context(SPARE >> 8, hour=9)
+
+
+def riders(seed, **known):
+    """Each rider is given as its confidence and its time for the road."""
+    story = town(fog=6, phones=0, seed=seed)
+    for name, (confidence, seconds) in known.items():
+        story.phone(name, {SPARE: confidence}, seconds=seconds, dialable=False)
+    story.phone("asker", dialable=False)
+    story.settle()
+    return story
+
+
+def everyone_asks(story, seconds=2, context=SPARE):
+    asked = story.load(["asker", *named(story, "f")], [context], 20, seconds)
+    return [one.outcome for one in asked]
+
+
+def test_a_change_of_time_at_the_same_confidence_reaches_the_consensus(seed):
+    known = {"ann": (0.9, 60), "bob": (0.8, 60), "cy": (0.7, 60)}
+    story = riders(seed, **known)
+    assert everyone_asks(story)[-1].consensus.experts == 3
+    for name, (confidence, _) in known.items():
+        story.models[name].seconds = 120
+        story.publish(name, {SPARE: confidence})
+    everyone_asks(story, 2 * LEASE_S)
+    for reply in everyone_asks(story):
+        assert reply.reason is None and reply.answer.estimate.seconds == 120
+        assert reply.consensus.seconds == pytest.approx(120, rel=0.01)
+
+
+@pytest.mark.parametrize("context", [SPARE, LATER], ids=["answer", "nearby"])
+@pytest.mark.parametrize("how", ["erased", "suspended", "revoked"])
+def test_a_device_that_has_gone_stops_voting(seed, how, context):
+    story = riders(seed, ann=(0.9, 60), bob=(0.8, 180))
+
+    def disputed():
+        replies = everyone_asks(story, 2, context)
+        assert all(reply.answer or reply.nearby for reply in replies)
+        return {reply.reason == "disputed" or reply.nearby_disputed for reply in replies}
+
+    everyone_asks(story, 2, context)
+    assert disputed() == {True}
+    if how == "erased":
+        story.publish("bob", {SPARE: 0})
+    elif how == "suspended":
+        story.leave("bob")
+    else:
+        revoke(story, "bob", at="f0")
+    everyone_asks(story, GRACE_S - 0.4, context)
+    assert disputed() == {False}
+    assert {reply.consensus.experts for reply in everyone_asks(story)} == {1}
+
+
+def outvoted(seed):
+    return riders(seed, bike=(0.9, 100), ann=(0.7, 45), bob=(0.6, 46), cy=(0.5, 44))
+
+
+def test_an_outvoted_expert_gives_way_to_the_most_confident_of_those_that_agree(seed):
+    replies = everyone_asks(outvoted(seed), 6)
+    assert {(one.answer.estimate.seconds, one.reason) for one in replies} == {(45, "disputed")}
+
+
+def test_an_outvoted_expert_is_given_the_others_figure_too(seed):
+    story = outvoted(seed)
+    replies = [one.outcome for one in story.load(["bike"], [SPARE], 5, 3)]
+    assert {(one.answer.estimate.seconds, one.reason) for one in replies} == {(45, "disputed")}
+
+
+def test_an_outvoted_time_is_not_handed_out_for_the_next_hour(seed):
+    replies = everyone_asks(outvoted(seed), 4, LATER)
+    assert all(reply.answer is None and reply.nearby_disputed for reply in replies)
+    assert {reply.nearby[1].estimate.seconds for reply in replies} == {45}

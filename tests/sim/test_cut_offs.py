@@ -1,0 +1,64 @@
+"""Cut-offs keep most phones asleep, and trouble does not wake them."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.messages import Deliver, unpack
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, named
+
+ROADS = [Story.context(segment) for segment in range(0, 240, 60)]
+PHONES = 100
+
+
+class Crowd:
+    """Every phone knows every road, so that most offers are too low to matter."""
+
+    def __init__(self, seed):
+        self.story = story = Story(Peer, seed=seed)
+        story.boxes(f"f{n}" for n in range(8))
+        self.phones = [self.join() for _ in range(PHONES)]
+        story.settle()
+        story.run(150)
+
+    def join(self):
+        story = self.story
+        knows = {road: story.random.randrange(100, 900) / 1000 for road in ROADS}
+        return story.phone(f"p{len(story.devices)}", knows, dialable=False).name
+
+    def churn(self):
+        """A twentieth of the phones a minute."""
+        draw = self.story.random
+        if draw.random() < PHONES * 0.05 / 60:
+            self.story.kill(self.phones.pop(draw.randrange(PHONES)))
+            self.phones.append(self.join())
+
+    def measure(self, seconds, each_second=lambda: None):
+        """The share of phones that have a link, and the offers that are delivered a second."""
+        story, linked, offers = self.story, 0, []
+
+        def count(by, to, message):
+            if isinstance(body := getattr(message, "body", None), Deliver):
+                offers.extend(len(unpack(zone[2])) for one in body.reports for zone in one.zones)
+
+        story.on_sent = count
+        for _ in range(seconds):
+            each_second()
+            story.run(1)
+            linked += sum(bool(story.status(phone).neighbours) for phone in self.phones)
+        return linked / seconds / PHONES, sum(offers) / seconds
+
+
+@pytest.mark.parametrize("trouble", ["slow", "churn", "loss"])
+@any_seed
+def test_trouble_does_not_open_the_cut_offs(seed, trouble):
+    crowd = Crowd(seed)
+    story, boxes = crowd.story, named(crowd.story, "f")
+    linked, delivered = crowd.measure(120)
+    assert linked < 0.3
+    if trouble == "slow":
+        story.impair(*boxes, delay_s=0.175)
+    elif trouble == "loss":
+        story.kill(*boxes[-2:])
+    during = crowd.measure(240, crowd.churn) if trouble == "churn" else crowd.measure(150)
+    assert during[0] <= 1.25 * linked and during[1] <= 2 * delivered

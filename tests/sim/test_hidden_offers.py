@@ -1,0 +1,91 @@
+"""An offer that a hub's trouble, or another map, keeps from its keepers is found or allowed for."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.citymap import ZONE_M, CityMap, Segment
+from hivewise.routing.messages import Check, Deliver
+from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
+from hivewise.routing.peer import Peer
+from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
+from tests.sim.town import agent_of, any_seed, lose, named, shares, vouched_for
+
+pytestmark = any_seed
+ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
+
+
+def redrawn(place):
+    """The same roads and ids, at other places."""
+    step_m = ZONE_M / 2
+    return CityMap(
+        Segment(n, n, n + 1, *place((n % 16 + 0.5) * step_m, (n // 16 + 0.5) * step_m), step_m, 20)
+        for n in range(256)
+    )
+
+
+MAPS = {
+    "shifted": redrawn(lambda x, y: (x + ZONE_M / 2, y)),
+    "turned": redrawn(lambda x, y: (y, x)),
+    "larger": grid_city(20),
+}
+
+
+def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed):
+    story = town(seed, boxes=8)
+    keepers, (door, *_) = hubs(story)
+    story.devices[door].agenda.waited_s = 0.2
+    story.phone("best", {ROAD: 0.9}, dialable=False, seeds=[door])
+    story.run(GRACE_S)
+    assert_poor_answers_are_labelled(story.load(["bob", *keepers], [ROAD], 4, 20))
+    story.devices[door].agenda.waited_s = 0.0
+    story.run(TRUST_S + GRACE_S)
+    assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
+
+
+@pytest.mark.parametrize("lost", [Deliver, Check], ids=["deliveries", "checks"])
+def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost):
+    story = town(seed, boxes=12)
+    keepers, others = hubs(story)
+    story.phone("best", {story.context(200): 0.5}, dialable=False, seeds=others[:1])
+    story.sever(["best"], keepers)
+    story.run(GRACE_S)
+    assert agent_of(story, "best") in others
+    lose(story, lost, senders=others)
+    story.publish("best", {ROAD: 0.9})
+    story.run(GRACE_S)
+    assert_poor_answers_are_labelled(story.load(["bob", *keepers], [ROAD], 4, 20))
+    story.network.drops = None
+    story.run(GRACE_S / 2)
+    assert shares(story.load(keepers, [ROAD], 4, 2))["best"] == 1
+    story.run(TRUST_S)
+    assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
+
+
+def mapped_town(seed, experts_map=None):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(10))
+    story.phone("best", dict.fromkeys(ROADS, 0.9), dialable=False, city=experts_map)
+    story.phone("low", dict.fromkeys(ROADS, 0.5), dialable=False)
+    story.settle()
+    return story
+
+
+@pytest.mark.parametrize("old", MAPS)
+def test_an_expert_with_another_map_is_asked(seed, old):
+    story = mapped_town(seed, MAPS[old])
+    asked = story.load(["low", *named(story, "f")], ROADS, 50, 4)
+    assert vouched_for(asked) == {"best"} and shares(asked)["best"] >= 0.98
+
+
+def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(seed):
+    story, boxes = mapped_town(seed), [f"f{n}" for n in range(10)]
+    story.remap("f9", MAPS["turned"])
+    story.run(GRACE_S)
+    asked = story.load(boxes, ROADS, 2, TRUST_S + GRACE_S)
+    assert shares(asked)["best"] and not vouched_for(asked)
+    for name in boxes[:9]:
+        story.remap(name, MAPS["turned"])
+        assert not vouched_for(story.load(boxes, ROADS, 10, 2))
+    story.run(UNAIDED_S + GRACE_S)
+    asked = story.load(boxes, ROADS, 50, 2)
+    assert all(one.vouched and one.outcome.answer.estimate.confidence == 0.9 for one in asked)

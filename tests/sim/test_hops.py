@@ -1,0 +1,56 @@
+"""A hop limit binds the whole of its own question, and no other."""
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.messages import Ask, Query
+from hivewise.routing.params import LEASE_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, listen, named
+
+pytestmark = any_seed
+
+
+def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed):
+    story, road = Story(Peer, seed=seed), Story.context(7)
+    for n in range(20):
+        story.fog(f"f{n}", {road: 0.3})
+    story.phone("expert", {road: 0.9}, dialable=False)
+    riders = [story.phone(f"r{n}", dialable=False).name for n in range(40)]
+    story.settle()
+    for rider in 2 * riders:
+        story.ask(rider, story.context(200))
+    story.run(5)
+    spoiled = 0
+    for rider in riders:
+        story.run(1.2 * LEASE_S)
+        spoiled += story.ask(rider, road, hop_limit=2).node != "expert"
+        assert story.ask(rider, road).node == "expert"
+    assert spoiled
+
+
+def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(seed):
+    """It follows the messages from sender to receiver, whatever ids they carry."""
+    story = Story(Peer, seed=seed, links="none")
+    draw, roads = story.random, [story.context(segment) for segment in range(256)]
+    story.boxes(f"f{n}" for n in range(30))
+    for n in range(60):
+        knows = {road: draw.uniform(0.3, 0.9) for road in draw.sample(roads, 8)}
+        story.phone(f"p{n}", knows, dialable=False)
+    story.settle()
+    said, longest = listen(story), {2: 0, 8: 0}
+    for road in draw.sample(roads, 200):
+        said.clear()
+        chain, limit = [draw.choice(named(story, "p"))], draw.choice([2, 8])
+        asked = story.ask(chain[0], road, hop_limit=limit)
+        bodies = [(by, to, getattr(message, "body", message)) for by, to, message in said]
+        steps = [
+            (by, to)
+            for by, to, body in bodies
+            if isinstance(body, Query) or (isinstance(body, Ask) and not body.opinion)
+        ]
+        for by, to in dict.fromkeys(steps):
+            chain += [to] * (by == chain[-1])
+        if asked.node == chain[-1] and not asked.outcome.age_ms:
+            assert len(set(chain)) == len(chain) <= limit + 1
+            longest[limit] = max(longest[limit], len(chain) - 1)
+        story.run(0.1)
+    assert longest[2] == 2 and longest[8] > 3

@@ -1,0 +1,225 @@
+"""Hubs are added, retired and lost, and every side still knows what it may vouch for."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.interface import AlreadyInitialised
+from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
+from hivewise.routing.peer import Peer
+from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, town
+from tests.sim.town import any_seed, named, revoke, shares, vouched_for
+
+pytestmark = any_seed
+
+
+def gauge(story, name, hubs):
+    return {story.status(hub).gauges[name] for hub in hubs}
+
+
+def test_a_box_that_is_busy_as_it_starts_becomes_a_hub(seed):
+    story = town(seed, boxes=15)
+    story.add_box("late")
+    story.starve("late", stall_s=0.16, for_s=5)
+    story.run(5)
+    story.publish("late", {ROAD: 0.9})
+    story.run(GRACE_S)
+    assert story.status("late").role == "fog" and story.status("late").ready
+    assert gauge(story, "hubs", named(story, "f")) == {16}
+    assert shares(ask_for(story, "f0", 15))["late"] == 1
+
+
+def test_boxes_that_are_enrolled_one_by_one_and_started_in_any_order_form_one_network(seed):
+    story, boxes = Story(Peer, seed=seed), [f"f{n}" for n in range(12)]
+    for name in boxes:
+        story.add_box(name, seeds=boxes[:1] if name != "f0" else [])
+        story.kill(name)
+    for name in story.random.sample(boxes, len(boxes)):
+        story.start(name)
+        story.run(1)
+    story.settle()
+    assert gauge(story, "hubs", boxes) == {12} and gauge(story, "hubs_missing", boxes) == {0}
+    assert gauge(story, "list_number", boxes) == {12}
+
+
+def test_a_box_that_was_added_while_an_expert_was_off_does_not_vouch_without_it(seed):
+    story = town(seed, boxes=1)
+    story.publish("ann", {ROAD: 0.9})
+    story.leave("ann")
+    story.run(2)
+    story.add_box("new")
+    story.run(187)
+    ask_for(story, "bob", 10)
+    story.partition("f0")
+    story.run(5)
+    story.start("ann")
+    ask_for(story, "bob", GRACE_S)
+    asked = ask_for(story, "bob", 45)
+    assert "low" not in vouched_for(asked) and any(one.node for one in asked)
+
+
+def test_volunteers_give_a_lone_box_no_quorum_however_long_the_cut(seed):
+    story = town(seed, boxes=5, phones=10)
+    story.publish("ann", {ROAD: 0.9})
+    island = ["f4", "low", *[story.phone(f"v{n}").name for n in range(14)]]
+    story.run(19)
+    heal = story.partition(*island)
+    story.run(290)
+    assert vouched_for(ask_for(story, "bob", 20)) == {"ann"}
+    story.partition("bob", *island)
+    heal()
+    assert_poor_answers_are_labelled(ask_for(story, "bob", 60))
+
+
+def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed):
+    """Three of ten would be one. But a phone on the old list would know only one of them."""
+    story = town(seed, boxes=8)
+    for name in "new", "newer":
+        story.fog(name, seeds=["f7"], late=True, start=False)
+    story.kill("ann")
+    story.partition("f7", "new", "newer", "low", "ann")
+    story.start("new")
+    story.start("newer")
+    story.run(UNAIDED_S + GRACE_S)
+    assert gauge(story, "hubs", ["f7"]) == {10}
+    story.sever(["ann"], ["f7"])
+    story.publish("ann", {ROAD: 0.9})
+    story.start("ann")
+    story.run(GRACE_S)
+    assert_poor_answers_are_labelled(ask_for(story, "new", 10))
+
+
+@pytest.mark.parametrize("stays", [True, False], ids=["reaches both sides", "changes sides"])
+def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, stays):
+    """They have a quorum of their own list, so an expert that reaches them must tell them."""
+    story = town(seed, boxes=8)
+    near, far = named(story, "f")[:5], named(story, "f")[5:]
+    story.publish("f5", {ROAD: 0.5})
+    story.sever(near, far)
+    mend = story.sever(["ann"], far)
+    for name in far:
+        story.retire(name, via="f0")
+    story.run(UNAIDED_S + GRACE_S)
+    assert gauge(story, "hubs", near) == {5} and gauge(story, "hubs", far) == {8}
+    story.start("ann")
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    mend()
+    if not stays:
+        story.sever(["ann"], near)
+    story.run(GRACE_S)
+    asked = story.load(far, [ROAD], 4, 20)
+    assert vouched_for(asked) <= {"ann"} and all(one.node for one in asked)
+
+
+def test_sides_with_different_lists_agree_after_the_heal_and_vouch_again(seed):
+    story = town(seed, boxes=8)
+    story.fog("new", seeds=["f7"], late=True, start=False)
+    heal = story.partition("f5", "f6", "f7", "new", "ann")
+    story.start("new")
+    story.kill("f4")
+    story.retire("f4", via="f0", switched_off=True)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(30)
+    heal()
+    story.run(GRACE_S)
+    boxes = [*named(story, "f")[:4], "f5", "f6", "f7", "new"]
+    assert gauge(story, "hubs", boxes) == {8} and gauge(story, "hubs_missing", boxes) == {0}
+    assert shares(story.load(["bob", *boxes], [ROAD], 4, 10))["ann"] == 1
+    story.run(TRUST_S)
+    assert all(one.vouched for one in story.load(boxes, [ROAD], 4, 10))
+
+
+@pytest.mark.parametrize("revoked", [False, True], ids=["dead", "revoked"])
+def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, revoked):
+    story, packets = town(seed, boxes=4), []
+    story.devices["low"].on_packet = packets.append
+    story.run(40)
+
+    def sent_in_two_minutes():
+        packets.clear()
+        for _ in range(3):
+            story.run(40)
+            assert story.ask("bob", ROAD).vouched
+        return len(packets)
+
+    usual = sent_in_two_minutes()
+    story.kill("f3")
+    if revoked:
+        story.retire("f3", via="f0")
+        revoke(story, "f3", at="f0")
+    story.run(160)
+    assert sent_in_two_minutes() <= 1.25 * usual
+    assert gauge(story, "hubs_missing", ["f0", "f1", "f2"]) == {0 if revoked else 1}
+
+
+def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed):
+    story = town(seed, boxes=16)
+    story.leave("f15")
+    for name in named(story, "f")[10:15]:
+        story.run(5)
+        story.leave(name)
+        story.retire(name, via="f0", switched_off=True)
+    story.run(30)
+    story.start("f15")
+    story.run(30)
+    boxes = [*named(story, "f")[:10], "f15"]
+    assert gauge(story, "hubs", boxes) == {11} and gauge(story, "hubs_missing", boxes) == {0}
+    story.run(TRUST_S)
+    for _ in range(2):
+        assert story.ask("bob", ROAD).vouched
+        story.run(60)
+
+
+def test_labels_end_after_every_hub_has_lost_power(seed):
+    story = town(seed, boxes=4)
+    story.kill(*named(story, "f"))
+    story.run(5)
+    for name in named(story, "f"):
+        story.start(name)
+    assert_poor_answers_are_labelled(ask_for(story, "f0", GRACE_S))
+    story.run(UNAIDED_S - GRACE_S)
+    assert all(one.vouched for one in story.load(["bob", *named(story, "f")], [ROAD], 4, 5))
+
+
+@pytest.mark.parametrize("hub", ["f0", "f1"], ids=["the same hub", "another"])
+def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, hub):
+    story = town(seed, boxes=2)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    story.partition("ann")
+    for name in "f0", "f1":
+        story.start(name)
+    with pytest.raises(AlreadyInitialised):
+        story.network.call(story.devices[hub], lambda router: router.init())
+    assert_poor_answers_are_labelled(ask_for(story, hub, 35))
+
+
+def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(seed):
+    story = town(seed, boxes=4)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    story.partition("ann")
+    story.wipe("f3")
+    story.network.call(story.devices["f3"], lambda router: router.init())
+    assert_poor_answers_are_labelled(ask_for(story, "f3", 35))
+
+
+def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
+    story, best = Story(Peer, seed=seed), {}
+    roads = [story.context(segment) for segment in range(0, 256, 4)]
+    for n in range(40):
+        knows = {road: story.random.randrange(200, 900) / 1000 for road in roads[n % 5 :: 5]}
+        story.phone(f"p{n}", knows, capacity=story.random.choice([200, 400, 1000]))
+        best |= {road: max(best.get(road, 0), offer) for road, offer in knows.items()}
+    story.run_until(lambda: all(story.status(name).settled for name in story.devices), 60, 0.5)
+    story.init()
+    phones = named(story, "p")
+    asked = []
+    for _ in range(1200):
+        road = story.random.choice(roads)
+        asked.append((road, story.send(story.random.choice(phones), road)))
+        story.run(1 / 400)
+    story.run(0.4)
+    vouched = [(road, one.outcome.answer) for road, one in asked if one.vouched]
+    assert len(vouched) > len(asked) / 2
+    assert all(answer.estimate.confidence >= 0.9 * best[road] for road, answer in vouched)
