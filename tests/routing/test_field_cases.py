@@ -202,7 +202,7 @@ def wrongly_split(seed):
         story.publish(phone, {context: story.random.uniform(0.5, 0.9) for context in ROADS})
     story.load(phones, ROADS, 50, 5)
     for phone in phones:
-        homes = story.devices[phone].router.homes.all
+        homes = [home for home in story.devices[phone].router.homes.all if home.link.member]
         for home in homes:
             apart = sum(1 << other.link.member.seat for other in homes if other is not home)
             home.see(replace(home.view, absent=pack_seats(apart)))
