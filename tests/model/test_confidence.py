@@ -63,6 +63,13 @@ def test_steadier_trips_give_more_confidence():
     assert erratic.confidence < 0.9 * steady.confidence
 
 
+@pytest.mark.parametrize(("quick_s", "slow_s"), [(12, 75), (20, 45), (4, 44)])
+@pytest.mark.parametrize("slow", [13, 15, 17])
+def test_trips_that_are_half_quick_and_half_slow_give_little_confidence(quick_s, slow_s, slow):
+    erratic = commuted([quick_s] * (30 - slow) + [slow_s] * slow)
+    assert erratic.confidence < 0.9 * commuted(trips(12)).confidence
+
+
 def test_three_trips_that_happen_to_agree_do_not_beat_twenty_ordinary_ones():
     assert estimate_of([60, 60, 60]).confidence < 0.9 * estimate_of(trips(20)).confidence
 

@@ -29,6 +29,9 @@ OTHER_RIDERS: Final = 1.12
 """The interval is for anyone's trip. Those vary more than the steadiest rider's, who answers."""
 
 _MOST_IDLE: Final = 16  # periods. Capped, so that years-old data still answers
+# Where about half of the trips stop, the median may be a quick trip or a slow one, and confidence
+# counts the whole spread. Doing so at every share would make experts of the luckiest riders.
+_EVEN_ODDS: Final = 0.1
 _SPREAD_GRID: Final = 0.04
 # The prior on a road's variance is a mixture of inverse gammas, as multiples of the device's usual
 # variance, each with its share. A few trips that happen to agree cannot leave the main one, but a
@@ -54,6 +57,9 @@ def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
         figures = waits.share, waits.mean_s, waits.deviation_s, seconds
         stops = Stops(*map(significant, (*figures, reach * TIME_GRID / NORMAL_90)))
         seconds, low_s, high_s = map(significant, times_with(stops))
+        if abs(stops.share - 0.5) < _EVEN_ODDS:
+            spread = round(log(log(high_s / low_s) / 2) / _SPREAD_GRID)
+            variance, entropy, confidence, _ = _figures(evidence.count, spread, idle)
     return Estimate(seconds, low_s, high_s, confidence, evidence.count, variance, entropy, stops)
 
 
