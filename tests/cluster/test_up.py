@@ -103,7 +103,7 @@ def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
             sock.bind(split_address(node["peer"]))
 
 
-async def test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing_stale(tmp_path):
+async def test_a_hub_that_wakes_from_a_pause_drops_nobody_and_forwards_nothing_stale(tmp_path):
     world = small_world(tmp_path / "world", devices=10, fog=2)
     segments = world.questions.segment[:20].tolist()
     stale, wakings = set(), set()
@@ -122,10 +122,7 @@ async def test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing
             wakings.add(int(cluster.now_s()))
             await cluster.apply("resume", ["fog-0"])
             await cluster.until(cluster.now_s() + 1)
-            # A phone may have left the silent hub, but only for another.
-            after = set((await cluster.status("fog-0")).neighbours)
-            assert "fog-1" in before & after
-            assert before - after <= set((await cluster.status("fog-1")).neighbours)
+            assert set((await cluster.status("fog-0")).neighbours) >= before > set()
         await asyncio.gather(*(client.close() for client in clients))
     # Nothing was asked in the second after a waking, so whatever others served then was stale.
     served = rows(tmp_path / "run" / "load.csv")
