@@ -12,6 +12,7 @@ UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
 """An answer that must be labelled counts as this much less confident."""
 _RETEST_S: Final = 1.0
+_JITTER_S: Final = 0.02
 _FORGIVING: Final = 0.9
 _FORGIVEN: Final = 0.005
 
@@ -68,12 +69,14 @@ class Neighbour(Link):
     def public(self, zone: int) -> str:
         return public_name(self.name, self.alias_key, zone)
 
-    def retest(self) -> None:
+    def retest(self) -> bool:
         """A link that did badly is given no calls, so only probes can show that it is well."""
-        now, poor = self._endpoint.agenda.now, self.rtt_s > 2 * self.usual_rtt_s
-        if now >= self.retest_at and (poor or self.fault > _FORGIVEN):
+        now, poor = self._endpoint.agenda.now, self.rtt_s > 2 * self.usual_rtt_s + _JITTER_S
+        due = now >= self.retest_at and (poor or self.fault > _FORGIVEN)
+        if due:
             self.fault, self.retest_at = self.fault * _FORGIVING, now + _RETEST_S
             self.probe()
+        return due
 
     def cost(self) -> float:
         """What an estimate through it is discounted by. A second's delay costs all of it."""

@@ -26,6 +26,9 @@ class CatchingUp:
     def tick(self) -> None:
         now, mesh, trust = self._agenda.now, self._mesh, self._mesh.trust
         unsure, wanted, room = self._keeper.unsure, dict[int, list[tuple[int, int, int]]](), _ZONES
+        # Before `init`, and in a network's first minutes, nobody has anything to hand over.
+        if self._agenda.behind or not (mesh.age.initialised or any(p.steady for p in mesh.peers)):
+            room = 0
         useful_at = max(now, trust.steady_at() + SPREAD_S)
         for number, zone in list(unsure.items()):
             tenure = zone.tenure

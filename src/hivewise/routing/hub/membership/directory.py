@@ -104,7 +104,7 @@ class Directory:
         wanted = self.known & ~theirs if link.member is not None else 0
         for row, digest in enumerate(sync.digests):
             seats = self.known & _ROW << row * GRID
-            if digest != self._digests[row] and not (seats and seats & ~theirs):
+            if digest != self._digests[row] and seats == theirs & _ROW << row * GRID:
                 wanted |= seats
         near = 0 if link.member is None else wanted & self.seating.neighbours(link.member.seat)
         chosen = [*seats_in(near)]

@@ -34,7 +34,7 @@ class Mesh:
         initialised: bool,
     ) -> None:  # fmt: skip
         self._agenda, self._links, self._layout = host.agenda, links, layout_of(host.city)
-        now = self._judged_at = self._beat_at = host.agenda.now
+        now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
         self.directory, self.seat = directory, directory.own.seat
         self.linking = Linking(host, links, directory, strangers)
         self.trust = HubTrust(now)
@@ -267,7 +267,8 @@ class Mesh:
                 self._credit -= 1
                 epochs = epochs or self.presence.message(now)
                 self._beat(link, epochs)
-                link.retest()
+                if now >= self._retest_at and not self._agenda.behind and link.retest():
+                    self._retest_at = now + 2 * TICK_S
 
     def _beat(self, link: Neighbour, epochs: list[m.Epoch] | None = None) -> None:
         now = link.beat_at = self._agenda.now
