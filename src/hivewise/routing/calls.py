@@ -25,6 +25,8 @@ _LONGEST_RTT_S: Final = 0.1
 """A longer round trip may be an old stall, so it is no reason to give up without trying."""
 _FAULT: Final = 0.1
 """How far one call moves its link's share of unanswered calls."""
+_FAILING: Final = 0.15
+"""With more unanswered, the cause is no lost packet, and resends would only add to a queue."""
 
 
 def resend_s(rtt_s: float, tries: int) -> float:
@@ -107,7 +109,7 @@ class Call:
         agenda, link, context = self.agenda, way.link, self.context
         self.tries, self.transmitted_at = self.tries + 1, agenda.now
         when = self.deadline
-        if self.tries <= MAX_TRIES and link.open:
+        if self.tries <= (MAX_TRIES if link.fault < _FAILING else 2) and link.open:
             left_ms, explain = max(self._spare_ms(way), 0), self.steps is not None
             query = (Query if self.known is None else InformedQuery)(
                 self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited, explain

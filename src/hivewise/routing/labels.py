@@ -205,9 +205,7 @@ class HubTrust:
             and self.prompt.unbroken(now, EPOCH_S, self.born_at)
         )
         held = self.has_supermajority
-        self.has_supermajority = now - self.majority.heard_at <= PRESENT_S and (
-            self.quorum.unbroken(now, PRESENT_S, self.born_at)
-        )
+        self.has_supermajority = now - self.majority.heard_at <= PRESENT_S
         if self.has_supermajority and not held:
             self._supermajority_since = now
 

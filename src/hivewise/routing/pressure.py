@@ -4,7 +4,7 @@
 opinions; advice and handshakes; relaying; new questions. Its capacity is shared out in that order.
 """
 
-from math import inf
+from math import exp, inf
 from random import Random
 from typing import Final
 
@@ -16,6 +16,9 @@ _SLICES: Final = 21
 _SLICE_S: Final = 0.05
 """Together, a second and the slice that is under way."""
 _SMOOTHING: Final = 0.15
+_THROTTLE_S: Final = 2.0
+_ALWAYS_SENT: Final = 3
+"""A phone judges by about this long, and sends this many in that time whatever came of them."""
 MAX_WAIT_S: Final = 0.15
 """What has waited longer for the processor is refused, since its reply would be late. Work with
 a reserve is refused sooner."""
@@ -57,6 +60,28 @@ class RoundTrip:
     def wait_s(self, tries: int) -> float:
         wait_s = max(RETRY_S, 2 * self._mean_s) * 1.5 ** min(max(tries - 1, 0), 8)
         return min(wait_s, OVERDUE_S) * (0.9 + self._random() / 5)
+
+
+class Throttle:
+    """Refuses at the phone what full hubs would refuse, since a refusal costs them nearly as much.
+
+    It sends about twice what has lately been served, which keeps the hubs full.
+    """
+
+    __slots__ = ("_asked", "_at", "_served")
+
+    def __init__(self) -> None:
+        self._asked = self._served = self._at = 0.0
+
+    def admits(self, now: float, draw: float) -> bool:
+        kept = exp(min(self._at - now, 0.0) / _THROTTLE_S)
+        self._asked, self._served, self._at = self._asked * kept + 1, self._served * kept, now
+        admitted = draw * self._asked < 2 * self._served + _ALWAYS_SENT
+        self._served += admitted  # until it fails, or a trip's burst of questions would be cut
+        return admitted
+
+    def failed(self) -> None:
+        self._served = max(self._served - 1, 0.0)
 
 
 class Door:

@@ -16,6 +16,7 @@ from hivewise.routing.next_hop import FULL, choose, load_of
 from hivewise.routing.params import LEASE_S
 from hivewise.routing.phone.home import Home
 from hivewise.routing.phone.homes import Homes
+from hivewise.routing.pressure import Throttle
 from hivewise.routing.ring import holds
 
 
@@ -46,7 +47,7 @@ class Asking:
         self._zone_of, self._random = host.city.zone_of, host.random.random
         self._answering = answering
         self.pending: dict[int, Question] = {}
-        self.forwards = 0
+        self.forwards, self._throttle = 0, Throttle()
         homes.on_home = self._send_waiting
 
     def ask(
@@ -67,6 +68,8 @@ class Asking:
         question.known = self._answering.own(context)
         if not hop_limit:
             self.finish(question, refusal("hop_limit"))
+        elif not self._throttle.admits(agenda.now, self._random()):
+            self.finish(question, refusal("busy"))
         elif not self._send(question):
             if self._homes.hopeful:  # a link may open in time
                 question.timer = agenda.at(question.deadline, question.on_timer)
@@ -126,6 +129,8 @@ class Asking:
 
     def finish(self, question: Question, reply: Reply) -> None:
         del self.pending[question.id]
+        if question.ways and reply.answer is None and reply.reason in ("busy", "timeout"):
+            self._throttle.failed()
         own, name = self._answering.own(question.context), self._name
         question.conclude(reply, own, self._homes.awake)
         knows = own is not None or question.steps is not None

@@ -93,6 +93,7 @@ class Search:
         """
         now, random, links = self._host.agenda.now, self._host.random, self._links
         if self.alone_at == inf:
+            self._standby_dials = Backoff(now + PROBE_S)
             self.alone_at, self._called_at, self._answered, self._pinged = now, {}, {}, -1
             self._ping_at, self._dials = (
                 now + (0 if hurry else len(advised)) * STEP_S,
@@ -110,7 +111,8 @@ class Search:
                 self._ping([*advised, *random.sample(hubs, min(len(hubs), _FIRST_PINGS))])
                 self._ping_at, self._pinged = now + 3 * STEP_S, random.getrandbits(16)
             else:
-                self._ping([*advised, *hubs, *seeds, *known.standbys])
+                standbys = known.standbys if now > self.alone_at + PROBE_S else []
+                self._ping([*advised, *hubs, *seeds, *standbys])
         if calling or self._answered or links.endpoint.dialling:
             return now + STEP_S * (1 if now < self.alone_at + PATIENCE_S else 3)
         return max(min(self._ping_at, now + PING_S), now + STEP_S)

@@ -61,7 +61,7 @@ class Linking:
             link.seat = member.seat
         if member is not None and link.session.dialled and not self.wanted >> member.seat & 1:
             self._bridges.append(link)
-        if link.session.dialled:
+        if link.session.dialled and member is not None:
             self._dials.pop(link.session.address, None)
             self._dial_next()
 
