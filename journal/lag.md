@@ -50,10 +50,22 @@ a listener that woke closed connections as idle before it read the calls in them
 | Lag | Effect | In place of |
 | --- | --- | --- |
 | Over 2 ms | Naps grow, and margins follow the worst wait. | 2 ms and 3 ms |
-| Over 30 ms | The node is *behind*. It tells its clients, and refuses a question that has lost half its time. A client throttles if many replies are slow too. | 4, 10, 25 and 30 ms, and 1 s |
+| Over 30 ms, in the mean or the latest wait | The node is *behind*. It tells its clients, and refuses a question that has lost half its time. A client throttles if many replies are slow too. | 4, 10, 25 and 30 ms, and 1 s |
 
-The mean is over 0.1 s and not over four waits. A starved phone wakes four times a second, so
-[the old mean rose too slowly](client.md#shedding-load-again), and the client had to be sent raw waits.
+The mean is over 0.1 s and not over four waits, since a starved phone wakes only four times a second.
+
+A first version throttled on the mean alone, and only while replies were slow. It shed too little. So the
+latest wait counts too, and cutting outlasts the slow replies, as it did in 0.4.0. These runs had 120
+processes on two cores, `rush-hour` for 10 s and 0.4.0's routing. Other work filled the machine, so only
+runs made at the same time compare, and those roughly.
+
+| Good share, old rules beside new | 3,000 questions a second | 6,000 |
+| --- | --- | --- |
+| The first version | 83 and 55%; 52 and 34% | 24 and 18%; 38 and 58% |
+| **The one that was kept** | 64 and 62%; 69 and 59%; 77 and 57% | 21 and 43%; 29 and 42% |
+
+So waiting for many slow replies costs something just over capacity, and gains well over it. The
+prototype's gain was below capacity, and has not been measured again.
 
 A hub's naps still look at the run queue as well. That is not its own pressure but its neighbours':
 see [what a question costs](processor.md#the-choices).

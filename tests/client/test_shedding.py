@@ -29,6 +29,14 @@ def test_a_node_that_is_behind_is_not_spared_while_few_replies_are_slow(slow):
     assert admitted_each_second(dict.fromkeys(range(300), 0.2), 3, slow) == [100] * 3
 
 
+def test_cutting_goes_on_while_the_node_is_behind_though_replies_are_in_time_again():
+    def slow(number):
+        return number < 100
+
+    once = admitted_each_second({99: 0.06}, 3, slow)
+    assert admitted_each_second({99: 0.06, 199: 0.06}, 3, slow)[2] < 0.7 * once[2]
+
+
 def test_the_slow_replies_of_an_outage_long_ago_are_forgotten():
     throttle = Throttle()
     for now in [1000.0] * 50 + [1000.0 + LIMITED_S]:
@@ -57,9 +65,10 @@ def test_a_node_that_stays_starved_is_sent_a_trickle():
 async def test_slow_replies_make_a_client_refuse_unsent_only_if_its_node_is_behind(
     box, monkeypatch, lag_s, sent
 ):
-    _, client = box
+    node, client = box
+    node.device.driver.lag.latest_s = lag_s
     monkeypatch.setattr(Lag, "saw", lambda *_: False)
-    monkeypatch.setattr(Lag, "lately_s", lambda *_: lag_s)
+    monkeypatch.setattr(Lag, "lately_s", lambda *_: 0.01)
 
     def time_out(_router, _id, _context, _left_s, _hop_limit, done, _explain):
         done(Outcome(["box"], reason="timeout"))

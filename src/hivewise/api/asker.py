@@ -16,6 +16,7 @@ import msgspec
 from hivewise.api import endings, stream
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.frames import Frames
+from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
 from hivewise.api.throttle import SLOW_S, Throttle
@@ -91,6 +92,7 @@ class Asker:
         self._unsent: list[stream.Ask] = []
         self._pending: dict[int, endings.Ending] = {}
         self._throttle = Throttle()
+        self._nodes_lag = Lag(lone_s=inf)  # the node has left its freezes out already
         self._loop: Any = None
         self._endings = endings.Endings()
         """That of the loop on which it was last asked."""
@@ -232,7 +234,9 @@ class Asker:
                 lag_s = item
         if lag_s:
             self._throttle.node_is_behind(now, lag_s)
-            self._endings.beware(now, lag_s)
+        self._nodes_lag.saw(now, lag_s)
+        if self._nodes_lag.mean_s > BEHIND_S:
+            self._endings.beware(now, self._nodes_lag.mean_s)
         self._endings.catch_up(now)
 
     def _end(self, reply: Reply, now: float) -> None:

@@ -28,6 +28,8 @@ class Lag:
 
     def __init__(self, lone_s: float = NOTICED_S) -> None:
         """A wait of up to `lone_s` counts even if it does not repeat."""
+        self.latest_s = 0.0
+        """The latest wait, as far as it counts."""
         self.mean_s = 0.0
         """As of the latest wait. It is a mean over time, as a starved process wakes seldom."""
         self._lone_s = lone_s
@@ -41,7 +43,7 @@ class Lag:
 
     def saw(self, now: float, wait_s: float) -> bool:
         """Takes a wait that has just ended. Returns whether it is the new worst."""
-        wait_s = self._without_freezes_s(now, wait_s)
+        wait_s = self.latest_s = self._without_freezes_s(now, wait_s)
         kept = MEAN_OVER_S / (MEAN_OVER_S + max(now - self._mean_at, 0.0))
         self.mean_s, self._mean_at = wait_s + (self.lately_s(now) - wait_s) * kept, now
         wait_s = min(wait_s, LONGEST_S)

@@ -35,6 +35,7 @@ class Throttle:
     def __init__(self) -> None:
         self._slow_share = 0.0
         self._replied_at = -inf
+        self._too_slow_at = -inf
         self._cut_at = -LIMITED_S
         self._limit = 0.0
         """Questions a second, as of the cut."""
@@ -46,10 +47,15 @@ class Throttle:
     def replied(self, now: float, slow: bool) -> None:
         share = self._slow_share if now < self._replied_at + LIMITED_S else 0.0
         self._slow_share, self._replied_at = share + (float(slow) - share) / _REPLIES, now
+        if self._slow_share > TOO_SLOW:
+            self._too_slow_at = now
 
     def node_is_behind(self, now: float, lag_s: float) -> None:
-        if self._slow_share > TOO_SLOW and now >= self._cut_at + _CUT_EVERY_S:
-            rate = self._limit_at(now) if now < self._cut_at + LIMITED_S else self._rate
+        """Once begun, cutting outlasts the slow replies. Only a deep cut ends an overload."""
+        limited = now < self._cut_at + LIMITED_S
+        too_slow = now < self._too_slow_at + (LIMITED_S if limited else _CUT_EVERY_S)
+        if too_slow and now >= self._cut_at + _CUT_EVERY_S:
+            rate = self._limit_at(now) if limited else self._rate
             cut = max(BEHIND_S / lag_s, _DEEPEST_CUT)
             self._limit = max(min(rate, 1.5 * self._rate) * cut, _LEAST_PER_S)
             self._cut_at, self._tokens = now, min(self._tokens, 1.0)

@@ -41,8 +41,8 @@ class _Replies(Output):
 
     def flush(self) -> None:
         items, self._unsent, self._due = self._unsent, [], False
-        if self._driver.behind:
-            items.insert(0, self._driver.agenda.lag_s)
+        if lag_s := self._driver.behind_s():
+            items.insert(0, lag_s)
         self._frames.send(items)
 
 
@@ -90,7 +90,7 @@ class AskStream(Frames):
         try:
             for ask in items:
                 self._ask(ask, now)
-            if driver.behind:
+            if driver.behind_s():
                 self._replies.flush_soon()  # the client must hear that at once
         finally:
             driver.end()

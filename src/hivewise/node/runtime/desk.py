@@ -164,7 +164,7 @@ class Desk:
             refusal = "unavailable"
         elif left_s <= waited_s:
             refusal = "timeout"
-        elif self.driver.behind and waited_s > left_s / 2:
+        elif waited_s > left_s / 2 and self.driver.behind_s():
             # It would probably run out of time on the way, after taking the processor from others.
             refusal = "busy"
         elif len(self._pending) >= MAX_PENDING and not self._make_room():

@@ -120,10 +120,14 @@ class Driver:
         )
         self._packets, self._timed, self._backlogged = 0, False, False
 
-    @property
-    def behind(self) -> bool:
-        """Inside a turn."""
-        return self.agenda.lag_s > BEHIND_S
+    def behind_s(self) -> float:
+        """Inside a turn: the lag if this node is behind, and otherwise 0.
+
+        Its latest wait is enough, since questions run out of time long before the mean shows it.
+        """
+        lately_s = self.agenda.lag_s  # which is 0 once the latest wait is old
+        lag_s = max(lately_s, self.lag.latest_s) if lately_s else 0.0
+        return lag_s if lag_s > BEHIND_S else 0.0
 
     def fault(self, error: Exception) -> None:
         """A bug that one input met must not cost the others their turn."""
