@@ -251,7 +251,8 @@ class Agent:
     def _review(self) -> None:
         now, rejoined_at = self._agenda.now, self._mesh.trust.rejoined_at
         self._review_at = now + EPOCH_S / 2
-        self._mesh.owed = self._courier.overdue() | self._checks.overdue()
+        overdue = self._courier.overdue() | self._checks.overdue()
+        self._mesh.owed = overdue & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
         self._stirred.update(self.unsettled)
         # Cut-offs that one side granted may rest on offers that the other never had.
         if self._rejoined_at < rejoined_at < now - SPREAD_S:

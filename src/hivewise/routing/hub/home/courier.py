@@ -73,12 +73,12 @@ class Courier:
                 outbox.due_since = max(outbox.due_since, outbox.since)
 
     def overdue(self) -> int:
-        """The keepers that are present, and yet have been kept waiting."""
+        """The keepers that have been kept waiting."""
         late, hubs = self._agenda.now - OVERDUE_S, 0
         for keeper, outbox in self._outboxes.items():
             if outbox.since < late and (outbox.due or outbox.flight):
                 hubs |= 1 << keeper
-        return hubs & self._mesh.present
+        return hubs
 
     def forget_the_lost(self) -> None:
         now = self._agenda.now

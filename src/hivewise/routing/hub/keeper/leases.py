@@ -171,7 +171,8 @@ class Leases:
             self.resend(fetch, dead_end=True)
             return
         name = public_name(expert.name, expert.alias_key, fetch.zone)
-        if fetch.carried and starter is not None and starter.silent and name in starter.silent:
+        reached = route.home < 0 or reply.keeper is not None  # else it is the home that is busy
+        if reached and fetch.carried and starter and starter.silent and name in starter.silent:
             starter.silent.remove(name)
         if route.link is not None and route.home < 0 and fetch.tries == 1:
             route.link.measured(max(now - fetch.sent_at, 0.001))

@@ -45,7 +45,10 @@ class Reaching:
         mesh, costs = self._mesh, []
         for name in expert.homes if expert.present else ():
             seat = mesh.seat_of(name)
-            if seat >= 0 and seat != mesh.seat and not tried >> seat & 1:
+            hub = mesh.directory.members.get(seat)
+            if hub is None or (name == expert.name and hub.alias_key != expert.alias_key):
+                continue  # a device that was enrolled again keeps its name, but is another
+            if seat != mesh.seat and not tried >> seat & 1:
                 link = mesh.linking.by_seat.get(seat)
                 unsure = not mesh.has_unbroken_contact(seat)
                 costs.append((0.1 + unsure / 3 if link is None else link.cost(), seat))

@@ -183,7 +183,7 @@ class Mesh:
         seating, was_steady = self.directory.seating, trust.steady
         self._judged_at = now
         presence.advance(now)
-        present = presence.present(now)
+        present = presence.heard_since(now - PRESENT_S)
         owed = troubled = newest = 0
         self.agreed_list, self.other_maps = seating.number, False
         for epoch in presence.since(now - 2 * EPOCH_S):

@@ -12,7 +12,7 @@ from typing import Final
 
 from hivewise.routing import messages as m
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S
 
 _BYTES: Final = 1040
 """Of bits in one heartbeat, which then fits a packet."""
@@ -96,9 +96,9 @@ class Presence:
     def since(self, at: float) -> list[Epoch]:
         return [epoch for epoch in self.epochs if epoch.began_at >= at]
 
-    def present(self, now: float) -> int:
+    def heard_since(self, at: float) -> int:
         hubs = self._bit
-        for epoch in self.since(now - PRESENT_S):
+        for epoch in self.since(at):
             hubs |= epoch.hubs
         return hubs
 
