@@ -163,7 +163,7 @@ def test_a_starved_node_reads_everything_late_and_then_recovers():
         story.run(0.1)
     late_s = [at_s - 2 - n / 10 for n, (at_s, _) in enumerate(b.heard)]
     assert len(late_s) == 120 and 0.05 < median(late_s[:100]) < max(late_s) < 0.51
-    assert max(late_s[101:]) < 0.001 and not b.host.agenda.starved
+    assert max(late_s[101:]) < 0.001 and b.host.agenda.lag_s == 0
 
 
 def test_overlapping_partitions_heal_one_by_one():
