@@ -20,6 +20,8 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The number of the first list that had it."""
     removed: int = 0
     """The number of the first list that no longer did, or 0 while it is a hub."""
+    gaps: tuple[int, ...] = ()
+    """For each time that it was retired and enrolled again, the numbers of those two lists."""
 
 
 class Contents(msgspec.Struct, frozen=True, array_like=True):
@@ -39,7 +41,8 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         for name in dict.fromkeys(names):
             if name in held:
                 seat, entry = held[name]
-                seats[seat] = Entry(name, entry.added)
+                gap = (entry.removed, number) if entry.removed else ()
+                seats[seat] = Entry(name, entry.added, 0, entry.gaps + gap)
             elif free:
                 seats[free.pop()] = Entry(name, number)
             else:
@@ -53,7 +56,9 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         for seat, entry in enumerate(seats):
             if entry and entry.name == name:
                 removed = entry.removed or number
-                seats[seat] = None if switched_off else Entry(name, entry.added, removed)
+                seats[seat] = (
+                    None if switched_off else Entry(name, entry.added, removed, entry.gaps)
+                )
         return Contents(number, self.oldest, tuple(seats))
 
     def forgetting(self, oldest: int) -> "Contents":
@@ -74,7 +79,7 @@ class HubList:
         self.seat_of = {name: seat for seat, name in self.names.items()}
         flips: dict[int, int] = {contents.oldest: 0}
         for seat, entry in entries:
-            for number in (entry.added, entry.removed) if entry.removed else (entry.added,):
+            for number in filter(None, (entry.added, *entry.gaps, entry.removed)):
                 at = max(number, contents.oldest)
                 flips[at] = flips.get(at, 0) ^ 1 << seat
         members, versions = 0, []

@@ -23,6 +23,7 @@ from typing import Final
 from hivewise.routing.interface import Reason
 from hivewise.routing.params import (
     ACTIVE_S,
+    ASKER_BREAK_S,
     BREAK_S,
     CUT_OFF_MEMORY_S,
     EPOCH_S,
@@ -31,6 +32,7 @@ from hivewise.routing.params import (
     PROBE_S,
     REFRESH_S,
     ROSTER_HUBS,
+    SPLIT_S,
     SPREAD_S,
     TROUBLE_S,
     TRUST_S,
@@ -52,6 +54,11 @@ def is_supermajority(hubs: int, lists: list[int]) -> bool:
 def may_hide_offers(troubled: int, listed: int) -> bool:
     """Given how many hubs are in trouble. In a large network a phone has others to turn to."""
     return troubled > min(listed // (ROSTER_HUBS + 1), 40)
+
+
+def is_troubled(owed: bool, troubled: int, listed: int, old_list: bool, other_maps: bool) -> bool:
+    """Whether offers may not be reaching a hub. `owed` is some home's word that it is overdue."""
+    return owed or may_hide_offers(troubled, listed) or old_list or other_maps
 
 
 def must_search(missing: int, listed: int) -> bool:
@@ -115,18 +122,27 @@ class Contact:
         return twin
 
 
+_WARY_S: Final = GRACE_S - PRESENT_S
+"""After a hub's short absence, its news may still be on the way."""
+
+
 class Contacts:
     """A hub's contact with each of the others, by any chain of hubs. It keeps only the changes."""
 
     def __init__(self, now: float) -> None:
-        self.present = 0
+        self.present = self._flapped = 0
+        self.suspects = 0
+        """Hubs back from a short absence, while another that went at about that time is not. Their
+        absence and an asker's can add up to a grace, and that other may hold the offer."""
         self._began_at = now
         self._losses: deque[tuple[float, int]] = deque()
         self._returns: deque[tuple[float, int, int]] = deque()
         """Each with the hubs whose absence was short, and those for which it was a break."""
 
     def see(self, present: int, now: float) -> int:
-        """Returns the hubs that flap. Phones cannot tell which side such a hub is on."""
+        """Returns the hubs whose short absence is not forgiven after all: suspects that were not
+        cleared in time, and hubs that flap, since phones cannot tell which side those are on.
+        """
         lost, back = self.present & ~present, present & ~self.present
         self.present = present
         while self._losses and self._losses[0][0] < now - 2 * GRACE_S:
@@ -134,22 +150,35 @@ class Contacts:
         while self._returns and self._returns[0][0] < now - TRUST_S:
             self._returns.popleft()
         flapping = lost & self._lost_since(-inf) if lost else 0
+        self._flapped = self._flapped & self._lost_since(-inf) | flapping
         if back:
-            short = back & self._lost_since(now - BREAK_S + PRESENT_S)
+            short = back & self._lost_since(now - BREAK_S + PRESENT_S) & ~self._flapped
             self._returns.append((now, short, back & ~short))
         if lost:
             self._losses.append((now, lost))
-        return flapping
+        before, self.suspects = self.suspects, self._suspects_at(now)
+        if uncleared := before & ~self.suspects & self._suspects_at(now - EPOCH_S):
+            self.replaced(uncleared, now)
+        return flapping | uncleared
+
+    def _suspects_at(self, now: float) -> int:
+        hubs = 0
+        for at, short, _ in reversed(self._returns):
+            if now >= at + _WARY_S:
+                break
+            if short and self._lost_since(at - GRACE_S, at) & ~self.present:
+                hubs |= short
+        return hubs
 
     def replaced(self, hubs: int, now: float) -> None:
-        """These seats have other holders now."""
+        """Contact with these seats begins anew, as when they have other holders."""
         self._returns.append((now, 0, hubs))
 
     def unbroken(self, now: float, born_at: float) -> int:
         hubs = self.present
         for at, short, broken in self._returns:
             if now < _matters_until(at, born_at):
-                hubs &= ~(broken | short if now < at + GRACE_S - PRESENT_S else broken)
+                hubs &= ~(broken | short if now < at + _WARY_S else broken)
         return hubs
 
     def mended_at(self, hub: int) -> float:
@@ -160,10 +189,10 @@ class Contacts:
         since = now - GRACE_S + PRESENT_S - EPOCH_S
         return 0 if since < self._began_at else ~(self.present | self._lost_since(since))
 
-    def _lost_since(self, since: float) -> int:
+    def _lost_since(self, since: float, until: float = inf) -> int:
         hubs = 0
         for at, lost in self._losses:
-            if at >= since:
+            if since <= at <= until:
                 hubs |= lost
         return hubs
 
@@ -192,6 +221,7 @@ class HubTrust:
             self.rejoined_at = now
         if may_hide_offers(self.contacts.see(present, now).bit_count(), listed):
             self.prompt.mended_at = now
+        troubled = troubled or may_hide_offers(self.contacts.suspects.bit_count(), listed)
         self.quorum.hear(quorum_at, PRESENT_S)
         self.majority.hear(majority_at, PRESENT_S)
         self.prompt.excuse(max(now - self._judged_at - EPOCH_S / 2, 0.0))  # a pause is the quorum's
@@ -273,7 +303,10 @@ _ASKER_USUAL_S: Final = 2 * PROBE_S
 class AskerTrust:
     """What a phone may conclude from its homes. It answers only for the time that it asks."""
 
-    __slots__ = ("_homes", "_introduced", "active_until", "anchor", "born_at", "oldest_list")
+    __slots__ = (
+        "_added_at", "_homes", "_introduced", "_split_at", "active_until", "anchor", "born_at",
+        "oldest_list",
+    )  # fmt: skip
 
     def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
         self.anchor = Contact(now)
@@ -282,7 +315,8 @@ class AskerTrust:
             self.anchor.mended_at = -inf
         self._homes: dict[str, Contact] = {}
         self._introduced: dict[str, Contact] = {}
-        self.born_at = -inf
+        self.born_at = self._added_at = -inf
+        self._split_at = inf
         self.active_until = now + ACTIVE_S  # its app may have asked while it was down
         self.oldest_list = oldest_list
         """Other hubs no longer reckon with a hub whose list is older than this."""
@@ -293,7 +327,7 @@ class AskerTrust:
         return silent or not self.anchor.no_recent_break(now, self.born_at)
 
     def add(self, home: str, now: float) -> None:
-        self._homes[home] = self.anchor.copy()
+        self._homes[home], self._added_at = self.anchor.copy(), now
         self._inherit(home, now)
 
     def remove(self, home: str) -> None:
@@ -315,16 +349,22 @@ class AskerTrust:
             else:
                 contact.idle(self.active_until, now, _ASKER_USUAL_S)
 
-    def hear(self, heard: list[tuple[str, float, bool]], split: bool) -> None:
-        """Each home, when it was heard, and whether it has a supermajority.
+    def hear(self, heard: list[tuple[str, float, bool, int]], split: bool, now: float) -> None:
+        """Each home, when it was heard, whether it has a supermajority, and its list's number.
 
         A phone whose homes cannot reach each other is on two sides, so neither answers for it.
+        If it had to search for the second, that has been so for most of a grace already.
         """
-        for _, at, supermajority in () if split else heard:
-            if supermajority:
-                self.anchor.hear(at, _ASKER_USUAL_S)
-        for home, at, _ in () if split else heard:
-            self._homes[home].hear(max(at, self.anchor.heard_at), _ASKER_USUAL_S)
+        self._split_at = min(self._split_at, now) if split else inf
+        if self._added_at + SPLIT_S >= self._split_at and now >= self._split_at + SPLIT_S:
+            self._introduced = {}
+            for contact in [self.anchor, *self._homes.values()]:
+                contact.mended_at = now
+        for _, at, supermajority, list_number in () if split else heard:
+            if supermajority and list_number >= self.oldest_list:
+                self.anchor.hear(at, _ASKER_USUAL_S, ASKER_BREAK_S)
+        for home, at, _, _ in () if split else heard:
+            self._homes[home].hear(max(at, self.anchor.heard_at), _ASKER_USUAL_S, ASKER_BREAK_S)
 
     def trusts(self, home: str, now: float, split: bool, list_number: int) -> bool:
         return not split and list_number >= self.oldest_list and self._unbroken(home, now)
@@ -338,13 +378,15 @@ class AskerTrust:
             self._homes[home] = contact
 
 
-def known_to_all(risen_at: float, told_at: float, rejoined_at: float, now: float) -> bool:
+def known_to_all(
+    risen_at: float, shared_at: float, told_at: float, rejoined_at: float, now: float
+) -> bool:
     """Whether every keeper has had an offer, so that it may hold others back.
 
     Its home must have been running, and still reporting it, a whole grace after it last rose and
-    after another side last came back.
+    after another side last came back. `shared_at` is its last report while it owed no keeper.
     """
-    shared = told_at >= max(risen_at, rejoined_at) + GRACE_S
+    shared = shared_at >= max(risen_at, rejoined_at) + GRACE_S
     return shared and now <= told_at + REFRESH_S + SPREAD_S
 
 

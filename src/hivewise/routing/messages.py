@@ -141,6 +141,8 @@ class Roster(Part, frozen=True):
     complete: bool = False
     """Whether it is drawn from so many hubs that any side with a quorum has one of them."""
     edition: Count = 0
+    quorate: bool = False
+    """Whether it is drawn from a quorum at least. A wiped box on an island knows only itself."""
 
 
 class Memory(Part, frozen=True):
@@ -387,6 +389,8 @@ class Members(Message, tag=16):
 class Deliver(Message, tag=20):
     number: Count
     reports: list[Report]
+    owing: bool = False
+    """Whether the home is overdue with any keeper, which may then lack these offers."""
 
 
 class Delivered(Message, tag=21):

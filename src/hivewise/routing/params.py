@@ -47,6 +47,11 @@ HEARTBEATS_A_SECOND: Final = 48
 """In all. With fewer, an epoch would not cross a city of hubs before it ends."""
 BREAK_S: Final = 7.2
 """Silence that adds up to more is a break. Shorter labels more pauses; longer delays news."""
+ASKER_BREAK_S: Final = 6.6
+"""The same for an asker, whose homes go on claiming a supermajority until they miss it."""
+SPLIT_S: Final = 1.0
+"""An asker that has found a second side for this long has had a break. Shorter labels more often
+after a hub's return."""
 OVERDUE_S: Final = 3.0
 """A hub that has held an offer up for this long says so, and keepers label."""
 TROUBLE_S: Final = 4.0
@@ -86,6 +91,7 @@ ROSTER_S: Final = 30 * 86_400.0
 assert BREAK_S + 2 * EPOCH_S < GRACE_S  # a cut of a whole grace is seen as a break
 assert OVERDUE_S + TROUBLE_S + 2 * EPOCH_S < GRACE_S  # an offer that is held up for as long
 assert PROBE_S + SEARCH_S + 4 * RETRY_S < GRACE_S  # an expert that must find another home
-assert PRESENT_S + SEARCH_S + PING_S < GRACE_S  # an asker between two sides
-assert 2 * PROBE_S < BREAK_S  # one lost probe is no break
+assert PRESENT_S + ASKER_BREAK_S < GRACE_S  # an asker that crosses a new cut
+assert PRESENT_S + SEARCH_S + PING_S + SPLIT_S <= GRACE_S  # an asker between two sides
+assert 2 * PROBE_S < ASKER_BREAK_S  # one lost probe is no break
 assert CUT_OFF_MEMORY_S >= OFFER_MEMORY_S  # so waiting out the cut-offs waits out the offers too

@@ -16,7 +16,7 @@ from zlib import crc32
 from hivewise.model.citymap import LINE, ZONES, CityMap
 from hivewise.pki.hublist import HubList
 from hivewise.routing.messages import Range
-from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS
+from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS, ROSTER_HUBS
 
 VOLUNTEERS: Final = (1 << ENOUGH_HUBS) - 1
 IN_CHARGE: Final = 16
@@ -47,6 +47,21 @@ def corners(one: int, other: int) -> tuple[int, int]:
     return one - one % GRID + other % GRID, other - other % GRID + one % GRID
 
 
+def draw(seats: list[int], lists: list[int]) -> list[int]:
+    """A roster: the first of these seats, and more of any list that has few among those.
+
+    A handful of boxes are a quorum on the list that they had before the city grew.
+    """
+    drawn = seats[:ROSTER_HUBS]
+    chosen = sum([1 << seat for seat in drawn])
+    for members in lists:
+        if members & ~chosen and (members & chosen).bit_count() < ROSTER_HUBS // 2:
+            more = [seat for seat in seats if members >> seat & 1][:ROSTER_HUBS]
+            drawn += [seat for seat in more if not chosen >> seat & 1]
+            chosen |= sum([1 << seat for seat in more])
+    return drawn
+
+
 def holds(zones: Range, zone: int) -> bool:
     first, end = zones
     return first <= zone < end if first <= end else zone >= first or zone < end
@@ -69,8 +84,15 @@ class Seating:
         self.seat_of = {name: seat for seat, name in self.names.items()}
         seats = {*self.names, *range(FIRST_LISTED, FIRST_LISTED + ENOUGH_HUBS)}
         self.order = sorted(seats, key=place_of)
+        self.holders = {
+            seat: entry.name
+            for seat, entry in enumerate(hubs.contents.seats, FIRST_LISTED)
+            if entry
+        }
+        """With the retired boxes that are on some list in use."""
+        self.counted = sum([1 << seat for seat in self.holders])
         self.shuffled = sorted(
-            self.names, key=lambda seat: crc32(b"%d seat" % seat) * _GOLDEN % LINE
+            self.holders, key=lambda seat: crc32(b"%d seat" % seat) * _GOLDEN % LINE
         )
         """For drawing rosters."""
         self.places = [place_of(seat) for seat in self.order]

@@ -111,7 +111,8 @@ class Hub:
     def memory(self) -> m.Memory:
         """Its neighbours will tell it where the other hubs are."""
         mesh, directory = self.mesh, self.mesh.directory
-        near = (mesh.linking.wanted | 1 << mesh.seat) & directory.known
+        retired = directory.seating.counted & ~directory.seating.listed
+        near = (mesh.linking.wanted | retired | 1 << mesh.seat) & directory.known
         members = [directory.members[seat] for seat in seats_in(near) if seat >= FIRST_LISTED]
         roster = self.adviser.roster("") if members else self._memory.roster
         partitioned = mesh.trust.recently_partitioned(self._agenda.now)

@@ -150,7 +150,7 @@ class Homes:
 
     def greeted(self, link: Neighbour) -> None:
         if link.member is not None and link.hello is not None:
-            self.joined = True
+            self.joined |= self.search.known().quorate
             self.watch.remember(self._add(link))
             number = self._host.hubs.current.number
             if self._host.settings.kind == "fog" and link.hello.list_number > number:
@@ -214,6 +214,7 @@ class Homes:
             return
         if advice.roster and (link.member is not None or not self.search.roster):
             self.search.learn(advice.roster)
+            self.joined |= bool(self.all) and self.search.known().quorate
         if self._home(link) is not None and link.trusted:
             self._trust.introduce(link.name, advice.trusted, self._agenda.now)
         if link.member is not None and advice.homes:

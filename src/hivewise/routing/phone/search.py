@@ -59,7 +59,8 @@ class Search:
 
     def learn(self, roster: bytes) -> None:
         """A hub on an island knows few others, and must not make the phone forget them."""
-        if roster_of(roster).complete or not self.known().complete:
+        new, old = roster_of(roster), self.known()
+        if (new.complete, new.quorate) >= (old.complete, old.quorate):
             self.roster = roster
 
     def answered(self, address: Address) -> None:

@@ -66,10 +66,11 @@ class Watch:
                 home.link.name,
                 home.link.heard_at if home.link.usable else -inf,
                 home.view.supermajority,
+                home.view.list_number,
             )
             for home in self._homes
         ]
-        trust.hear(heard, split)
+        trust.hear(heard, split, now)
         for home in self._homes:
             link, view = home.link, home.view
             link.trusted = view.steady and trust.trusts(link.name, now, split, view.list_number)

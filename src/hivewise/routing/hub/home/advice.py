@@ -6,12 +6,12 @@ from zlib import crc32
 
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.labels import is_supermajority
+from hivewise.routing.labels import is_quorum, is_supermajority
 from hivewise.routing.messages import MAX_HOMES, Advice, Advise, Member, Roster, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING
 from hivewise.routing.params import EPOCH_S, HOMES, ROSTER_HUBS
-from hivewise.routing.ring import VOLUNTEERS, seats_in
+from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
 
 EARNS_A_LINK: Final = 15_000
 """The weight that a further home must cover. A context weighs its confidence in thousandths."""
@@ -108,14 +108,16 @@ class Adviser:
         if part not in self._rosters:
             start = part * ROSTER_HUBS
             known = [seat for seat in seats[start:] + seats[:start] if seat in members]
-            drawn = [*known[:ROSTER_HUBS], *seats_in(directory.known & present & VOLUNTEERS)]
+            drawn = draw(known, directory.seating.lists)
+            drawn += seats_in(directory.known & present & VOLUNTEERS)
             standbys = sorted({one for seat in drawn for one in members[seat].standbys})
             self._rosters[part] = encode(
                 Roster(
                     [(seat, members[seat].address) for seat in drawn],
                     [address for _, address in standbys[-_STANDBYS:]],
-                    is_supermajority(directory.known, directory.seating.lists[:1]),
+                    is_supermajority(directory.known, directory.seating.lists),
                     directory.edition,
+                    is_quorum(directory.known, directory.seating.lists[:1]),
                 )
             )
         return self._rosters[part]

@@ -48,6 +48,7 @@ class Agent:
         self._phase = host.random.random()
         self._swept = self._sweep_due()
         self._review_at = self._forget_at = self._rejoined_at = -inf
+        self._recheck_at = inf
 
     # Summaries
 
@@ -255,11 +256,13 @@ class Agent:
         self._mesh.owed = overdue & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
         self._stirred.update(self.unsettled)
         # Cut-offs that one side granted may rest on offers that the other never had.
-        if self._rejoined_at < rejoined_at < now - SPREAD_S:
-            self._rejoined_at = rejoined_at
+        if rejoined_at > self._rejoined_at:
+            self._recheck_at = min(self._recheck_at, rejoined_at + SPREAD_S)
+        if now >= self._recheck_at:
+            self._rejoined_at, self._recheck_at = now - SPREAD_S, inf
             for r in self.registrations.values():
                 for zone in r.cut_offs:
-                    self._checks.add(r, zone)
+                    self._checks.add(r, zone, news=True)
         if now >= self._forget_at:
             self._forget_at = now + REFRESH_S
             self._courier.forget_the_lost()

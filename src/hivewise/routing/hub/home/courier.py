@@ -151,4 +151,4 @@ class Courier:
             outbox.due_since = inf
         self._number = outbox.number = self._number + 1
         outbox.sent_at = now
-        self._paths.send(keeper, Deliver(outbox.number, reports))
+        self._paths.send(keeper, Deliver(outbox.number, reports, bool(self._mesh.owed)))

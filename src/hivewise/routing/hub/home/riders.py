@@ -89,12 +89,14 @@ class Riders:
         now, mesh, old = self._agenda.now, self._mesh, self._view
         trust, seating = mesh.trust, mesh.directory.seating
         pressing = self.retiring > old.retiring or trust.steady > old.steady
-        if now < self._view_at and not pressing:
+        if now < self._view_at and not pressing and trust.has_supermajority >= old.supermajority:
             return
-        seats = max(seating.listed.bit_length(), FIRST_LISTED)
+        # A box that was retired during a cut may still have a quorum, on its old list.
+        listed = seating.listed if trust.has_supermajority else seating.counted
+        seats = max(listed.bit_length(), FIRST_LISTED)
         # By the ring's reckoning, which a stall of this hub's own does not upset.
-        absent = (seating.listed | VOLUNTEERS) & ~mesh.ring.present
-        search = must_search((absent & seating.listed).bit_count(), seating.count)
+        absent = (listed | VOLUNTEERS) & ~mesh.ring.present
+        search = must_search((absent & listed).bit_count(), seating.count)
         view = View(
             self.zones, trust.steady, trust.has_supermajority, trust.experts_may_sleep(now), seats,
             pack_seats(absent), search, seating.number, seating.oldest, mesh.directory.edition,

@@ -102,6 +102,8 @@ class Keeper:
     def on_deliver(self, home: int, deliver: m.Deliver) -> None:
         for holding in self.take(deliver.reports):
             holding.told_at, holding.agent = self._agenda.now, home
+            if not deliver.owing:
+                holding.shared_at = holding.told_at
         self._paths.send(home, m.Delivered(deliver.number, self._incarnation))
 
     def take(self, reports: list[m.Report]) -> list[Holding]:

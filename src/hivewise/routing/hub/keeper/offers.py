@@ -50,7 +50,7 @@ class Holding:
 
     __slots__ = (
         "agent", "answered_at", "answers", "asked_at", "asked_beside", "changed_at", "expert",
-        "offers", "reported", "since", "stamp", "told_at", "until", "version",
+        "offers", "reported", "shared_at", "since", "stamp", "told_at", "until", "version",
     )  # fmt: skip
 
     def __init__(self, expert: Expert) -> None:
@@ -59,6 +59,8 @@ class Holding:
         self.offers: Offers = b""
         self.since = self.told_at = self.until = -inf
         """When an offer last rose, its home last reported it, and it is to be forgotten."""
+        self.shared_at = -inf
+        """When its home last reported it while no keeper was kept waiting."""
         self.agent = self.reported = -1
         """The home that last reported it, and the stamp that it gave."""
         self.changed_at = -inf
@@ -125,7 +127,9 @@ class Row:
             live = other != incarnation and expert.present and not expert.failing
             if live and expert.name not in ahead:
                 ahead.add(expert.name)
-                firm += known_to_all(holding.since, holding.told_at, rejoined_at, now)
+                firm += known_to_all(
+                    holding.since, holding.shared_at, holding.told_at, rejoined_at, now
+                )
                 if len(ahead) >= EXPERTS and firm >= _FIRM:
                     self.granted = max(self.granted, -minus)
                     return -minus

@@ -54,7 +54,7 @@ class Directory:
     @property
     def edition(self) -> int:
         """Changes when a phone's roster should."""
-        return self.seating.number + (self.known & self.seating.listed).bit_count()
+        return self.seating.number + (self.known & self.seating.counted).bit_count()
 
     def adopt_list(self) -> None:
         self.seating = seating = seating_of(self._hubs.current)
@@ -63,7 +63,7 @@ class Directory:
             own.seat if own.seat >= FIRST_LISTED else -1
         )
         for seat, member in list(self.members.items()):
-            if seat >= FIRST_LISTED and seating.names.get(seat) != member.name:
+            if seat >= FIRST_LISTED and seating.holders.get(seat) != member.name:
                 self._count(self.members.pop(seat))
 
     def name_standbys(self, standbys: tuple[tuple[int, tuple[str, int]], ...]) -> None:
@@ -71,7 +71,7 @@ class Directory:
             self._publish(replace(self.own, standbys=standbys))
 
     def learn(self, members: list[m.Member]) -> None:
-        names = self.seating.names
+        names = self.seating.holders
         for member in members:
             seat = member.seat
             if seat >= ENOUGH_HUBS and (names.get(seat) != member.name or member.term):

@@ -13,7 +13,7 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.linking import Linking
 from hivewise.routing.hub.membership.presence import Epoch, Presence, fold
 from hivewise.routing.interface import Host
-from hivewise.routing.labels import HubTrust, is_quorum, is_supermajority, may_hide_offers
+from hivewise.routing.labels import HubTrust, is_quorum, is_supermajority, is_troubled
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import (
@@ -191,11 +191,9 @@ class Mesh:
             newest = max(newest, epoch.newest_list)
             self.agreed_list = min(self.agreed_list, epoch.oldest_list)
             self.other_maps |= epoch.other_maps
-        trouble = (
-            bool(owed >> self.seat % 64 & 1)
-            or may_hide_offers(troubled.bit_count(), seating.count)
-            or newest > seating.number
-            or self.other_maps
+        is_owed, old_list = bool(owed >> self.seat % 64 & 1), newest > seating.number
+        trouble = is_troubled(
+            is_owed, troubled.bit_count(), seating.count, old_list, self.other_maps
         )
         self.prompt = not trouble
         quorum_at = presence.heard_at(lambda hubs: is_quorum(hubs, seating.lists))
