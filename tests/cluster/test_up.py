@@ -103,7 +103,7 @@ def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
             sock.bind(split_address(node["peer"]))
 
 
-async def test_a_hub_that_wakes_from_a_pause_drops_nobody_and_forwards_nothing_stale(tmp_path):
+async def test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing_stale(tmp_path):
     world = small_world(tmp_path / "world", devices=10, fog=2)
     segments = world.questions.segment[:20].tolist()
     stale, wakings = set(), set()
@@ -111,18 +111,29 @@ async def test_a_hub_that_wakes_from_a_pause_drops_nobody_and_forwards_nothing_s
     async with Cluster(tmp_path / "world", tmp_path / "run", options) as cluster:
         clients = [Client(node.api, node.token) for node in cluster.nodes.values()]
         await asyncio.gather(*(client.connect() for client in clients))
-        for _ in range(2):
+        client_of = dict(zip(cluster.nodes, clients, strict=True))
+        # A phone leaves a silent hub after 3 to 7 s, so only the first pause is too short for that.
+        for pause_s in (2, 5, 5):
             before = set((await cluster.status("fog-0")).neighbours)
+            await cluster.until(paused := ceil(cluster.now_s()))
             await cluster.apply("pause", ["fog-0"])
-            await cluster.until(cluster.now_s() + 0.1)
+            await cluster.until(paused + 0.1)
             asked = [c.ask(segment, "08:10", "clear") for c in clients for segment in segments]
             stale |= {str(reply.id) for reply in await asyncio.gather(*asked)}
-            await cluster.until(cluster.now_s() + 4)
-            await cluster.until(ceil(cluster.now_s()))
+            await cluster.until(paused + pause_s)
             wakings.add(int(cluster.now_s()))
             await cluster.apply("resume", ["fog-0"])
             await cluster.until(cluster.now_s() + 1)
-            assert set((await cluster.status("fog-0")).neighbours) >= before > set()
+            gone = before - set((await cluster.status("fog-0")).neighbours)
+            assert "fog-1" in before - gone
+            assert not gone or pause_s > 3
+            for name in gone:  # it is a plain phone that chose another hub, and is served there
+                assert (await cluster.status(name)).role == "leaf"
+                asked = [client_of[name].ask(segment, "08:10", "clear") for segment in segments]
+                replies = await asyncio.gather(*asked)
+                refusals = {r.reason for r in replies if r.outcome == "refusal"}
+                assert refusals <= {"unknown", "catching_up"}  # a keeper's own words
+                assert any(r.outcome == "answer" and len(r.path) > 1 for r in replies)
         await asyncio.gather(*(client.close() for client in clients))
     # Nothing was asked in the second after a waking, so whatever others served then was stale.
     served = rows(tmp_path / "run" / "load.csv")
