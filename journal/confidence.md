@@ -16,7 +16,7 @@ trips a context, showed that the error was real.
 
 `python -m bench.model.confidence --seed 31 --options` takes one part out at a time. The gap is the claim
 less the result, in the worst band. Constants were fitted on seeds 1 and 2, and the kinds of road
-adjusted once after seeds 21 to 23. The figures in docs/model.md are from seeds 31 to 33.
+adjusted once after seeds 21 to 23. These figures are 0.4.0's.
 
 | Part | With | Without |
 | --- | --- | --- |
@@ -43,9 +43,11 @@ toward the peak's end of the hour, and the truth is taken over the whole hour.
 - **Calibration costs some accuracy.** An error in proportion to the deviation makes routing prefer
   riders who look steady. With 50 devices a context the error is about 6.5%, against 5.8% when routed
   by count alone, and such a winner's interval is too narrow for other riders. Widening by 12% gives
-  77% on `rush-hour` and 84% on Aarhus, so there is no room to widen for `dense`. Pooling mends both.
+  77% on `rush-hour` and 84% on Aarhus, so there is no room to widen for `dense`. [consensus.md](consensus.md#a-crowd) mends both.
 
 ## A road that changes
+
+[history.md](history.md) supersedes how the sum is kept and scaled.
 
 Fading alone takes months. Page's cumulative sum runs over each day's median, with an allowance of
 0.6 deviations, at most 2.2 a day, and an alarm at 5. Counting days and not trips means that one jam
@@ -61,6 +63,8 @@ A commuter who *left* sees no change at all. Fading its count was not enough, si
 still beat a newcomer's 40. So idleness now adds an error of its own.
 
 ## Trips
+
+[stops.md](stops.md) adds red lights to this, and [filling.md](filling.md) other hours.
 
 A sum of medians was 7 to 10% short on `rush-hour` and 2% on Aarhus. Each leg now moves toward its
 mean by the share of the variance that cancels, so one leg is still exactly its answer. The allowance

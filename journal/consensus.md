@@ -8,6 +8,8 @@ good deal, and every needless dispute is a needless label.
 
 ## The rule
 
+The figures in this section and the next are 0.4.0's.
+
 Two experts contradict each other if they differ both in standard errors and in plain size. The
 first test spares wild roads, and the second spares steady ones. The standard errors come from the
 published entropy, which a liar chooses. So the answer is held to the smallest in the group, and the
@@ -39,8 +41,45 @@ Error falls by 25 to 27% on `rush-hour`, over contexts with two or more experts,
 biases to cancel. The pooled interval covers 79 to 81% on `dense` and `rush-hour`, where the winner's
 alone covers 74 to 77%.
 
+## Who replies
+
+0.4.0 labelled an outvoted answer and still put its time in `seconds`, which is what an app reads. Now two
+others that agree with each other supply the reply. Two that contradict the first and also each other only
+label it, since nothing says which to prefer.
+
+## Age
+
+Two riders who left a road a year ago outvoted one who drives it daily. A field for the last trip's date
+would have been one more to [link zones](linking.md) by, but the entropy already includes the idle periods,
+so a keeper reads them from it and nothing new is published.
+
+Inverse variance alone does not do it, because the surest expert weighs no more than the next. So that cap
+now leaves age out, and weights fade as trips do. An old opinion loses its vote when every much newer one
+contradicts it. "Any newer one" would let a single walker dismiss old drivers whom a new driver confirms.
+"Much" is two periods or more, since occasional riders are often one period idle.
+
+## A crowd
+
+With 22,040 devices on 2,000 segments, the winner's interval covered 66.5% of trips, by question. Its
+published spread was about 0.15 to 0.18, much like that of Aarhus's answers, which cover 84%. So no device
+can tell that it should widen, and only a keeper sees the competition. On seed 41, while the model was
+still changing:
+
+| The reply's interval | City | Aarhus, dealt to 8 a road |
+| --- | --- | --- |
+| The winner's | 68.5% | 81.6% |
+| The consensus's | 71.7% | 85.0% |
+| Spans both, always | 76.2% | 87.4% |
+| Spans both if four were pooled | 75.7% | 83.7% |
+| Spans both if three others have half as many trips | 75.2% | 82.5% |
+| **The same, or like certainty, and 8% wider** (seed 52) | 80.1% | 82.0% |
+
+Widening the consensus itself was a mistake: it then covered 88% among six like riders. The price of the
+rule is that a reply's interval is no longer always its node's own. It is also no cure where all four are
+far steadier than other riders: a synthetic crowd of 150 with no incidents stayed near 70%.
+
 ## Limits
 
 - The lies that escape are mostly those among experts with 3 to 5 trips, whose own times are loose.
-- On roads with a spread of 0.45, 1.4 to 2.2% of honest answers are disputed.
+- On roads with a spread of 0.45, 0.4 to 0.7% of honest answers are disputed.
 - Two liars who agree tie with two honest experts, and outvote one.

@@ -8,7 +8,7 @@ for every way in which a step of 3 could really be a step of 1, and made each a 
 
 | The way round | Options | Chosen, and why |
 | --- | --- | --- |
-| Two of the three are outliers | Clip them, or leave them out | A clipped value is a known value, so the step would hold one unknown. Absurd trips are left out and not counted. Incidents keep 30% of their pull, and so stay unknown. |
+| Two of the three are outliers | Clip them, or leave them out | A clipped value is a known value, so the step would hold one unknown. Absurd trips are left out and not counted, unless they [recur](stops.md). Incidents keep 30% of their pull, and so stay unknown. |
 | Two are old, and weigh nothing | One weight for a whole step, or for groups of 3 in time order | Groups. One weight would treat a month of imported history as a single day. |
 | Daily fading rounds the same mean again and again | Fade the statistics, or only the confidence | Only the confidence, computed from rounded values. |
 | A restart forgets what was published | Rebuild from observations, or store the steps | Store them, in the observations' own commit. |

@@ -1,0 +1,60 @@
+# A model that depends only on its trips
+
+## The problem
+
+The same 125 trips gave 104 s when sent oldest first, and 73 s newest first. A cell held running moments.
+Each batch was clipped against the moments so far, judged absurd within itself, and fed to a change detector
+that only moved forward in time. All three depended on arrival.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Learn a context again from the disk when a trip arrives out of order | Batching would still matter, and the store has no index by context. Not built. |
+| Exact sums for each day | They merge in any order, but cannot be clipped or split into [groups](stops.md) afterwards. Not built. |
+| The latest trips | A fog box's would all be from today, incident included. Not built. |
+| **A sample that merges**: the latest 96 days, and in each the trips with the lowest hash | Chosen. A day's share only shrinks, so a trip that is dropped would have been dropped in any order. |
+
+The hash includes the time of day. With the day and the value alone, equal times would be kept or dropped
+together, and a sensor that counts whole seconds would lose its commonest ones.
+
+The price is in `python -m bench.node.store --observations 400000 --segments 100`, where every batch touches
+most contexts. Uncompiled and on a shared machine, the import took 1.8 times the processor time and wrote 648
+MB against 372. A context of 8 trips takes 553 bytes against 441. A start takes as long as before.
+
+## What still depends on arrival
+
+- **Up to two trips wait.** Publishing only multiples of three in time order would make even that the same,
+  but one late trip would then swap one for another, which [leaks](publishing.md).
+- **The device's prior.** Republishing every context when it changes would move figures with no new trip, in
+  all zones at once. So it is brought up to date on the night when every device's figures age anyway. The
+  evidence no longer uses it: the knee now comes from the context's own trips.
+
+Three ways to place that knee were tried. The median distance, drawn toward the usual spread with a weight of
+20, cut too much from wild roads, whose coverage fell from 75.6 to 73.9%. A weight of 6 gave 75.1%, and still
+never cut on steady roads. The mean distance with its largest values capped, where the usual spread gives way
+wholly at 14 trips, gave 76.8%.
+
+## A road that changes
+
+Page's sum is now run over the whole history at each step. It scores a day by its rank, since on a scale of
+deviations four red lights in a row are a change. Ranks among a few early days raised too many alarms, so a
+rank-sum test must confirm each. On roads that do not change:
+
+| Rule | A false alarm within 40 days | Within 96 |
+| --- | --- | --- |
+| Ranks, after 4 days | 19.5% | 26.3% |
+| After 8 days | 9.7% | 21.5% |
+| After 6, confirmed at 3.0 deviations | 6.0% | 11.6% |
+| **After 6, confirmed at 3.2** | 3.4% | 8.3% |
+
+A false alarm drops early trips, so it costs confidence. A change of 67% still shows after 6 trips.
+
+## What it did to the rest
+
+Against 0.4.0 on seed 52, the routed error is 9.2% against 9.3% on `rush-hour`. On Aarhus it is 7.5% against
+7.5% with one device a road, and 8.7% against 8.6% with eight. A reader who guesses one more trip
+(`bench/privacy/recovery.py`) does as well as before, to within 2 points.
+
+`rush-hour` became a little harder. Exactly one device is good for 63, 58 and 62% of questions on seeds 52 to
+54, against 54, 54 and 58%.
