@@ -16,6 +16,8 @@ from hivewise.model import ends
 from tests.check.test_traces import END_S, Phone
 from tests.store.commutes import STREET
 
+WEEK_S = 7 * 86_400
+
 
 @cache
 def town():
@@ -63,13 +65,25 @@ def test_one_that_hides_a_single_road_is_caught(play, monkeypatch):
     assert play() == {"end_barely_hidden"}
 
 
+def on_the_street(at_s, starts_s, seconds):
+    """One phone's trips along all 60 roads. A later row sets the world's date."""
+    size = len(at_s) + 1
+    times = np.datetime64("2027-01-04T08:15:00") + np.append(starts_s, 10**7).astype(int)
+    zeros, legs = np.zeros(size, np.uint8), np.arange(size) % 60
+    columns = np.append(at_s, np.nan), zeros.astype(np.int32), legs, zeros, times
+    trips, roads = Observations(*columns, np.append(seconds, 30)), list(STREET.segments.values())
+    return replace(town(), segments=roads, devices=town().devices[:1], observations=trips)
+
+
 @pytest.mark.parametrize(("reach_m", "expected"), [(1000, set()), (20_000, {"late_offer"})])
 def test_one_that_hides_more_than_1000_m_is_late(play, monkeypatch, reach_m, expected):
-    """It hands over three old trips of 12 km. The last row only sets the world's date."""
-    week, leg = np.divmod(np.arange(181), 60)
-    times = np.datetime64("2027-01-04T08:15:00") + week * 7 * 86_400 + leg * 30
-    zeros, at_s = np.zeros(181, np.uint8), np.where(week < 3, 1.0, np.nan)
-    trips = Observations(at_s, zeros.astype(np.int32), leg, zeros, times, np.full(181, 30.0))
-    world = replace(town(), segments=list(STREET.segments.values()), observations=trips)
+    week, leg = np.divmod(np.arange(180), 60)
     monkeypatch.setattr(ends, "HOME_REACH_M", reach_m)
-    assert play(replace(world, devices=world.devices[:1])) == expected
+    assert play(on_the_street(np.ones(180), week * WEEK_S + leg * 30, np.full(180, 30))) == expected
+
+
+def test_a_jam_in_which_another_log_of_the_trip_overtakes_it_is_no_end(play):
+    seconds = np.full((4, 60), 20.0)
+    seconds[0, 30] = 500
+    starts_s = seconds.cumsum(axis=1) - seconds + np.c_[[0, 10, WEEK_S, 2 * WEEK_S]]
+    assert play(on_the_street(np.full(240, np.nan), starts_s.ravel(), seconds.ravel())) == set()

@@ -67,11 +67,26 @@ def in_whole_minutes(legs):
         in_whole_minutes(drive(reversed(ROUTE), MORNING, 13)),
         drive(reversed(ROUTE), MORNING),
         drive(ROUTE, MORNING) + drive(ROUTE, MORNING + timedelta(seconds=20), 28),
+        [
+            *drive(range(10, 25), MORNING),
+            replace(drive([25], MORNING + timedelta(seconds=450))[0], seconds=900),
+            *drive(range(26, 40), MORNING + timedelta(seconds=1350)),
+            *drive(ROUTE, MORNING + timedelta(seconds=10)),
+        ],
         drive(ROUTE, MORNING.replace(hour=23, minute=55)),
         drive(ROUTE, MORNING, 1500),
         [leg for leg in drive(ROUTE, MORNING) if leg.segment not in (12, 38)],
     ],
-    ids=["minutes", "minutes, back", "back", "two logs", "midnight", "long", "lost signal"],
+    ids=[
+        "minutes",
+        "minutes, back",
+        "back",
+        "two logs",
+        "overtaken",
+        "midnight",
+        "long",
+        "lost signal",
+    ],
 )
 def test_a_trip_is_found_however_it_was_logged(legs):
     roads = hidden(legs)

@@ -75,6 +75,8 @@ def find_trips(
 def _taker(waiting: list[Trip], leg: Driven, junction: int) -> Trip | None:
     """The trip that goes on from a junction by this leg. One road twice is two observations."""
     waiting[:] = [trip for trip in waiting[-_MOST_AT_ONCE:] if trip.waits(junction, leg[0])]
+    if len(waiting) > 1:  # the one that arrived first, since the other may still be in a jam
+        waiting.sort(key=lambda trip: trip.legs[-1][0] + trip.legs[-1][2])
     for trip in waiting:
         is_ahead = junction == trip.destination
         if trip.legs[-1 if is_ahead else 0][1] != leg[1]:

@@ -53,14 +53,20 @@ class TripEnds:
         junction, starts_s = self._junctions[self._road].ravel(), self._legs.time.astype(np.int64)
         keys = junction, disk[leg], self._device[leg]
         order = np.lexsort((starts_s[leg], *keys))
-        meets = np.flatnonzero(np.logical_and.reduce([continues(key[order]) for key in keys]))
+        follows = np.logical_and.reduce([continues(key[order]) for key in keys])
+        meets = np.flatnonzero(follows)
+        waits_s = starts_s + np.minimum(self._legs.seconds + STOP_S, _HOUR_S)
+        sides = pl.DataFrame({"at": np.cumsum(~follows), "waits_s": waits_s[order // 2]})
+        # A leg that is stuck in a jam may be overtaken by the same road's leg of another trip.
+        awaited_s = sides.select(pl.col("waits_s").cum_max().over("at")).to_series().to_numpy()
         early, late = order[meets - 1], order[meets]
         gap_s = starts_s[late // 2] - starts_s[early // 2]
-        near = gap_s < np.minimum(self._legs.seconds[early // 2] + STOP_S, _HOUR_S)
+        near = starts_s[late // 2] < waits_s[early // 2]
+        awaited = late[starts_s[late // 2] < awaited_s[meets - 1]]
         early, late, is_tie = early[near], late[near], gap_s[near] == 0
         self._crowded = np.zeros((2, len(self._legs)), bool)
         """Whether another leg comes just before each, and just after."""
-        self._crowded[0, late // 2] = self._crowded[1, early // 2] = True
+        self._crowded[0, awaited // 2] = self._crowded[1, early // 2] = True
         self._is_tied = np.zeros(len(self._legs), bool)
         self._is_tied[late[is_tie] // 2] = self._is_tied[early[is_tie] // 2] = True
         self._crowded |= self._is_tied
