@@ -41,7 +41,8 @@ fell to pay for it, and linking by steps did not measurably change (14.0% and 13
 We did not build a fixed timetable, in which all trips that end in the same 12 minutes come out
 together. It has no edges, but the whole city would publish in the same few minutes.
 
-An observer who knows the route's length, or sees where the hour changed along it, can still do better.
+An observer who knows the route's length can still do better. One who sees where the hour changed along
+it is met by a [secret shift](trip-ends.md#the-change-of-hour), and the clamp follows the shifted hour.
 
 ## What a trip is
 
@@ -53,10 +54,31 @@ cut after 2 hours, or a taxi would never publish; its earlier part can then come
 Trips are held before the model, not steps after it. A held step would block every later one of its
 context, so an import of old trips could not publish at once.
 
-Waits are keyed hashes, so neither a restart nor sending a trip again draws a second one. They run on
-the wall clock, since they must outlast a restart. A clock that is set back restarts the wait. A trip
-dated ahead of the clock waits from its arrival, and again from its own end if the clock is put right.
-A clock that jumps forward, with the app's times as wrong as the clock was, does cut a wait short.
+Waits are keyed hashes, so neither a restart nor sending a trip again draws a second one.
+
+## Clocks and pieces
+
+In 0.4.0 waits ran on the wall clock, since they must outlast a restart. A van's unit that found a time
+server, and jumped half an hour, showed its trip within seconds. They now run on the machine's uptime,
+which also outlasts the process. After a reboot the new uptime is less than the time that has really
+passed, so a wait can only grow. The wall clock says how old a trip is on arrival, by the slowest
+setting that it has had in the last 140 minutes. After a step of over a minute, all that is held waits
+together, since the app's times may show a stop that never was.
+
+An app that uploaded a 40-minute trip in pieces had its first piece published at once, as it looked
+old. No rule is right for both cases: a trip that did end then is due on offer in 2 s.
+
+| Rule | Pieces | A whole trip that ended half an hour ago |
+| --- | --- | --- |
+| Every recent leg waits from its arrival | Safe | Up to 20 minutes late |
+| It waits 1.25 s for the next piece | Safe only if they follow at once | In time |
+| **That, and 5 minutes if the rider has always driven on from its last road** | Safe on known routes, which are the only ones that can take a step | In time, unless it stopped short |
+
+## What is stored
+
+All that is held is written in every commit, and 0.4.0 kept and went over five fields of each leg.
+300,000 held rows took 27.6 s to import, and 100,000 took 4.2 s. With only each leg's key they take 9.8
+and 3.0 s (single runs on a busy machine). A table of held legs would be linear, but a third kind of row.
 
 ## The lab
 

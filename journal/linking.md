@@ -1,5 +1,8 @@
 # Fields that link zones
 
+These figures are with the ends of trips on offer. Phones now [withhold them](trip-ends.md), and that
+entry's aim supersedes the target of 2% below.
+
 ## The problem
 
 An alias that differs from zone to zone is no use if something else stays the same all along a

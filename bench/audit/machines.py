@@ -62,8 +62,7 @@ def note_old_disks(run: Path, machine: int, copied_s: float, restored_s: float) 
     """Tells `lab check` what a machine lost when it was given an old copy of its disks.
 
     Trips acknowledged after the copy count as erased, and offers that its devices did not load
-    again as withdrawn. All that was acknowledged before the copy must still be there. The checker
-    will report small steps on that machine, since it counts the lost trips as used.
+    again as withdrawn. All that was acknowledged before the copy must still be there.
     """
     names = read(run / "machines.csv").filter(machine=str(machine))["device"].to_list()
     at_s, ours = pl.col("at_s").cast(float), pl.col("device").is_in(names)

@@ -18,6 +18,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import split
 from hivewise.node.store import conversion
 from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from tests.store.make_former import MAP, log, trips
 from tests.store.trips import erase, files_limited_to, shown
@@ -62,6 +63,12 @@ def test_its_trips_are_recognised_when_they_come_again(former, start, tmp_path, 
         (path := tmp_path / "log.csv").write_text(log(segment, named))
         batches.append([o for _, o in read_rows(path, None, UTC, source=source)])
     assert start().add(batches)[0] == [Receipt(0, 6)] * 3
+
+
+@pytest.mark.parametrize("former", [2], indirect=True)
+def test_a_trip_that_it_held_back_waits_again(former, start):
+    store = start(freshness=Freshness(UTC))
+    assert store.held_back == former["status"]["held_back"] > 0 and store.next_release_in_s > 290
 
 
 def test_its_trips_stay_with_their_roads(former, start, city):
