@@ -142,13 +142,16 @@ class Link:
         """The same but for probes, of which a large network always has some on their way."""
         return not self._backlog and not any(self._chunks())
 
-    def cast(self, message: msgspec.Struct) -> bytes:
-        """Send once. Returns the encoded message, for `recast`."""
+    def cast(self, message: msgspec.Struct, twice: bool = False) -> bytes:
+        """Send once, or in two packets. Returns the encoded message, for `recast`."""
         endpoint = self._endpoint
         if endpoint.tap is not None:
             endpoint.tap(self.name, message)
         body = _encode(message)
-        self.recast(body)
+        if twice and self.open and len(body) <= _CAST_BYTES:
+            self._cast_packet(b"\x00\x91" + body, twice)
+        else:
+            self.recast(body)
         return body
 
     def recast(self, body: bytes) -> None:
@@ -178,8 +181,8 @@ class Link:
     def _cast_array(self, bodies: list[bytes]) -> None:
         self._cast_packet(b"\x00\xdc" + len(bodies).to_bytes(2) + b"".join(bodies))
 
-    def _cast_packet(self, payload: bytes) -> None:
-        if self.twice and not self._endpoint.agenda.behind:
+    def _cast_packet(self, payload: bytes, twice: bool = False) -> None:
+        if (twice or self.twice) and not self._endpoint.agenda.behind:
             self._copies_sent += 1
             payload = _COPY.pack(3, self._copies_sent & 0xFFFFFFFF) + payload
             self._send(payload)

@@ -25,7 +25,7 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "hello",
-        "leaving", "load", "load_at", "member", "phones", "retest_at", "seat",
+        "late", "leaving", "load", "load_at", "member", "phones", "retest_at", "seat",
         "steady", "trusted", "usual_rtt_s",
     )  # fmt: skip
 
@@ -41,6 +41,8 @@ class Neighbour(Link):
         """Set on a hub, if the directory bears that out."""
         self.trusted = False
         """Whether its replies need no label, as of the owner's last look at the contact."""
+        self.late = False
+        """Whether other hubs have lately not heard it either."""
         self.leaving = False
         """Whether it is to be closed once it has no calls."""
         self.steady, self.phones, self.beat_at = False, 0, -inf
@@ -82,5 +84,5 @@ class Neighbour(Link):
         """What an estimate through it is discounted by. A second's delay costs all of it."""
         if not self.open:
             return UNUSABLE
-        cost = 3 * self.fault + self.rtt_s + (0.0 if self.trusted else UNTRUSTED)
+        cost = 3 * self.fault + self.rtt_s + (0.0 if self.trusted else UNTRUSTED) + self.late
         return cost if self.suspect_since is None and not self.leaving else cost + UNUSABLE / 2

@@ -178,7 +178,7 @@ class Peer:
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
         if link.member is None:
             return
-        link.cast(self.answering.answer(ask))
+        link.cast(self.answering.answer(ask), ask.keeper is not None and ask.query is not None)
         zone = self._host.city.zone_of.get(ask.segment)
         if ask.keeper is not None and not ask.opinion and zone is not None:
             detours = self.summary.detours[zone] = self.summary.detours.get(zone, 0) + 1

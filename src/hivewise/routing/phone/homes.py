@@ -173,6 +173,9 @@ class Homes:
     def doubted(self, link: Neighbour) -> None:
         if link.usable:
             self._agenda.at(self._agenda.now, self.on_home)
+        for home in () if link.usable or not self.watch.active else self.all:
+            if home.link.heard_at < self._agenda.now - STEP_S:  # homes often go together
+                home.link.probe()
         self.wake()
 
     def answered(self, address: Address) -> None:
@@ -191,6 +194,9 @@ class Homes:
             self.want_advice()
         self._trust.oldest_list = max(self._trust.oldest_list, view.oldest_list)
         home.see(view)
+        for other in self.all:
+            if home.misses(other) and other.link.heard_at < self._agenda.now - PATIENCE_S:
+                other.link.suspect()
         self._tick()
 
     def on_network_age(self, link: Neighbour, age: m.NetworkAge) -> None:

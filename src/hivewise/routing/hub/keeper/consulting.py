@@ -21,6 +21,8 @@ from hivewise.routing.params import LEASE_S, OPINION_S, REFRESH_S, SPREAD_S
 OPINIONS: Final = 3
 _RENEW_FROM: Final = 0.7
 """An answer that is served this far into its lease has the lease renewed, before anyone waits."""
+_SPARE_S: Final = 0.17
+"""With less time left, an answer in hand waits for no opinion. A resend takes about this."""
 _TIE: Final = 0.98
 """An answer in hand is as good as one on offer that is no further above it than this."""
 
@@ -189,7 +191,7 @@ class Consulting:
         awaited = self._opinions(query, row, expert, answers, sources)
         seconds = answer.estimate.seconds
         backed = any(a.estimate.low_s <= seconds <= a.estimate.high_s for a in answers[1:])
-        if awaited and not backed and not last:
+        if awaited and not backed and self._agenda.now < query.deadline - _SPARE_S:
             for fetch in awaited:
                 fetch.waiters.append(query)
             return None

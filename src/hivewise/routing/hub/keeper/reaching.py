@@ -51,7 +51,8 @@ class Reaching:
             if seat != mesh.seat and not tried >> seat & 1:
                 link = mesh.linking.by_seat.get(seat)
                 unsure = not mesh.has_unbroken_contact(seat)
-                costs.append((0.1 + unsure / 3 if link is None else link.cost(), seat))
+                far = 0.1 + unsure / 3 + mesh.is_late(seat)
+                costs.append((far if link is None else link.cost(), seat))
         return [seat for _, seat in sorted(costs)]
 
     def route(self, expert: Expert, tried: int) -> Route | None:
@@ -144,6 +145,6 @@ class Reaching:
             self._paths.send(keeper, AskReply(ask.nonce, 0, None, refusal="busy"))
         else:
             ask.keeper, ask.expert, ask.alias_key = keeper, "", b""
-            link.cast(ask)
+            link.cast(ask, twice=ask.query is not None)  # a resend from afar would come late
             if not ask.first and self._agenda.now > link.heard_at + PROBE_S:
                 link.probe()

@@ -26,6 +26,7 @@ from hivewise.routing.params import (
 from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE, VOLUNTEERS, Ring, layout_of, seats_in
 
 TICK_S: Final = HEARTBEAT_S / 4
+_LATELY_S: Final = 1.75 * EPOCH_S
 
 
 class Mesh:
@@ -35,11 +36,13 @@ class Mesh:
     ) -> None:  # fmt: skip
         self._agenda, self._links, self._layout = host.agenda, links, layout_of(host.city)
         now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
+        self._listed_at = inf
+        """Since when it has known that there is a newer list."""
         self.directory, self.seat = directory, directory.own.seat
         self.linking = Linking(host, links, directory, strangers)
         self.trust = HubTrust(now)
         self.age = NetworkAge(host.agenda, self.trust, initialised)
-        self.present = 1 << self.seat
+        self.present = self._lately = 1 << self.seat
         # Unless it has already looked for them in vain, listed hubs are given time to be heard.
         presumed = 0 if strangers else directory.seating.listed
         self.ring = Ring(host.city, directory.seating, self.present | presumed)
@@ -74,9 +77,13 @@ class Mesh:
     def is_present(self, seat: int) -> bool:
         return seat >= 0 and bool(self.present >> seat & 1)
 
+    def is_late(self, seat: int) -> bool:
+        """A hub that has missed one whole epoch is steered around, well before anything moves."""
+        return not self._lately >> seat & 1
+
     def is_doubted(self, seat: int) -> bool:
         link = self.linking.by_seat.get(seat)
-        return link is not None and not link.usable
+        return self.is_late(seat) if link is None else not link.usable or link.late
 
     def seat_of(self, name: str) -> int:
         """-1 if no hub of that name is present."""
@@ -147,6 +154,7 @@ class Mesh:
         now, heard_s = self._agenda.now, beat.heard_ms / 1000
         sent_at = now - self._agenda.waited_s
         link.told_load(beat.load)
+        link.late = False
         link.phones, link.steady = beat.phones, beat.steady
         self.age.hear(beat, sent_at)
         overdue_s = self._overdue_s()
@@ -172,7 +180,9 @@ class Mesh:
     def _enter(self, epoch: Epoch) -> None:
         if self.in_charge:
             epoch.hubs |= 1 << self.seat + IN_CHARGE
-        epoch.owed = fold(self.owed)
+        # A hub that is far behind, or has an old list, cannot tell which keepers it is failing.
+        lost = max(self._agenda.chores_late_s, self._agenda.now - self._listed_at) > OVERDUE_S
+        epoch.owed = (1 << 64) - 1 if lost else fold(self.owed)
         # A hub that puts a move off may be leaving a stand-in without its offers.
         if self.troubled or self._agenda.now > self._placed_at + OVERDUE_S:
             epoch.troubled = 1 << self.seat % 64
@@ -196,11 +206,16 @@ class Mesh:
             is_owed, troubled.bit_count(), seating.count, old_list, self.other_maps
         )
         self.prompt = not trouble
+        self._listed_at = min(self._listed_at, now) if old_list else inf
         quorum_at = presence.heard_at(lambda hubs: is_quorum(hubs, seating.lists))
         majority_at = presence.heard_at(lambda hubs: is_supermajority(hubs, seating.lists))
         trust.judge(now, present, quorum_at, majority_at, trouble, seating.count)
         back, changed, self.present = present & ~self.present, present != self.present, present
-        self.changes += changed
+        lately = presence.heard_since(now - _LATELY_S)
+        if changed or lately != self._lately:
+            self.changes, self._lately = self.changes + 1, lately
+            for seat, link in self.linking.by_seat.items():
+                link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2
         if now >= self._placed_at and self._agenda.listened_s(-inf) > PRESENT_S / 2:
             self._placed_at = now
             self._place(present)

@@ -67,7 +67,8 @@ class Paths:
         mesh = self._mesh
         if mesh.linking.wanted >> seat & 1:
             return []
-        return [link for c in corners(mesh.seat, seat) if (link := mesh.link_to(c)) is not None]
+        links = [mesh.link_to(corner) for corner in corners(mesh.seat, seat)]
+        return [link for link in links if link is not None and not link.late]
 
     def _source(self, seat: int) -> Neighbour | None:
         """When a hub dies, all have word of it from about then. Only later word shows a way."""
@@ -92,9 +93,11 @@ class Paths:
             if (link := mesh.link_to(seat)) is not None:
                 luck = crc32(link.name.encode(), zone & 0xFFFFFFFF) * 2654435761 % 1024 / 1024
                 ways[link.name] = Way(link, KEEPS + _AFFINITY * (luck - 1))
+        late = [seat for seat in keepers if mesh.is_late(seat)]
         for seat in keepers:
             if mesh.link_to(seat) is None and mesh.is_present(seat):
                 for link in self.first_steps(seat):
-                    ways.setdefault(link.name, Way(link, RELAYS))
+                    way = ways.setdefault(link.name, Way(link, 0.0))
+                    way.first = max(way.first, RELAYS - (seat in late))
         # A hub with another map keeps other zones, and knows the query's nodes by other aliases.
         return [way for way in ways.values() if way.link.layout == self._layout]
