@@ -38,6 +38,17 @@ def test_a_change_of_time_at_the_same_confidence_reaches_the_consensus(seed):
         assert reply.consensus.seconds == pytest.approx(120, rel=0.01)
 
 
+def test_the_consensus_follows_runners_up_that_change_alone(seed):
+    story = riders(seed, ann=(0.9, 60), bob=(0.8, 60), cy=(0.7, 60))
+    everyone_asks(story)
+    for name, confidence in ("bob", 0.8), ("cy", 0.7):
+        story.models[name].seconds = 70
+        story.publish(name, {SPARE: confidence})
+    everyone_asks(story, 2 * LEASE_S)
+    for reply in everyone_asks(story):
+        assert reply.answer.estimate.seconds == 60 and reply.consensus.seconds > 63
+
+
 @pytest.mark.parametrize("context", [SPARE, LATER], ids=["answer", "nearby"])
 @pytest.mark.parametrize("how", ["erased", "suspended", "revoked"])
 def test_a_device_that_has_gone_stops_voting(seed, how, context):

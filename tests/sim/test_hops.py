@@ -1,21 +1,26 @@
 """A hop limit binds the whole of its own question, and no other."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ask, Query
 from hivewise.routing.params import LEASE_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, listen, named
+from tests.sim.town import any_seed, keepers, listen, named
 
 pytestmark = any_seed
 
 
-def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed):
+@pytest.mark.parametrize("homes_know", [True, False], ids=["all boxes know", "keepers know"])
+def test_a_reply_that_a_low_limit_spoiled_is_repeated_to_nobody_else(seed, homes_know):
     story, road = Story(Peer, seed=seed), Story.context(7)
     for n in range(20):
         story.fog(f"f{n}", {road: 0.3})
     story.phone("expert", {road: 0.9}, dialable=False)
     riders = [story.phone(f"r{n}", dialable=False).name for n in range(40)]
     story.settle()
+    for box in [] if homes_know else sorted({*named(story, "f")} - {*keepers(story, road)}):
+        story.publish(box, {road: 0})
     for rider in 2 * riders:
         story.ask(rider, story.context(200))
     story.run(5)

@@ -1,6 +1,7 @@
 """Hubs are added, retired and lost, and every side still knows what it may vouch for."""
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.interface import AlreadyInitialised
@@ -111,6 +112,26 @@ def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, stays):
     assert vouched_for(asked) <= {"ann"} and all(one.node for one in asked)
 
 
+def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed):
+    """Once the authority has dropped that list, the other side has a supermajority without it."""
+    story = town(seed, boxes=8)
+    authority, far = story.network.authority, named(story, "f")[:3]
+    story.publish("f0", {ROAD: 0.5})
+    heal = story.partition(*far, "low")
+    for name in far:
+        story.retire(name, via="f7")
+    contents = authority.current.contents.forgetting(authority.current.number)
+    authority._issue(replace(contents, number=contents.number + 1))
+    story.hand_list("f7")
+    story.publish("ann", {ROAD: 0.9})
+    story.run(UNAIDED_S)
+    assert vouched_for(ask_for(story, "bob", 15)) == {"ann"}
+    story.partition(*far, "low", "bob")
+    heal()
+    asked = ask_for(story, "bob", 15)
+    assert any(one.node for one in asked) and vouched_for(asked) <= {"ann"}
+
+
 def test_sides_with_different_lists_agree_after_the_heal_and_vouch_again(seed):
     story = town(seed, boxes=8)
     story.fog("new", seeds=["f7"], late=True, start=False)
@@ -199,6 +220,7 @@ def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(s
     story.publish("ann", {ROAD: 0.9})
     story.run(GRACE_S)
     story.partition("ann")
+    story.run(60)  # so that only the other keepers remember its offer
     story.wipe("f3")
     story.network.call(story.devices["f3"], lambda router: router.init())
     assert_poor_answers_are_labelled(ask_for(story, "f3", 35))

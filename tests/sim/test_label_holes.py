@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from hivewise.routing.messages import Deliver
 from hivewise.routing.params import GRACE_S, UNAIDED_S
 from tests.sim.poor_answers import (
     ROAD,
@@ -13,7 +14,7 @@ from tests.sim.poor_answers import (
     hubs,
     town,
 )
-from tests.sim.town import any_seed, vouched_for
+from tests.sim.town import any_seed, lose, vouched_for
 
 pytestmark = any_seed
 
@@ -155,6 +156,40 @@ def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_bac
     story.run(GRACE_S)
     asked = story.load([keepers[0]], [ROAD], 1, 150)
     assert vouched_for(asked) == {"ann"}
+
+
+def outward(story):
+    """The boxes, going outward from the roads' zone: its keepers, and then its stand-ins."""
+    ring = story.devices["f0"].router.hub.mesh.ring
+    seats = ring.nearest(story.network.city.zone_of[ROAD >> 8])
+    return [ring.seating.names[seat] for seat in seats if seat in ring.seating.names]
+
+
+@pytest.mark.parametrize("place", [4, 11], ids=["stands in", "relays"])
+def test_a_hub_that_was_in_an_expert_s_half_takes_no_certainty_from_the_other(seed, place):
+    story = town(seed, boxes=12)
+    boxes = outward(story)
+    witness, lost = boxes[place], [*boxes[:3], boxes[10]]
+    story.sever(["ann"], [witness])
+    heal = story.partition(witness, *lost, "ann")
+    story.publish("ann", {ROAD: 0.9})
+    story.run(30)
+    story.kill(*lost)
+    story.partition("ann")
+    heal()
+    assert_poor_answers_are_labelled(ask_for(story, witness, 60))
+
+
+def test_a_keeper_that_was_owed_an_offer_hands_over_no_certainty(seed):
+    story = town(seed, boxes=12)
+    boxes = outward(story)
+    story.sever(["ann"], boxes[:-1])
+    story.load(["ann"], [ROAD], 1, 15)
+    lose(story, Deliver, senders=boxes[-1:])
+    story.publish("ann", {ROAD: 0.9})
+    story.run(15)
+    story.kill(*boxes[:3], boxes[-1])
+    assert_poor_answers_are_labelled(ask_for(story, boxes[4], 60))
 
 
 def test_short_cuts_that_pile_up_hide_no_offer(seed):

@@ -1,0 +1,241 @@
+"""Repair has a budget, backs off, and costs only what has changed."""
+
+from collections import Counter
+from itertools import pairwise
+
+from hivewise.lab.sim.story import Story
+from hivewise.lab.sim.wire import SimWire
+from hivewise.routing.hub.membership.linking import PINGS_A_SECOND
+from hivewise.routing.messages import Check, Deliver, Delivered, Summary
+from hivewise.routing.params import GRACE_S, PING_S, PROBE_S
+from hivewise.routing.peer import Peer
+from tests.sim.poor_answers import ROAD, ROADS, hubs, town
+from tests.sim.town import agent_of, any_seed, keepers, listen, lose, named, shares
+
+pytestmark = any_seed
+
+
+def sent(said, kind, by=None, to=None):
+    bodies = [getattr(m, "body", m) for a, b, m in said if by in (None, a) and to in (None, b)]
+    return [body for body in bodies if isinstance(body, kind)]
+
+
+def pings_of(story, name, monkeypatch):
+    """Returns a list that fills with the time of each."""
+    times, knock = [], SimWire.knock
+
+    def counted(wire, address):
+        times.extend([story.now] * (wire.station.name == name))
+        knock(wire, address)
+
+    monkeypatch.setattr(SimWire, "knock", counted)
+    return times
+
+
+def remote_expert(seed):
+    """`best` has an agent that keeps none of the roads. Returns that, and the keepers."""
+    story = town(seed, boxes=12)
+    kept_by, (agent, *others) = hubs(story)
+    story.phone("best", {ROADS[1]: 0.9}, dialable=False, seeds=[agent])
+    story.sever(["best"], [*kept_by, *others])
+    story.run(2 * GRACE_S)
+    assert agent_of(story, "best") == agent
+    return story, agent, kept_by
+
+
+def knows_best(story, keeper, road=ROAD):
+    return story.devices[keeper].router.entries().get(road) == "best"
+
+
+# A hub's links
+
+
+def test_a_hub_pings_no_faster_for_having_more_to_ping(seed, monkeypatch):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(60))
+    story.settle()
+    story.kill(*named(story, "f")[1:])
+    story.run(GRACE_S + PING_S)
+    pings = pings_of(story, "f0", monkeypatch)
+    story.run(10)
+    assert 5 * PINGS_A_SECOND < len(pings) <= 10 * PINGS_A_SECOND
+
+
+def test_a_hub_dials_a_few_at_a_time(seed):
+    story, most = Story(Peer, seed=seed), 0
+    story.boxes(f"f{n}" for n in range(20))
+    story.settle()
+    story.start("f9")
+    while len(story.status("f9").neighbours) < 19:
+        story.run(0.002)
+        most = max(most, len(story.devices["f9"].router.links.endpoint.dialling))
+    assert 1 < most <= 4
+
+
+# Deliveries and checks
+
+
+def test_a_silent_keeper_is_sent_one_batch_then_probes_and_nothing_once_it_is_absent(seed):
+    story, agent, (keeper, *_) = remote_expert(seed)
+    story.pause(keeper)
+    said = listen(story)
+    story.publish("best", {ROAD: 0.9})
+    story.run(5)
+    batches = [bool(one.reports) for one in sent(said, Deliver, agent, keeper)]
+    assert batches[0] and len(batches) > 1 and not any(batches[1:])
+    said.clear()
+    story.run(3)
+    assert not sent(said, Deliver, agent, keeper)
+    story.resume(keeper)
+    story.run_until(lambda: knows_best(story, keeper), within_s=PROBE_S)
+
+
+def test_a_batch_that_is_lost_is_sent_again(seed):
+    story, agent, kept_by = remote_expert(seed)
+    lose(story, Deliver, senders=[agent])
+    story.publish("best", {ROAD: 0.9})
+    story.run(0.3)
+    story.network.drops = None
+    assert not any(knows_best(story, keeper) for keeper in kept_by)
+    story.run_until(lambda: all(knows_best(story, keeper) for keeper in kept_by), within_s=2)
+
+
+def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed):
+    story, agent, kept_by = remote_expert(seed)
+    story.impair(agent, delay_s=0.4)
+    said = listen(story)
+    for turn in range(12):
+        said.clear()
+        story.publish("best", {ROAD: 0.8 + turn / 100})
+        story.run(3)
+    assert all(one.reports for one in sent(said, Deliver, agent))
+    assert len(sent(said, Delivered, to=agent)) >= len(kept_by)
+
+
+def test_a_keeper_that_restarts_is_sent_every_offer_though_no_fellow_is_left(seed):
+    story, _, kept_by = remote_expert(seed)
+    for keeper in kept_by:
+        story.start(keeper)
+    story.run_until(lambda: all(knows_best(story, k, ROADS[1]) for k in kept_by), within_s=2)
+
+
+def test_an_unanswered_check_is_put_to_another_keeper(seed):
+    story, agent, _ = remote_expert(seed)
+    lose(story, Check, senders=[agent])
+    asked, heard = set(), story.on_sent
+
+    def note(by, to, message):
+        heard(by, to, message)
+        if by == agent and isinstance(getattr(message, "body", None), Check):
+            asked.add(to)
+
+    story.on_sent = note
+    road = next(r for r in map(story.context, range(255, 0, -1)) if agent not in keepers(story, r))
+    story.publish("best", {road: 0.9})
+    story.run(PROBE_S + 1)
+    assert asked == set(keepers(story, road))
+
+
+# A phone's agent
+
+
+def expert_everywhere(seed, boxes):
+    story = town(seed, boxes=boxes)
+    story.publish("ann", dict.fromkeys(map(story.context, range(0, 256, 8)), 0.9))
+    story.run(GRACE_S)
+    return story, agent_of(story, "ann")
+
+
+def zones_sent(said):
+    return sum(len(summary.zones) for summary in sent(said, Summary, "ann"))
+
+
+def test_a_phone_that_comes_back_sends_only_what_has_changed(seed):
+    story, _ = expert_everywhere(seed, boxes=1)
+    heal = story.partition("ann")
+    story.run(60)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(20)
+    said = listen(story)
+    heal()
+    story.run(GRACE_S)
+    assert zones_sent(said) == 1
+    assert shares(story.load(["f0"], [ROAD, story.context(8)], 10, 2))["ann"] == 1
+
+
+def test_a_phone_sends_it_all_if_its_agent_has_forgotten(seed):
+    story, agent = expert_everywhere(seed, boxes=1)
+    story.start(agent)
+    story.run(40)
+    assert shares(story.load(["f0"], [story.context(8)], 10, 2))["ann"] == 1
+
+
+def test_a_silent_agent_is_left_at_once_for_news_and_otherwise_only_after_3_s(seed):
+    def moved_within(seconds, news):
+        story, agent = expert_everywhere(seed, boxes=8)
+        story.load(["ann"], [ROAD], 2, 3)
+        story.sever(["ann"], [agent])
+        story.network.call(story.devices["ann"], lambda router: router.notify("woke"))
+        if news:
+            story.publish("ann", {ROAD: 0.9})
+        return story.run_until(lambda: agent_of(story, "ann") != agent, within_s=seconds)
+
+    assert moved_within(2, news=True) and moved_within(9, news=False) >= PROBE_S
+
+
+# A phone's search
+
+
+def test_a_phone_pings_a_long_roster_a_part_at_a_time(seed, monkeypatch):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(60))
+    story.phone("ann", {ROAD: 0.9}, dialable=False)
+    story.settle()
+    story.kill(*named(story, "f"))
+    story.run(40)
+    pings = pings_of(story, "ann", monkeypatch)
+    story.run(10 * PING_S)
+    assert len(pings) >= 9 * 60 and max(Counter(pings).values()) <= 34
+
+
+def test_a_phone_s_calls_to_a_seed_that_is_down_back_off(seed):
+    story, calls = Story(Peer, seed=seed), []
+    for n in range(30):
+        story.fog(f"f{n}", start=False)
+    ann = story.phone("ann", dialable=False, seeds=named(story, "f"))
+    before = set()
+    for _ in range(600):
+        story.run(0.1)
+        dialling = set(ann.router.links.endpoint.dialling)
+        calls += [story.now] * len(dialling - before)
+        before = dialling
+    pauses = [later - earlier for earlier, later in pairwise(calls)]
+    assert pauses[0] < 1 and min(pauses[8:]) > 1.5 and max(pauses) < 5
+
+
+def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
+    """The one hub in reach was wiped, and knows no other. The phone's seed is gone."""
+    story = town(seed, boxes=8)
+    story.phone("best", {ROAD: 0.9}, dialable=False, seeds=["f7"])
+    story.run(GRACE_S)
+    heal = story.partition("f7", "best")
+    story.wipe("f7")
+    story.load(["best"], [ROAD], 1, 60)
+    story.kill("f7")
+    heal()
+    story.run(GRACE_S)
+    assert shares(story.load(["f0"], [ROAD], 4, 2))["best"] == 1
+
+
+def test_no_phone_steps_up_while_a_busy_hub_answers_its_pings(seed):
+    story = town(seed, boxes=15)
+    story.phone("spare", {ROAD: 0.9})
+    story.run(GRACE_S)
+    story.kill("spare")
+    story.devices["spare"].wire_disk.tickets.clear()
+    for name in named(story, "f"):
+        story.devices[name].agenda.waited_s = 0.2
+    story.start("spare")
+    for _ in range(30):
+        story.run(1)
+        assert story.status("spare").role == "leaf" and not story.status("spare").neighbours
