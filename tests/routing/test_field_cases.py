@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.relay import Serving
-from hivewise.routing.messages import pack_seats
+from hivewise.routing.messages import Query, Reply, pack_seats
 from hivewise.routing.params import CUT_OFF_MEMORY_S, GRACE_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone.asking import Question
-from tests.sim.town import agent_of, any_seed, named, road, shares, town, vouched_for
+from tests.sim.town import agent_of, any_seed, listen, named, road, shares, town, vouched_for
 
 ROAD = Story.context(7)
 ROADS = [Story.context(7 + 37 * n % 248) for n in range(8)]
@@ -69,6 +69,17 @@ def test_an_expert_withdraws_and_offers_again_around_one_ask(seed):
         story.run(wait_s)
         asked = story.load(["asker", keeper], [ROAD], 5, 2)
         assert vouched_for(asked) == {"best"} and shares(asked)["ann"] == 0
+
+
+@any_seed
+def test_an_expert_that_once_had_no_answer_keeps_its_offer(seed):
+    story = cast(seed, fog=3, best=0.9)
+    estimate = story.models["best"].estimates.pop(ROAD)
+    assert shares(story.load(named(story, "f"), [ROAD], 10, 2))["ann"] == 1
+    story.models["best"].estimates[ROAD] = estimate
+    story.publish("best", {ROAD: 0.9})
+    story.run(2)
+    assert shares(story.load(named(story, "f"), [ROAD], 10, 2))["best"] == 1
 
 
 @pytest.mark.parametrize(("fog", "reached"), [(4, 3), (4, 2), (4, 1), (12, 1)])
@@ -213,13 +224,21 @@ def wrongly_split(seed):
 @any_seed
 def test_a_question_goes_to_no_other_half_after_a_hub_was_silent(seed, monkeypatch):
     """Keepers ask their experts, but their replies to other hubs are lost."""
-    story, _, phones = wrongly_split(seed)
+    story, boxes, phones = wrongly_split(seed)
     story.load(phones, ROADS, 50, 1)
     monkeypatch.setattr(Serving, "on_reply", lambda *_: None)
     spare_ms = Question._spare_ms  # as after a slow spell, so that the first home gives up early
     monkeypatch.setattr(Question, "_spare_ms", lambda q, way: spare_ms(q, way) * 2 // 3)
+    said = listen(story)
     asked = story.load(phones, ROADS, 400, 2)  # a second visit would raise
     assert sum(one.outcome.reason == "timeout" for one in asked) > 5
+    doubtful = set()
+    for by, to, message in said:
+        if isinstance(message, Reply) and message.silent and to in phones:
+            doubtful.add((to, message.id, by))
+        elif isinstance(message, Query) and by in phones:
+            assert all((by, message.id, hub) not in doubtful for hub in boxes if hub != to)
+    assert doubtful
 
 
 @any_seed

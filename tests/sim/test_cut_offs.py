@@ -1,9 +1,12 @@
 """Cut-offs keep most phones asleep, and trouble does not wake them."""
 
+from math import inf
+
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Deliver, unpack
+from hivewise.routing.hub.keeper.offers import OfferTable
+from hivewise.routing.messages import Deliver, Report, pack, unpack
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, named
 
@@ -62,3 +65,12 @@ def test_trouble_does_not_open_the_cut_offs(seed, trouble):
         story.kill(*boxes[-2:])
     during = crowd.measure(240, crowd.churn) if trouble == "churn" else crowd.measure(150)
     assert during[0] <= 1.25 * linked and during[1] <= 2 * delivered
+
+
+@pytest.mark.parametrize(("names", "cut_off"), [("abcdefg", 950), ("aaaaaaa", 0)])
+def test_it_takes_several_devices_to_set_a_cut_off_and_not_runs_of_one(names, cut_off):
+    table, road = OfferTable(), ROADS[0]
+    for run, name in enumerate(names):
+        report = Report(name, run, b"", 1, [], True, 100_000, [])
+        table.take(report, 0, 1, pack([(road, 950)]), now=0.0).told_at = 30.0
+    assert table.rows[road].cut_off_for(600, 99, -inf, now=31.0) == cut_off

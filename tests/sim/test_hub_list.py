@@ -216,14 +216,17 @@ def test_a_second_init_is_refused_though_every_hub_has_restarted(seed, hub):
 
 
 def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(seed):
-    story = town(seed, boxes=4)
+    story = town(seed, boxes=8)
+    half = ["f4", "f5", "f6", "f7"]
+    heal = story.partition(*half, "ann")
     story.publish("ann", {ROAD: 0.9})
-    story.run(GRACE_S)
+    story.run(UNAIDED_S + GRACE_S)
+    story.kill(*half)
     story.partition("ann")
-    story.run(60)  # so that only the other keepers remember its offer
-    story.wipe("f3")
-    story.network.call(story.devices["f3"], lambda router: router.init())
-    assert_poor_answers_are_labelled(ask_for(story, "f3", 35))
+    heal()
+    story.wipe("f7")
+    story.network.call(story.devices["f7"], lambda router: router.init())
+    assert_poor_answers_are_labelled(ask_for(story, "f7", 35))
 
 
 def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):

@@ -100,6 +100,27 @@ def test_a_batch_that_is_lost_is_sent_again(seed):
     story.run_until(lambda: all(knows_best(story, keeper) for keeper in kept_by), within_s=2)
 
 
+def test_an_offer_is_not_called_delivered_while_a_keeper_that_is_heard_lacks_it(seed):
+    story = town(seed, boxes=4)
+    lose(story, Deliver, senders=named(story, "f"))
+    story.publish("ann", {ROAD: 0.9})
+    story.run(2 * GRACE_S)
+    assert not story.status("ann").settled
+    story.network.drops = None
+    story.run_until(lambda: story.status("ann").settled, within_s=5)
+
+
+def test_a_new_keeper_leaves_questions_to_its_fellows_while_its_offers_are_on_their_way(seed):
+    story, roads = town(seed, boxes=4), [Story.context(segment) for segment in range(256)]
+    story.publish("f0", dict.fromkeys(roads, 0.8))
+    story.run(1)
+    lose(story, Deliver, senders=["f0"])
+    story.add_box("new")
+    story.run_until(lambda: story.status("new").gauges["hub_links"] == 4, within_s=2, step_s=0.01)
+    story.run(0.1)
+    assert shares(story.load(["new"], roads, 100, 1))["f0"] >= 0.98
+
+
 def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed):
     story, agent, kept_by = remote_expert(seed)
     story.impair(agent, delay_s=0.4)
@@ -181,6 +202,17 @@ def test_a_silent_agent_is_left_at_once_for_news_and_otherwise_only_after_3_s(se
         return story.run_until(lambda: agent_of(story, "ann") != agent, within_s=seconds)
 
     assert moved_within(2, news=True) and moved_within(9, news=False) >= PROBE_S
+
+
+def test_an_expert_whose_news_goes_unanswered_tries_all_its_homes_at_once(seed):
+    story, _ = expert_everywhere(seed, boxes=8)
+    story.run(GRACE_S)
+    homes, tried = story.status("ann").neighbours, set()
+    story.partition(*homes)
+    story.network.on_send = lambda by, to, _: by.name == "ann" and tried.add(to.name)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(0.2)
+    assert len(homes) > 1 and tried == set(homes)
 
 
 # A phone's search

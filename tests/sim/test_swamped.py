@@ -3,9 +3,10 @@
 from collections import Counter
 
 from hivewise.links.link import Link
+from hivewise.routing.messages import Reply
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.links.pair import Note, Pair
-from tests.sim.town import SPARE, named, shares, town, vouched_for
+from tests.sim.town import SPARE, listen, named, shares, town, vouched_for
 
 
 def swamp(story, *names, waited_s=0.2):
@@ -68,6 +69,14 @@ def test_phones_that_are_turned_away_wait_and_found_no_line_of_their_own():
     assert {story.status(name).role for name in named(story, "q")} == {"leaf"}
     swamp(story, "f0", waited_s=0)
     story.run_until(lambda: all(story.status(name).ready for name in named(story, "q")), 10)
+
+
+def test_a_question_whose_asker_has_given_up_costs_no_reply():
+    story = swamped_town()
+    swamp(story, "f0", waited_s=0.6)
+    said = listen(story)
+    assert story.ask("p0", SPARE).outcome.reason == "timeout"
+    assert not any(isinstance(message, Reply) for _, _, message in said)
 
 
 def count_sends(monkeypatch):
