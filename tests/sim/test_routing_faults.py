@@ -42,16 +42,18 @@ def favourite_hub(story, asker, context):
     return hub
 
 
-def far_asker(story):
-    """The first phone that does not itself keep p4's road."""
-    return next(name for name in named(story, "p") if name not in keepers(story, road("p4")))
+def far_apart(story):
+    """An asker and an expert, neither of which keeps the expert's road."""
+    phones = named(story, "p")
+    expert = next(name for name in phones[4:] if name not in keepers(story, road(name)))
+    return next(name for name in phones if name not in keepers(story, road(expert))), expert
 
 
-def is_returned_to(story, asker, hub):
+def is_returned_to(story, asker, expert, hub):
     """Among equal hubs an asker has no cause to go back, so the others are slowed."""
-    story.impair(*set(story.status(asker).neighbours) - {hub, "p4"}, delay_s=0.06)
-    story.load([asker], [road("p4")], 20, 10)
-    return visit_share(story.load([asker], [road("p4")], 20, 5), hub) > 0.5
+    story.impair(*set(story.status(asker).neighbours) - {hub, expert}, delay_s=0.06)
+    story.load([asker], [road(expert)], 20, 10)
+    return visit_share(story.load([asker], [road(expert)], 20, 5), hub) > 0.5
 
 
 @pytest.mark.parametrize("hop", [0, 1, -1], ids=["asker", "hub", "expert"])
@@ -94,29 +96,29 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
 
 def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back(plain):
     story = town(HOMES, **plain)
-    asker = far_asker(story)
-    hub = favourite_hub(story, asker, road("p4"))
+    asker, expert = far_apart(story)
+    hub = favourite_hub(story, asker, road(expert))
     story.pause(hub)
-    asked = story.load([asker], [road("p4")], 5, 4)
-    assert shares(asked[3:])["p4"] == 1
+    asked = story.load([asker], [road(expert)], 5, 4)
+    assert shares(asked[3:])[expert] == 1
     story.resume(hub)
-    story.load([asker], [road("p4")], 20, ACTIVE_S + 20)  # for which a failed home is shunned
-    assert is_returned_to(story, asker, hub)
+    story.load([asker], [road(expert)], 20, ACTIVE_S + 20)  # for which a failed home is shunned
+    assert is_returned_to(story, asker, expert, hub)
 
 
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.13}, {"loss": 0.3}], ids=["slow", "lossy"])
 def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
     story = town(HOMES, **plain)
-    asker = far_asker(story)
-    hub = favourite_hub(story, asker, road("p4"))
+    asker, expert = far_apart(story)
+    hub = favourite_hub(story, asker, road(expert))
     story.impair(hub, **trouble)
-    story.load([asker], [road("p4")], 20, 5)
-    asked = story.load([asker], [road("p4")], 20, 10)
+    story.load([asker], [road(expert)], 20, 5)
+    asked = story.load([asker], [road(expert)], 20, 10)
     assert visit_share(asked, hub) < 0.2
-    assert shares(asked)["p4"] >= 0.95
+    assert shares(asked)[expert] >= 0.95
     story.impair(hub)
-    story.load([asker], [road("p4")], 20, 30)
-    assert is_returned_to(story, asker, hub)
+    story.load([asker], [road(expert)], 20, 30)
+    assert is_returned_to(story, asker, expert, hub)
 
 
 def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
