@@ -113,9 +113,10 @@ def test_an_offer_is_not_called_delivered_while_a_keeper_that_is_heard_lacks_it(
 def test_a_new_keeper_leaves_questions_to_its_fellows_while_its_offers_are_on_their_way(seed):
     story, roads = town(seed, boxes=4), [Story.context(segment) for segment in range(256)]
     story.publish("f0", dict.fromkeys(roads, 0.8))
-    story.run(1)
-    lose(story, Deliver, senders=["f0"])
     story.add_box("new")
+    story.settle()
+    lose(story, Deliver, senders=["f0"])
+    story.start("new")
     story.run_until(lambda: story.status("new").gauges["hub_links"] == 4, within_s=2, step_s=0.01)
     story.run(0.1)
     assert shares(story.load(["new"], roads, 100, 1))["f0"] >= 0.98
@@ -211,7 +212,7 @@ def test_an_expert_whose_news_goes_unanswered_tries_all_its_homes_at_once(seed):
     story.partition(*homes)
     story.network.on_send = lambda by, to, _: by.name == "ann" and tried.add(to.name)
     story.publish("ann", {ROAD: 0.9})
-    story.run(0.2)
+    story.run(0.05)
     assert len(homes) > 1 and tried == set(homes)
 
 

@@ -8,6 +8,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.pki.certs import MAX_NAME_BYTES
+from hivewise.routing.calls import SUSPECT_AT_TRY
 from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.messages import Ask, AskReply, Query, Reply
 from hivewise.routing.params import ACTIVE_S, HOMES, TRUST_S
@@ -134,12 +135,18 @@ def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
     assert visit_share(story.load(["p0"], [road("p4")], 20, 2), hub) < 0.05
 
 
-def test_an_only_expert_is_still_asked_just_after_a_run_of_lost_packets():
-    story = town(lease_s=0, relay=False)
+@pytest.mark.parametrize("fog", [4, 1], ids=["other homes", "one home"])
+def test_an_only_expert_is_still_asked_just_after_a_run_of_lost_packets(fog):
+    story = town(fog, lease_s=0, relay=False)
     hub = agent_of(story, "p4")
-    mend = story.partition("p4")
+    mend, said = story.partition("p4"), listen(story)
     story.send(hub, road("p4"))
-    story.run_until(lambda: story.status(hub).gauges["suspect_links"], within_s=0.4, step_s=0.001)
+
+    def is_doubted():
+        tries = sum(to == "p4" and isinstance(message, Ask) for _, to, message in said)
+        return tries >= SUSPECT_AT_TRY or story.status(hub).gauges["suspect_links"]
+
+    story.run_until(is_doubted, within_s=0.4, step_s=0.001)
     mend()
     assert story.ask(hub, road("p4")).node == "p4"
 
