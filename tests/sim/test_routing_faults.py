@@ -45,8 +45,8 @@ def favourite_hub(story, asker, context):
 
 def far_apart(story):
     """An asker and an expert, neither of which keeps the expert's road."""
-    phones = named(story, "p")
-    expert = next(name for name in phones[4:] if name not in keepers(story, road(name)))
+    phones = [name for name in named(story, "p") if story.devices[name].nat is None]
+    expert = next(name for name in phones[3:] if name not in keepers(story, road(name)))
     return next(name for name in phones if name not in keepers(story, road(expert))), expert
 
 
@@ -120,6 +120,20 @@ def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
     story.impair(hub)
     story.load([asker], [road(expert)], 20, 30)
     assert is_returned_to(story, asker, expert, hub)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_keepers_learn_to_avoid_an_expert_s_lossy_home(seed):
+    story = town(fog=12, phones=0, seed=seed, lease_s=0)
+    kept_by = keepers(story, SPARE)
+    story.phone("ann", {SPARE: 0.8}, dialable=False, seeds=named(story, "f"))
+    story.sever(["ann"], kept_by)
+    story.run(60)
+    usual = Counter(one.visits[1] for one in story.load(kept_by[:1], [SPARE], 5, 4))
+    story.impair(home := usual.most_common(1)[0][0], loss=0.3)
+    story.load(kept_by[:1], [SPARE], 5, 5)
+    asked = story.load(kept_by[:1], [SPARE], 5, 20)
+    assert visit_share(asked, home) < 0.2 and shares(asked)["ann"] >= 0.98
 
 
 def test_a_blamed_hub_is_tested_with_probes_and_a_new_link_earns_it_no_pardon():
