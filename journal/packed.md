@@ -15,8 +15,9 @@ stops near 1,000 devices a machine. [The manual](../docs/scale.md) has the curre
 | The switch | Batched reads, timers in buckets, compiled. | In plain Python it took about 45% of a process. |
 | Whose packets first | Hubs have processes of their own. On a machine with one process, hubs and phones take equal turns. | One unbounded queue collapsed. Hubs first collapsed sooner: starved phones go searching. Equal turns in every process, as in 0.4.0, still had a box wait behind a thousand phones. |
 | Pace of joining | None: all hubs start at once, and then all phones. | *Superseded:* 0.4.0's director started 30 to 60 boxes a second, and slowed the phones as processes lagged. That hid that the product could not pace itself. |
-| Order of joining | Hubs, an idle spell in which they are measured, `init`, then phones, each with four seeds out of one per 4,000 phones. | Without `init`, hubs seasoned at different moments, spans grew from 2 zones to 13, and the run collapsed. A second `init` at the end went to 220,000 links at once. *Superseded:* the most confident phones first, which spared the keepers work that a real city gives them. |
+| Order of joining | Hubs, an idle spell in which they are measured, then phones, then `init`. With over 100 phones a box, `init` comes before the phones. Among over 100 boxes, each phone draws four seeds from them all. | One seed for each 4,000 phones held 32,000 to about 300 joins a second. An `init` before that crowd had hubs label for 130 s. Without `init`, hubs seasoned at different moments, spans grew from 2 zones to 13, and the run collapsed. A second `init` at the end went to 220,000 links at once. *Superseded:* the most confident phones first, which spared the keepers work that a real city gives them. |
 | Phones that share a processor | They start at once too. `--phones-over` spreads them over a fixed time, whatever the network does. | Starting the next when the process has time to spare would be pacing again, and unseen in the command. |
+| Records of a lost machine | The journal is flushed before each packet is sent. | Flushing every 0.1 s lost the last visits, which read as a hidden hop. |
 | The list of hubs | The plan's authority seats them all in one step. A process holds one decoded copy. | A list for each enrolment would start 4,000 boxes on 4,000 lists, and each machine has only a copy of the authority. |
 | One runner | Both kinds of run share the plan, the cast, the cuts, the links' model, the rule for "formed" and the record of stalls. | Their launchers, apps and gatherers stay apart: one drives real nodes through HTTP, signals and disks, and the other calls routers. |
 | The world | A map, a recipe and a census of who knows what. Each machine generates its own devices. | Everyone's habits on each machine do not fit. A sampled census would cut off the tail. |

@@ -5,11 +5,12 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from hivewise.lab.records import VISIT
 from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.packed.dealing import deal
 from hivewise.lab.run.packed.devices import Devices
 from hivewise.lab.run.packed.journal import Journal, Opening
-from hivewise.lab.run.packed.switch import Switch
+from hivewise.lab.run.packed.switch import Switch, address_of
 from hivewise.lab.run.plan import Packing, write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import Device, Event
@@ -94,3 +95,9 @@ def test_packed_devices_share_a_list_and_a_late_box_brings_a_new_one(tmp_path):
             after("kill", "fog-0")
             assert after("start", "fog-0").current is second
             assert after("wipe", "fog-2").current is second
+
+            # What a device has recorded is in the file by the time that it sends anything.
+            box, size = switch.stations[0], (tmp_path / "j").stat().st_size
+            box.recorder.visited(7, True)
+            switch.send(box, b"packet", address_of(2))
+            assert (tmp_path / "j").stat().st_size > size + VISIT.size

@@ -33,8 +33,8 @@ from hivewise.pki.certs import Credentials, Identity
 from hivewise.pki.hublist import NO_HUBS, KnownList
 from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
 
-PHONES_A_SEED: Final = 4000
-"""A whole city joins within minutes here, and a seed shares its processor with other devices."""
+MANY_BOXES: Final = 100
+"""With more, a phone's seeds are drawn from them all."""
 _READY_POLL_S: Final = 0.05
 
 
@@ -74,13 +74,14 @@ class Devices:
         self.zero = inf
         """The world's time 0, on the switch's clock."""
         self.unix_s = partial(_plus, time.time() - clock())
-        seeds = max(SEEDS, int((~part.is_fog).sum()) // PHONES_A_SEED)
-        self.seeds: list[int] = part.cast.may_seed[:seeds]
+        boxes = [number for number in part.cast.may_seed if part.is_fog[number]]
+        self.seeds = boxes if len(boxes) > MANY_BOXES else part.cast.may_seed[:SEEDS]
         """The first founds the network."""
         self._part, self._plan, self._switch, self._journal = part, plan, switch, journal
         self._make_router, self._authority = router, Authority(authority)
         self._verify = partial(verify_hubs, self._authority.roots)
         self._first_list = self._authority.hubs().signed
+        switch.before_sending = journal.flush
         self._random = Random()
         self._cuts = Cuts(part.world.index_of)
 
@@ -165,7 +166,7 @@ class Devices:
 
     def _seeds_for(self, device: Packed) -> Sequence[int]:
         """A phone has a few of them, as if from a name that the operator spreads over them all."""
-        if device.kind == "fog" or device.number in self.seeds or len(self.seeds) <= SEEDS:
+        if device.kind == "fog" or len(self.seeds) <= SEEDS:
             return [seed for seed in self.seeds[:SEEDS] if seed != device.number]
         return Random(device.number).sample(self.seeds, SEEDS)
 

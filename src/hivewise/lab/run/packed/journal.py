@@ -1,4 +1,4 @@
-"""All that one process records, in one file. It is flushed often enough to outlast the process."""
+"""All that one process records, in one file. It is flushed before each packet is sent."""
 
 from collections import Counter
 from collections.abc import Iterator

@@ -129,6 +129,8 @@ class Switch:
         self.on_order: Callable[[bytes], None] = _ignore
         self.urgent: Callable[[float], None] = _ignore
         """Called with the time before each turn, however late the packets and timers are."""
+        self.before_sending: Callable[[], None] = _ignore
+        """So that no packet leaves before the records of what led to it."""
         self.errors = 0
         self.overflowed = 0
         self.received = 0
@@ -172,6 +174,8 @@ class Switch:
     def send(self, station: Station, data: bytes, address: AnyAddress) -> None:
         station.on_packet(len(data))
         station.sent += 1
+        before_sending = self.before_sending
+        before_sending()
         mark = self._fog_marks.get(address[0]) or _mark_of(address)
         to, now = _number_at(mark, 0), station.agenda.now
         if (nat := station.nat) is not None:

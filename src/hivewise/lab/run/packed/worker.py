@@ -37,7 +37,6 @@ from hivewise.lab.run.packed.journal import (
 from hivewise.lab.run.packed.switch import Switch, clock
 from hivewise.lab.run.plan import Packing, Plan
 from hivewise.lab.world.parts import Part
-from hivewise.pki.seating import LISTED_RELAYS
 from hivewise.routing.interface import RouterFactory
 
 _STEP_S: Final = 0.01
@@ -45,6 +44,8 @@ _WATCH_S: Final = 0.05
 _LOOK_S: Final = 0.002
 """How long devices are asked for their status before the switch runs again."""
 _HUBS_A_REPORT: Final = 3
+_PHONES_A_BOX: Final = 100
+"""With more, `init` comes before the phones start, and not once they have settled."""
 _NEVER: Final = 1 << 30
 
 
@@ -102,15 +103,17 @@ class Worker:
         began, hubs = clock(), set(job.part.cast.hubs)
         present = [d for d in devices.by_row.values() if d.listed.name not in self._absent]
         self._form([device for device in present if device.number in hubs])
-        # No phone can rest before `init`. But few hubs are joined by volunteers, who need it too.
-        if many_hubs := job.part.is_fog[job.part.cast.hubs].sum() >= LISTED_RELAYS:
+        # Hubs label while they keep a crowd waiting after `init`. But no phone can rest before it,
+        # and a city's hubs cannot carry all of theirs awake.
+        boxes = int(job.part.is_fog.sum())
+        if early := 0 < boxes * _PHONES_A_BOX < len(job.part.is_fog) - boxes:
             self._init()
         phones = [device for device in present if device.number not in hubs]
         over_s = job.packing.phones_over_s
         self._go_through(Stage.STARTING_PHONES, phones, devices.start, self._has_settled, over_s)
         self._go_through(Stage.SETTLING, present, is_done=self._has_settled)
         unsettled = len(self._to_finish)
-        if not many_hubs:
+        if not early:
             self._init()
         self._go_through(Stage.COUNTING_LINKS, present, devices.snapshot)
         self._play(self._apps, unsettled, began)
@@ -149,7 +152,7 @@ class Worker:
         status, away = self._devices.status(hub), self._job.part.cast.hubs_away
         lack = hub_lacks(status.settled, status.gauges, away) if status else "are down"
         unsteady = status and self._stage > Stage.IDLING and not status.gauges.get("steady", 1)
-        self._lack[hub.number] = "lack a quorum" if unsteady else lack
+        self._lack[hub.number] = "label" if unsteady else lack
         return lack
 
     def _has_settled(self, device: Packed) -> bool:
