@@ -82,7 +82,8 @@ withdraw the roads round the rider as they drove.
 
 A route whose answers move for hour 8 on one road and for hour 9 on the next was there at 09:00. On real
 nodes that placed 25 of 28 trips within 2 minutes. Each day now has a secret shift of up to 10 minutes,
-which left 2 of 9; a fifth is chance. By itself it costs 1 point of the answered share, as it splits
+which left 2 of 9 and 7 of 19 in two runs. The reader is still right whenever the shift is small.
+By itself the shift costs 1 point of the answered share, as it splits
 some contexts' trips between two hours.
 
 Shifting every observation would need no state, but three lone ones at 08:05 would then often publish
