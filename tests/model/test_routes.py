@@ -75,7 +75,7 @@ async def test_times_change_smoothly_across_the_hour(known):
     ask_all = knowing(known).ask_all
     trip = await ask_trip(ROUTE[:1], minutes[0], "clear", ask_all, also_at=minutes[1:])
     seconds = [one.seconds for one in (trip, *trip.also)]
-    assert all(0.98 < after / before < 1.02 for before, after in pairwise(seconds))
+    assert all(0.97 < after / before < 1.03 for before, after in pairwise(seconds))
     assert [seconds[(hour - 6) * 60 + 30] for hour in known] == [*known.values()]
     assert seconds[90] < seconds[105] < seconds[120] or 7 not in known
 

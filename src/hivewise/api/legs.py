@@ -11,7 +11,7 @@ from hivewise.api import replies
 from hivewise.api.replies import Leg, Reply
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
-from hivewise.model.context import Weather, describe_slot, is_next_hour, slot_of, usual_pace
+from hivewise.model.context import Weather, describe_slot, slot_of, usual_pace
 from hivewise.model.estimate import Stops
 from hivewise.model.stops import mixed, times_with
 
@@ -93,13 +93,11 @@ def between(own: Times, other: Times, weight: float) -> Times:
 def _moved(seconds: float, source: int, slot: int, guess_s: float) -> float | None:
     """Another hour's time as it would be in this one, or None if the map's guess is better.
 
-    A busier hour's delay may be all congestion, so far from that hour it is only a ceiling.
+    A busier hour's delay may be all congestion, so its time is only a ceiling.
     """
     if usual_pace(source) <= usual_pace(slot):
         return seconds * usual_pace(slot) / usual_pace(source)
-    if seconds <= guess_s:
-        return seconds
-    return math.sqrt(seconds * guess_s) if is_next_hour(slot, source) else None
+    return seconds if seconds <= guess_s else None
 
 
 def _said(

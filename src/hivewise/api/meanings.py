@@ -12,7 +12,7 @@ REASONS: Final[dict[Reason, str]] = {
     "no_route": "no hub leads toward that part of the map",
     "expert_lost": "a more confident device has gone silent",
     "catching_up": "the keeper cannot yet tell what the best is",
-    "disputed": "the devices that know this road contradict each other",
+    "disputed": "other devices contradict the answer of the most confident one",
     "unavailable": "this device's node is down, suspended or silent",
     "not_admitted": "this device's certificate is revoked or out of date, as its status explains",
     "invalid": "the question is malformed",

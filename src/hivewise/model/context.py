@@ -41,23 +41,13 @@ def usual_pace(slot: int) -> float:
     return DAY_PACE if 6 <= hour < 22 else NIGHT_PACE
 
 
-def is_next_hour(one: int, other: int) -> bool:
-    """Whether they are an hour apart on the same kind of day, in any weather."""
-    return describe_slot(one)[0] == describe_slot(other)[0] and _hours_apart(one, other) == 1
-
-
 def slot_distance(wanted: int, other: int) -> float:
     """How poor a stand-in a slot is for the one wanted, in hours of the same day and weather.
 
     A busier hour says little about a quieter one, unless it is the next.
     """
-    days, _, weather = describe_slot(wanted)
-    other_days, _, other_weather = describe_slot(other)
-    busier = usual_pace(other) > usual_pace(wanted) and not is_next_hour(wanted, other)
-    unlike = 1.5 * (weather != other_weather) + 3.25 * (days != other_days) + 12 * busier
-    return _hours_apart(wanted, other) + unlike
-
-
-def _hours_apart(one: int, other: int) -> int:
-    hours = abs(describe_slot(one)[1] - describe_slot(other)[1])
-    return min(hours, 24 - hours)
+    days, hour, weather = describe_slot(wanted)
+    other_days, other_hour, other_weather = describe_slot(other)
+    hours = min((hour - other_hour) % 24, (other_hour - hour) % 24)
+    busier = usual_pace(other) > usual_pace(wanted) and (hours, days) != (1, other_days)
+    return hours + 1.5 * (weather != other_weather) + 3.25 * (days != other_days) + 12 * busier
