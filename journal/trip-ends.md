@@ -56,10 +56,10 @@ In the simulator, over four fresh cities, of which the reader learns from the fi
 | | No defence | Shipped |
 | --- | --- | --- |
 | Answered | 95.5% | 84.9% (84.1 to 85.3%) |
-| Mean error of the answers | 20.8% | 20.8% |
+| Mean error of the answers | 20.8% | 20.7% |
 | Junctions named by counts that are homes (23% by chance) | 94% | 22% |
-| Homes named from the nearest alias | 81% | 3.9% |
-| From a sweep, joined | 78% | 6.3% |
+| Homes named from the nearest alias | 81% | 3.8% |
+| From a sweep, joined | 78% | 6.4% |
 | From every offer, joined | 93% | 10.9% |
 
 **The 5% is met only against a reader who cannot join aliases.** No rule within 1,000 m that we tried
