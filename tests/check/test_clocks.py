@@ -65,7 +65,7 @@ def test_what_shares_a_clock_with_the_publisher_gets_no_allowance(run, ahead_s):
     machines = Machines(run, ahead_s)
     machines.traffic()
     for road, sent_s in enumerate((10 - 2e-6, 10)):
-        offer = messages.Summary(1, 1, [], [(0, messages.pack([(context(road), 800)]))])
+        offer = messages.Summary(1, 1, [], [(0, 1, messages.pack([(context(road), 800)]))])
         run.observe("a", 3, road=road)
         answer = run.publish("a", 0.8, machines.reads("a", 10), road, seconds=60 + road)
         machines.send("a", sent_s, offer)

@@ -13,59 +13,65 @@ from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))
 HELD = m.pack([(7 << 8 | 32, 800)])
-REPORT = m.Report("ann", 1, b"", 1, [], True, 1000, [(0, HELD)])
+REPORT = m.Report("ann", 1, b"", 1, [], True, 1000, [(0, 1, HELD)])
 REPORTED = {
+    "InformedQuery.answer": m.InformedQuery(1, 7, 32, 400, 8, answer=ANSWER),
     "Reply.answer": m.Reply(1, 0, ANSWER, None),
-    "Reply.nearby": m.Reply(1, 0, None, "unknown", nearby=(32, ANSWER)),
-    "Told.answer": m.Told(1, 0, ANSWER),
-    "Told.beside": m.Told(1, 0, None, beside=[(7, 32, 1, ANSWER.estimate)]),
-    "Summary.zones": m.Summary(1, 1, [], [(0, HELD)]),
-    "Handover.reports": m.Handover(0, [REPORT], b""),
-    "Handover.bars": m.Handover(0, [], HELD),
+    "Reply.nearby": m.Reply(1, 0, None, "unknown", nearby=(32, ANSWER, False)),
+    "Reply.referral": m.Reply(1, 0, None, None, referral=m.Referral("f0", True, 0, [REPORT])),
+    "AskReply.answer": m.AskReply(1, 0, ANSWER),
+    "AskReply.beside": m.AskReply(1, 0, None, beside=[(7, 32, 1, ANSWER.estimate)]),
+    "Summary.zones": m.Summary(1, 1, [], [(0, 1, HELD)]),
+    "Handover.reports": m.Handover(0, 0, [REPORT], b""),
+    "Handover.cut_offs": m.Handover(0, 0, [], HELD),
     "Deliver.reports": m.Deliver(1, [REPORT]),
-    "Check.offers": m.Check(1, [(1, 0, HELD)]),
-    "Bars.bars": m.Bars(1, [(1, 0, HELD)]),
-    "Reopen.bars": m.Reopen(0, HELD),
-    "Routed.body": m.Routed("a", "b", 1, m.Told(1, 0, ANSWER)),
+    "Check.offers": m.Check(1, [(0, 1, HELD)]),
+    "CutOffs.cut_offs": m.CutOffs(1, [(0, 1, HELD)]),
+    "Reopen.cut_offs": m.Reopen(0, HELD),
+    "Routed.body": m.Routed(32, 33, 1, m.AskReply(1, 0, ANSWER)),
 }
 CARRIED = {
     "Answer": "node version estimate",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops",
-    "Report": "name life alias_key version homes present remember_ms zones",
+    "Report": "name incarnation alias_key version homes present remember_ms zones",
+    "Referral": "keeper sure cut_off experts",  # `cut_off` is an offer's, as `Reply.best` is
 }
 """The insides of what is reported."""
+QUERY = "id segment slot left_ms hops_left visited explain avoid"
 PLAIN = {
-    "Query": "id segment slot left_ms hops_left visited explain",
-    "Ask": "nonce segment slot query keeper expert alias_key opinion first",
-    "Told": "nonce stamp visited keeper refusal",
+    "Query": QUERY,
+    "InformedQuery": QUERY,
+    "Ask": "nonce segment slot layout query keeper expert alias_key opinion first",
+    "AskReply": "nonce stamp keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps",
     "Consensus": "seconds low_s high_s experts stops crowded",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
     "Working": "id",
-    "Hello": "map revocations capacity address willing card",
-    "Card": "name version life address capacity alias_key seat seniority span standbys gone",
+    "Hello": "map layout revocations capacity address willing list_number member",
+    "Member": "seat term name version address capacity alias_key standbys",
     "Revoked": "items",
-    "Summary": "life version homes",
-    "Standing": "version zones rest_ms",
-    "View": "span steady calm missing retiring lasting scarce",
+    "Summary": "incarnation version homes base shown",
+    "SummaryAck": "version zones rest_ms",
+    "View": "zones steady supermajority may_sleep seats absent search list_number oldest_list "
+    "edition retiring",
+    "NetworkAge": "age_ms",
     "Advise": "weights homes failed roster",  # `weights` sums a phone's offers in each zone
     "Advice": "homes roster trusted",
-    "Recruit": "seat cards strangers",
-    "Pulse": "heard_ms load phones asked steady digest network_age_ms missing hears",
-    "Cards": "cards",
-    "Suspects": "hubs",
-    "Born": "age_ms",
-    "Sync": "digests",
+    "Recruit": "seat signed_list members",
+    "Heartbeat": "heard_ms load phones steady digest epochs network_age_ms at_least",
+    "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps",
+    "Members": "members signed_list",
+    "Sync": "list_number known digests",
     "CatchUp": "zones",
-    "Handover": "zone",
-    "Deliver": "number",
-    "Delivered": "number",
+    "Handover": "zone unsure_ms",
+    "Deliver": "number owing",
+    "Delivered": "number incarnation",
     "Check": "number",
-    "Bars": "number",
+    "CutOffs": "number",
     "Reopen": "zone",
-    "Routed": "to origin hops_left",
+    "Routed": "to origin hops_left retrace",
 }
 
 

@@ -201,7 +201,7 @@ def test_privacy_a_new_kind_of_message_is_caught(play):
 
 
 def test_quality_a_keeper_that_never_doubts_is_caught(play, monkeypatch):
-    def vouch_for_any_answer(confidence, remembered, sure, shortfall):
+    def vouch_for_any_answer(confidence, remembered, sure, disputed, shortfall):
         return None if confidence else shortfall
 
     monkeypatch.setattr(consulting, "judge", vouch_for_any_answer)

@@ -258,7 +258,7 @@ def test_messages_may_tell_only_what_was_published(run):
         seconds: list[float]
 
     def offers(road, value):
-        return messages.Summary(1, 1, [], [(0, messages.pack([(context(road), value)]))])
+        return messages.Summary(1, 1, [], [(0, 1, messages.pack([(context(road), value)]))])
 
     def bars(road):
         return messages.Reopen(0, messages.pack([(context(road), 400)]))

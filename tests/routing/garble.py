@@ -2,13 +2,19 @@
 
 from functools import cache
 from math import inf, nan
+from typing import get_args
 
 import msgspec
 from msgspec import inspect
 
 from hivewise.routing import messages
+from hivewise.routing.ring import FIRST_LISTED
 
-KINDS = [k for k in messages.Message.__subclasses__() if k.__module__ == messages.__name__]
+KINDS = [
+    kind
+    for kind in vars(messages).values()
+    if isinstance(kind, type) and messages.Message in kind.__mro__[1:]
+]
 type_info = cache(inspect.type_info)
 
 
@@ -39,8 +45,15 @@ class Garbler:
         self._story, self._random = story, story.random
         self.ids = [0]
 
-    def message(self):
-        return self._value(type_info(self._random.choice(KINDS)))
+    def message(self, to=None):
+        """What hubs send only inside `Routed` mostly comes so, addressed to the seat `to`."""
+        kind = self._random.choice(KINDS)
+        if to is not None and kind in get_args(messages.Routable) and self._random.random() < 0.8:
+            return msgspec.structs.replace(self.make(messages.Routed), to=to, body=self.make(kind))
+        return self.make(kind)
+
+    def make(self, kind):
+        return self._value(type_info(kind))
 
     def altered(self, message):
         """The same with one field, at any depth, made up."""
@@ -70,8 +83,9 @@ class Garbler:
             case inspect.LiteralType():
                 return choice(kind.values)
             case inspect.IntType():
-                is_id = name in ("id", "nonce", "number")
-                return choice(self.ids[-8:]) if is_id else self._integer(kind)
+                is_id = name in ("id", "nonce", "number") and random.random() < 0.8
+                known = self.ids[-8:] if is_id else [self._integer(kind)]
+                return choice([value for value in known if value <= (kind.le or value)] or [0])
             case inspect.FloatType():
                 return choice([0.5, 0.9, 1.0, 30.0] * 8 + [0.0, -1.0, 1e-9, 1e308, inf, nan])
             case inspect.StrType() if kind.pattern:
@@ -81,6 +95,10 @@ class Garbler:
             case inspect.BytesType():
                 if name == "items":  # only the authority can sign one, which is not simulated
                     return b""
+                if name == "roster" and random.random() < 0.8:
+                    return messages.encode(self.make(messages.Roster))
+                if name == "signed_list" and random.random() < 0.5:
+                    return self._story.network.authority.current.signed
                 return self._bytes()[: kind.max_length]
             case inspect.BoolType():
                 return random.random() < 0.5
@@ -89,7 +107,7 @@ class Garbler:
         raise NotImplementedError(kind)
 
     def _bytes(self):
-        """Nothing, noise, a device's alias key, or packed offers of which some are impossible."""
+        """Nothing, noise, an alias key, seats, or packed offers of which some are impossible."""
         random, choice = self._random, self._random.choice
         segments, slots = [*range(0, 256, 37), -1, 2**62], [32, 32, 36, 0, 191, 255]
         offers = [
@@ -97,7 +115,10 @@ class Garbler:
             for _ in range(choice([1, 2, 13]))
         ]
         key = choice(list(self._story.devices.values())).alias_key
-        return choice([b"", random.randbytes(13), key, *[messages.pack(offers)] * 3])
+        seats = choice(
+            [b"\xff" * (messages.SEATS // 8), messages.pack_seats(random.getrandbits(40))]
+        )
+        return choice([b"", random.randbytes(13), key, seats, *[messages.pack(offers)] * 3])
 
     def _integer(self, kind):
         random, story = self._random, self._story
@@ -107,6 +128,8 @@ class Garbler:
             *random.choices(story.network.city.zones, k=6),
             *(37 * random.randrange(7) for _ in range(4)),
             32,
+            random.randrange(FIRST_LISTED),
+            FIRST_LISTED + random.randrange(8),
             story.devices["f0"].address[1],
         ]
         others = [low, low + 1, high, random.randint(low, high)]

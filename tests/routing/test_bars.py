@@ -12,7 +12,7 @@ BEST = [f"p{n}" for n in range(EXPERTS + 1)]
 
 
 def crowded(seed, fog, runner_knows):
-    """The runner-up's offer is behind a bar at every keeper."""
+    """The runner-up's offer is behind a cut-off at every keeper."""
     story = town(fog, phones=0, seed=seed)
     for name in BEST:
         story.phone(name, {ROAD: 0.9}, relay=False, dialable=False)
@@ -53,7 +53,7 @@ def test_a_runner_up_that_has_a_link_is_found_within_5_s(seed, fog, how):
 
 
 @any_seed
-def test_a_runner_up_is_found_by_a_keeper_that_did_not_set_its_bar(seed):
+def test_a_runner_up_is_found_by_a_keeper_that_did_not_set_its_cut_off(seed):
     story = crowded(seed, 12, {OWN: 0.8})
     zone, home = story.network.city.zone_of[ROAD >> 8], agent_of(story, "runner")
     zones = {hub: story.devices[hub].router.hub.keeper.zones[zone] for hub in keepers(story, ROAD)}

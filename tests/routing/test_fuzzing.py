@@ -1,6 +1,8 @@
 """What cannot be decoded changes only a counter. What can raises nothing, whoever sends it."""
 
+from functools import partial
 from math import inf, nan
+from typing import get_args
 
 import msgspec
 import pytest
@@ -8,11 +10,13 @@ from msgspec.structs import replace
 
 from bench.network.churn import bytes_held
 from hivewise.lab.sim.story import Story
+from hivewise.links.link import MAX_MESSAGE_BYTES
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Observer
+from hivewise.routing.params import UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.routing.garble import KINDS, Garbler, decodes
-from tests.sim.town import any_seed, road, tell, town
+from tests.sim.town import agent_of, any_seed, named, road, tell, town
 
 ROADS = [road(f"p{n}") for n in range(7)]
 
@@ -58,7 +62,8 @@ def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
     def lie(router):
         """It makes messages up, and repeats its own with one field changed."""
         links, own = router.links.all, liar.observer.said
-        lies = [(name, garbler.message()) for name in links]
+        seats = {name: link.member and link.member.seat for name, link in links.items()}
+        lies = [(name, garbler.message(seat)) for name, seat in seats.items()]
         lies += [(to, garbler.altered(message)) for to, message in own if random.random() < 0.4]
         for to, message in lies:
             if to in links and (not isinstance(message, m.Goodbye) or random.random() < 0.05):
@@ -88,10 +93,61 @@ def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
     assert not any(story.status(name).gauges["pending_queries"] for name in honest)
 
 
+@pytest.mark.parametrize("liar", ["fog", "volunteer", "leaf"])
+@any_seed
+def test_every_kind_of_message_is_harmless_from_each_role_to_each(seed, liar):
+    """Chance alone leaves some pairs of roles unlinked, and some kinds untried on them."""
+    story = town(fog=2, phones=0, seed=seed)
+    for n in range(4):
+        story.phone(f"p{n}", {road(f"p{n}"): 0.8}, relay=n < 2)
+    story.settle()
+    cast = {"fog": ("f0", "f1"), "volunteer": ("p0", "p1"), "leaf": ("p2", "p3")}
+    assert all(story.status(name).role == role for role in cast for name in cast[role])
+    garbler, sender = Garbler(story), story.devices[cast[liar][0]]
+    victims = [story.devices[name] for _, name in cast.values()]
+    for device in story.devices.values():
+        device.observer = Listener(garbler, honest=device is not sender)
+
+    def hear(router, kind):
+        link = router.links.all.get(sender.name)
+        message = garbler.make(kind)
+        if router.hub is not None and kind in get_args(m.Routable) and story.random.random() < 0.8:
+            message = replace(garbler.make(m.Routed), to=router.hub.mesh.seat, body=message)
+        if link is not None:
+            link.receive(b"\x00\x91" + m.encode(message))
+            heard.add((router, kind))
+
+    heard = set()
+    for kind in story.random.sample(KINDS * 12, 12 * len(KINDS)):
+        for victim in victims:
+            if sender.name not in victim.router.links.all:
+                story.network.call(victim, lambda router: router.links.dial(sender.address))
+                story.run(0.3)
+            story.network.call(victim, partial(hear, kind=kind))
+        story.run(0.02)
+    assert len(heard) == len(victims) * len(KINDS)
+    story.kill(sender.name)
+    story.run(20)
+    assert max(bytes_held(victim.router) for victim in victims) < 4 << 20
+
+
+@pytest.mark.parametrize("name", ["f0", "p0", "p2"])
+@any_seed
+def test_a_node_starts_whatever_its_memory_holds(seed, name):
+    story = town(fog=2, phones=3, seed=seed)
+    garbler = Garbler(story)
+    for _ in range(30):
+        story.start(name, m.encode(garbler.make(m.Memory)))
+        story.run(0.5)
+    story.start(name, story.random.randbytes(40))
+    story.run(20)
+    assert story.ask(name, road("p1")).node == "p1"
+
+
 def unreadable(garbler, random):
     """Casts that are random, cut short or damaged, and packets of no known kind."""
     union = m.Query
-    for kind in KINDS:
+    for kind in m.ON_LINKS:
         union |= kind
     decode = msgspec.msgpack.Decoder(list[union]).decode
     yield from (b"", b"\x01\x00", b"\x02\x00", b"\x03", b"\x01\xff\xff\xff\xff\x00\x00")
@@ -122,12 +178,12 @@ def test_undecodable_input_changes_only_a_counter(victim, sender):
 
 @pytest.mark.parametrize("host", ["cafe.de", "1..2", "10.0.0.1\n", "1.2.3", "", "f" * 40 + ".be"])
 def test_a_peer_cannot_name_a_host_that_a_resolver_would_be_asked_about(host):
-    assert not decodes(m.Hello("", b"", 200, (host, 7000), False, None))
+    assert not decodes(m.Hello("", 0, b"", 200, (host, 7000), False))
 
 
 @pytest.mark.parametrize("host", ["10.0.0.1", "::1", "2001:db8::7", "::ffff:10.0.0.1"])
 def test_a_peer_may_name_any_numeric_address(host):
-    assert decodes(m.Hello("", b"", 200, (host, 7000), False, None))
+    assert decodes(m.Hello("", 0, b"", 200, (host, 7000), False))
 
 
 @pytest.mark.parametrize(
@@ -139,7 +195,7 @@ def test_an_answer_that_json_cannot_carry_never_reaches_an_app(liar, field, valu
     story = town(fog=1, phones=2, relay=False, lease_s=0, links="none")
 
     def spoil(sender, _, message):
-        if sender == liar and isinstance(message, m.Reply | m.Told):
+        if sender == liar and isinstance(message, m.Reply | m.AskReply):
             estimate = replace(message.answer.estimate, **{field: value})
             message.answer = replace(message.answer, estimate=estimate)
 
@@ -149,7 +205,8 @@ def test_an_answer_that_json_cannot_carry_never_reaches_an_app(liar, field, valu
 
 
 PLACES = [(f"10.9.{n >> 8}.{n & 255}", 7000) for n in range(5000)]  # simulated, and nobody's
-NOWHERE = m.Roster(PLACES, PLACES)
+NOWHERE = m.Roster(list(enumerate(PLACES)), PLACES, True, 0, True)
+STRANGERS = [m.Member(n, 0, f"h{n}", 1, place, 5000, b"") for n, place in enumerate(PLACES)]
 
 
 @pytest.mark.parametrize(
@@ -157,8 +214,8 @@ NOWHERE = m.Roster(PLACES, PLACES)
     [
         m.Advice([(f"h{n}", place) for n, place in enumerate(PLACES)]),
         m.Advice([], m.encode(NOWHERE)),
-        m.View((0, 0), True, True, PLACES),
-        m.Recruit(1, [], PLACES),
+        m.View((0, 0), True, True, False, len(PLACES), b"\xff" * (len(PLACES) // 8), True),
+        m.Recruit(1, b"", STRANGERS),
     ],
     ids=["homes", "roster", "missing", "strangers"],
 )
@@ -166,6 +223,8 @@ def test_one_message_cannot_start_a_flood_of_dials(message):
     story, packets = town(fog=1, phones=0), []
     phone = story.phone("ann", {road("p0"): 0.8})
     story.run(1)
+    if isinstance(message, m.View):  # it names seats, which a roster turns into addresses
+        tell(story, "f0", "ann", m.Advice([], m.encode(NOWHERE)))
     tell(story, "f0", "ann", message)
     story.run(5)
     story.kill("f0")
@@ -177,30 +236,85 @@ def test_one_message_cannot_start_a_flood_of_dials(message):
 
 def test_a_phone_s_offers_count_only_in_their_own_zones_and_on_the_map():
     story = town(fog=1, phones=2, relay=False)
-    life, offers = story.devices["p1"].router.summary.life, m.pack([(road("p0"), 500), (-256, 500)])
+    incarnation = story.devices["p1"].router.summary.incarnation
+    offers = m.pack([(road("p0"), 500), (-256, 500)])
     before = bytes_held(story.devices["f0"].router)
     zones = [*story.network.city.zones, *range(10**6, 10**6 + 5000)]
-    tell(story, "p1", "f0", m.Summary(life, 99, [], [(zone, offers) for zone in zones]))
+    tell(story, "p1", "f0", m.Summary(incarnation, 99, [], [(zone, 1, offers) for zone in zones]))
     story.run(5)
     rows = story.devices["f0"].router.hub.keeper.table.rows
     assert {context: len(row.entries) for context, row in rows.items()} == {road("p0"): 2}
     assert bytes_held(story.devices["f0"].router) < before + 200_000
 
 
-@pytest.mark.parametrize("version", [1000, 1 << 48, (1 << 64) - 1])
-def test_a_hub_outlives_a_card_that_says_in_its_name_that_it_has_gone(version):
+def true_record(story, name):
+    return story.devices[name].router.links.member
+
+
+def record_of(story, name, at):
+    return story.devices[at].router.hub.mesh.directory.members[true_record(story, name).seat]
+
+
+@pytest.mark.parametrize(
+    "versions", [[1000], [1 << 32], [1 << 32, 2 << 32], [1 << 48], [1 << 62], [(1 << 64) - 1]]
+)
+def test_a_hub_outlives_records_that_say_in_its_name_that_it_has_moved(versions):
     story = town(fog=3, phones=0)
-    card = story.devices["f0"].router.links.card
-    tell(story, "f1", "f2", m.Cards([replace(card, version=version, gone=True)]))
+    lies = [replace(true_record(story, "f0"), version=v, address=PLACES[0]) for v in versions]
+    tell(story, "f1", "f2", m.Members(lies))
     story.run(10)
     assert story.status("f2").gauges["hubs"] == 3
+    assert record_of(story, "f0", at="f2").address == story.devices["f0"].address
 
 
-def test_a_recruit_ignores_a_card_of_its_own_whose_version_could_not_be_followed():
+@pytest.mark.parametrize("field", ["version", "term"])
+@pytest.mark.parametrize("value", [1 << 32, 1 << 62])
+def test_a_recruit_ignores_a_record_of_its_own_that_could_not_be_followed(field, value):
     story = town(fog=1, phones=0)
-    story.phone("ann")
+    story.phone("ann").observer = Listener(Garbler(story), honest=True)
     story.run(1)
-    card = replace(story.devices["f0"].router.links.card, name="ann", version=(1 << 64) - 1)
-    tell(story, "f0", "ann", m.Recruit(1, [card], []))
+    record = replace(true_record(story, "f0"), seat=1, name="ann", **{field: value})
+    tell(story, "f0", "ann", m.Recruit(1, story.network.authority.current.signed, [record]))
     story.run(2)
     assert story.status("f0").gauges["hubs"] == 2
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        m.Heartbeat(0, 0, 0, True, 0, [], network_age_ms=1 << 40),
+        m.Heartbeat(0, 0, 0, True, 0, [m.Epoch(1 << 39, 1 << 40, b"\xff" * 8, 0, 0)]),
+        m.Heartbeat(0, 0, 0, True, 0, [m.Epoch(1 << 62, 0, b"\xff" * 8, 0, 0)]),
+    ],
+    ids=["age of the network", "age of an epoch", "number of an epoch"],
+)
+def test_no_figure_at_the_end_of_its_range_spoils_the_heartbeats_that_pass_it_on(lie):
+    story = town(fog=4, phones=2, relay=False)
+    for name in "f0", "f2", "f3":
+        story.devices[name].observer = Listener(Garbler(story), honest=True)
+    tell(story, "f1", "f0", lie)
+    story.run(10)
+    assert [story.status(name).gauges["hubs_missing"] for name in named(story, "f")] == [0] * 4
+
+
+def test_one_false_view_does_not_label_a_phone_s_answers_for_good():
+    story = town(fog=4, phones=2, relay=False)
+    story.ask("p0", road("p1"))
+    liar = story.status("p0").neighbours[0]
+    tell(story, liar, "p0", m.View((0, 0), True, True, list_number=1 << 62, oldest_list=1 << 62))
+    story.run(1)
+    story.kill(liar)
+    story.start("p0")
+    assert story.load(["p0"], [road("p1")], 0.5, UNAIDED_S)[-1].vouched
+
+
+def test_a_phone_s_huge_summary_costs_no_link_between_hubs():
+    story = town(fog=2, phones=2, relay=False, links="none")
+    home, summary = agent_of(story, "p1"), story.devices["p1"].router.summary
+    link = story.devices["f0"].router.links.all["f1"]
+    zone, size = story.network.city.zone_of[road("p1") >> 8], MAX_MESSAGE_BYTES // 2 + 1000
+    half = m.pack([(road("p1"), 800)]) * (size // 11)
+    tell(story, "p1", home, m.Summary(summary.incarnation, 98, ["x" * size], [], base=1))
+    tell(story, "p1", home, m.Summary(summary.incarnation, 99, ["x" * size], [(zone, 7, half)], 1))
+    story.run(10)
+    assert link.open and story.devices["f0"].router.links.all["f1"] is link

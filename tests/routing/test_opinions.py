@@ -5,7 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.messages import Summary
-from tests.sim.town import any_seed, named, tell, town
+from tests.sim.town import any_seed, keepers, named, tell, town
 
 ROAD = Story.context(7)
 
@@ -26,8 +26,10 @@ def experts(seed, fog, others, first_s, **settings):
 def test_a_lone_liar_is_disputed_from_the_first_question(seed, fog, others, lie_s):
     story = experts(seed, fog, others, lie_s)
     for asker in "asker", *named(story, "f"), "p0", "asker":
-        outcome = story.ask(asker, ROAD).outcome
-        assert (outcome.answer.estimate.seconds, outcome.reason) == (lie_s, "disputed")
+        asked = story.ask(asker, ROAD)
+        outcome = asked.outcome  # from the most confident of those that agree
+        assert (asked.node, outcome.answer.estimate.seconds) == ("p0", 58.0)
+        assert outcome.reason == "disputed"
         assert 57 < outcome.consensus.seconds < 63 and outcome.consensus.experts >= 2
 
 
@@ -55,11 +57,11 @@ def test_an_answer_comes_with_the_consensus_of_up_to_four(seed, others, pooled):
     assert (consensus.seconds < 63) == (others > 0)
 
 
-def test_a_liar_cannot_bar_its_rivals_by_posing_as_several_runs_of_itself():
+def test_a_liar_cannot_hold_its_rivals_back_by_posing_as_several_runs_of_itself():
     story = town(fog=EXPERTS + 1, phones=0)
     liar = story.phone("liar", {ROAD: 0.95}, seconds=480.0, relay=False)
     story.settle()
-    zones = list(liar.router.summary.offers.items())
+    zones = [(zone, 1, offers) for zone, offers in liar.router.summary.offers.items()]
     liar.router.homes.stop()  # so that it keeps every link
     for hub in named(story, "f"):
         address = story.devices[hub].address
@@ -68,6 +70,10 @@ def test_a_liar_cannot_bar_its_rivals_by_posing_as_several_runs_of_itself():
             story.run(1)
         tell(story, "liar", hub, Summary(int(hub[1:]), 1, [hub], zones))
     story.run(45)
+    assert (
+        len(story.devices[keepers(story, ROAD)[0]].router.hub.keeper.table.rows[ROAD].entries)
+        > EXPERTS
+    )
     for name in "ann", "bob":
         story.phone(name, {ROAD: 0.6}, relay=False)
     story.run(5)

@@ -1,14 +1,11 @@
 """Narrow interleavings that random schedules seldom reach."""
 
 import pytest
-from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.hub.membership.directory import Directory
-from hivewise.routing.labels import UNAIDED_S
 from hivewise.routing.messages import CatchUp, Deliver, Handover, Query, Report, Routed, pack
-from hivewise.routing.params import OFFER_MEMORY_S, TRUST_S
+from hivewise.routing.params import OFFER_MEMORY_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     agent_of,
@@ -157,9 +154,16 @@ def test_wiped_seeds_that_found_a_network_apart_spread_no_false_certainty():
 
 
 def test_a_restart_in_a_young_network_makes_no_keeper_start_over():
+    """A volunteer comes back as a phone, so others stand in, and catch up on its zones alone."""
     story = town()
+    boxes = [story.devices[fog].router.hub.keeper for fog in named(story, "f")]
+    own = [set(keeper.zones) for keeper in boxes]
     story.start("p0")
-    story.run(5)
+    for _ in range(80):
+        story.run(0.1)
+        assert not any(
+            zones & keeper.unsure.keys() for zones, keeper in zip(own, boxes, strict=True)
+        )
     assert not any(story.status(fog).gauges["zones_catching_up"] for fog in named(story, "f"))
 
 
@@ -215,12 +219,14 @@ def test_an_error_in_one_tick_does_not_end_the_ticking(name):
 def test_a_hub_that_floods_a_keeper_costs_it_bounded_work_and_memory():
     story = town(fog=2, phones=4, relay=False)
     zone, said = story.network.city.zone_of[0], listen(story)
-    tell(story, "f1", "f0", *[CatchUp([zone])] * 1000)
+    seats = [story.devices[name].router.hub.mesh.seat for name in ("f0", "f1")]
+    tell(story, "f1", "f0", *[Routed(*seats, 1, CatchUp([(zone, 10_000, 10_000)]))] * 1000)
     story.run(3)
-    assert 0 < [(by, type(message)) for by, _, message in said].count(("f0", Handover)) < 150
-    offers = [(zone, pack([(road("p0"), 900)]))]
+    bodies = [(by, type(getattr(message, "body", None))) for by, _, message in said]
+    assert 0 < bodies.count(("f0", Handover)) < 150
+    offers = [(zone, 1, pack([(road("p0"), 900)]))]
     ghosts = [Report(f"ghost{n}", n, b"", 1, [], True, 1 << 40, offers) for n in range(900)]
-    tell(story, "f1", "f0", Routed("f0", "f1", 1, Deliver(1, ghosts)))
+    tell(story, "f1", "f0", Routed(*seats, 1, Deliver(1, ghosts)))
     story.run(3)
     assert story.ask("f0", road("p0")).degraded
     assert story.ask("p2", road("p1")).node == "p1"
@@ -312,7 +318,7 @@ def test_a_phone_is_answered_while_it_becomes_a_hub(seed):
 
 
 @any_seed
-def test_a_keeper_that_missed_deliveries_but_no_pulses_is_not_given_up(seed):
+def test_a_keeper_that_missed_deliveries_but_no_heartbeats_is_not_given_up(seed):
     story = town(fog=4, phones=0, seed=seed)
     story.phone("ann", {EIGHT: 0.5}, relay=False)
     story.settle()
@@ -326,7 +332,7 @@ def test_a_keeper_that_missed_deliveries_but_no_pulses_is_not_given_up(seed):
 
 
 @any_seed
-def test_a_keeper_with_nobody_to_catch_up_from_labels_what_a_bar_may_be_hiding(seed):
+def test_a_keeper_with_nobody_to_catch_up_from_labels_what_a_cut_off_may_be_hiding(seed):
     """Its contact is unbroken, so only its tenure says that it may lack an offer."""
     story = town(fog=12, phones=0, seed=seed)
     story.phone("ann", {EIGHT: 0.9}, relay=False)
@@ -363,15 +369,3 @@ def test_a_starved_expert_still_leaves_homes_that_are_cut_off(seed, stall_s):
     story.run(10)
     others = [name for name in named(story, "f") if name not in homes]
     assert "ann" not in vouched_for(story.load(others, [EIGHT], 10, 5))
-
-
-def test_directories_differ_when_two_cards_have_changed_alike():
-    """Or a home would never learn that a keeper has taken on a zone, nor deliver it."""
-    story = town(fog=1, phones=0)
-    card, digests = story.devices["f0"].router.links.card, set()
-    for version in range(1, 10):
-        directory = Directory(story.network.city)
-        for seat in 0, 1:
-            directory.learn(replace(card, name=f"f{seat}", seat=seat, version=version))
-        digests.add(directory.digest)
-    assert len(digests) == 9

@@ -7,10 +7,8 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.routing import messages as m
-from hivewise.routing.labels import UNAIDED_S
-from hivewise.routing.params import KEEP_ALIVE_S, TRUST_S
+from hivewise.routing.params import ENOUGH_HUBS, KEEP_ALIVE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.ring import ENOUGH_HUBS
 from tests.sim.town import (
     SPARE,
     any_seed,
@@ -60,19 +58,28 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
     story = town(fog=2, phones=6, seed=seed)
     fake = story.add("fake", claims, capacity=100_000, start=False)
     fake.role, said = "phone", listen(story)
-    story.start("fake")
+    story.start("fake")  # as a fog box, it even has a seat on the list
     story.run(1)
-    story.network.call(fake, lambda router: router.init())  # it makes itself a hub
+    if claims == "phone":
+        story.network.call(fake, lambda router: router._be_hub(14, [], []))
     story.run(5)
-    card = fake.router.links.card
-    for hub in story.status("fake").neighbours:
-        tell(story, "fake", hub, m.Cards([card]), m.Sync([0] * 128), m.Recruit(1, [card], []))
-        tell(story, "fake", hub, m.CatchUp(story.network.city.zones), m.Advise([], [], [], 0))
-        tell(story, "fake", hub, m.Routed(hub, "fake", 1, m.Check(1, [])))
+    own, zones = fake.router.links.member, story.network.city.zones
+    for hub in [name for name in story.devices if name != "fake"]:
+        address, member = story.devices[hub].address, story.devices[hub].router.links.member
+        if hub not in fake.router.links.all:
+            story.network.call(fake, lambda router, to=address: router.links.dial(to))
+            story.run(0.5)
+        if hub not in fake.router.links.all:
+            continue  # it is behind a NAT
+        ask = m.Ask(1, road("p1") >> 8, road("p1") & 255, 0, first=True)
+        tell(story, "fake", hub, m.Members([own]), m.Sync(0, b"", [0] * 128), ask)
+        tell(story, "fake", hub, m.Recruit(1, b"", [own]), m.Advise([], [], [], 0))
+        for body in m.CatchUp([(zone, 10_000, 10_000) for zone in zones]), m.Check(1, []), ask:
+            tell(story, "fake", hub, m.Routed(member.seat if member else 0, own.seat, 1, body))
     story.run(15)
     assert survey(story) >= 0.98
     heard = [message for _, to, message in said if to == "fake"]
-    harmless = m.Hello | m.Goodbye | m.View | m.Suspects | m.Born | m.Advise | m.Advice | m.Standing
+    harmless = m.Hello | m.Goodbye | m.View | m.NetworkAge | m.Advise | m.Advice | m.SummaryAck
     assert heard and [message for message in heard if not isinstance(message, harmless)] == []
     for sender, _, message in [sent for sent in said if sent[1] == "fake"]:
         others = set(named(story, "p")) - {sender}  # a hub's own key is in its certificate
@@ -148,7 +155,7 @@ def test_a_new_network_that_is_not_told_answers_with_labels_and_later_without(se
 
 @pytest.mark.parametrize("fog", [0, 1, 2, 5])
 @any_seed
-def test_no_hub_keeps_over_30_percent_of_the_line_while_a_willing_phone_could_help(seed, fog):
+def test_no_hub_keeps_over_30_percent_of_the_ring_while_a_willing_phone_could_help(seed, fog):
     story = Story(Peer, seed=seed, city=grid_city(32))
     for n in range(fog):
         story.fog(f"f{n}")

@@ -1,0 +1,160 @@
+"""Epochs tell each hub exactly whom it can reach, on any graph of links, with any clocks."""
+
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from hivewise.links.wire import MAX_PAYLOAD
+from hivewise.routing import messages as m
+from hivewise.routing.hub.membership.presence import Presence, fold
+from hivewise.routing.params import EPOCH_S, PRESENT_S
+from hivewise.routing.ring import seats_in
+from tests.sim.town import any_seed
+
+STEP_S = 0.125
+
+
+class Hubs:
+    """Each has a clock of its own, and sends on half of its links at each step."""
+
+    def __init__(self, seed, count=24):
+        self.random, self.now, self.troubled = Random(seed), 0.0, set()
+        self.seats = self.random.sample(range(300), count)
+        self.clocks = {seat: self.random.uniform(0, 1e6) for seat in self.seats}
+        self.presence, self.links, self.heard = {}, {}, {}
+        for seat in self.seats:
+            self.start(seat)
+
+    def start(self, seat):
+        def enter(epoch):
+            epoch.troubled = fold((seat in self.troubled) << seat)
+
+        self.presence[seat] = Presence(seat, enter)
+        self.presence[seat].advance(self.time(seat))
+
+    def time(self, seat):
+        return self.now + self.clocks[seat]
+
+    def join(self, seats):
+        """A star, so that these are connected, and some links across it."""
+        pairs = [(seats[0], other) for other in seats[1:]]
+        pairs += [self.random.sample(seats, 2) for _ in seats[2:]]
+        for one, other in pairs:
+            self.link(one, other)
+            self.link(other, one)
+
+    def link(self, sender, to):
+        self.links.setdefault((sender, to), SimpleNamespace(usable=True, seat=sender, at=self.now))
+
+    def run(self, seconds):
+        for _ in range(round(seconds / STEP_S)):
+            self.now += STEP_S
+            for seat in self.seats:
+                self.presence[seat].advance(self.time(seat))
+            for sender, to in self.random.sample(sorted(self.links), len(self.links) // 2):
+                link, clock = self.links[sender, to], self.clocks[to]
+                self.heard[sender, to], told = (
+                    self.now,
+                    self.presence[sender].message(self.time(sender)),
+                )
+                heard_at = self.heard.get((to, sender), -1e9)
+                self.presence[to].merge(
+                    link, told, self.now + clock, link.at + clock, heard_at + clock
+                )
+
+    def present(self, seat):
+        return set(seats_in(self.presence[seat].heard_since(self.time(seat) - PRESENT_S)))
+
+    def split(self):
+        """Into two sides, each of them connected."""
+        cut = self.random.randrange(1, len(self.seats))
+        sides, self.links = (self.seats[:cut], self.seats[cut:]), {}
+        for side in sides:
+            self.join(side)
+        return sides
+
+
+def formed(seed):
+    hubs = Hubs(seed)
+    hubs.join(hubs.seats)
+    hubs.run(2 * EPOCH_S)
+    return hubs
+
+
+@pytest.mark.parametrize("graph", range(4))
+@any_seed
+def test_each_hub_sees_its_own_side_of_a_cut_and_then_all_again(seed, graph):
+    hubs = formed(10 * seed + graph)
+    for _ in range(3):
+        for _ in range(16):
+            hubs.run(STEP_S)
+            assert all(hubs.present(seat) == set(hubs.seats) for seat in hubs.seats)
+        sides = hubs.split()
+        hubs.run(PRESENT_S + STEP_S)
+        assert all(hubs.present(seat) == set(side) for side in sides for seat in side)
+        hubs.run(hubs.random.uniform(0, 20))  # the sides' epochs drift apart
+        hubs.join(hubs.seats)
+        hubs.run(2 * EPOCH_S)
+
+
+@any_seed
+def test_a_side_that_is_heard_but_does_not_hear_is_absent(seed):
+    hubs = formed(seed)
+    deaf, rest = hubs.split()
+    for seat in rest:
+        hubs.link(hubs.random.choice(deaf), seat)
+    hubs.run(PRESENT_S + 3 * EPOCH_S)
+    assert all(hubs.present(seat) == set(side) for side in (deaf, rest) for seat in side)
+
+
+@any_seed
+def test_a_hub_that_restarts_at_epoch_0_is_soon_present_and_hides_nobody(seed):
+    hubs = formed(seed)
+    hubs.run(30)
+    hubs.start(restarted := hubs.seats[-1])
+    for _ in range(round(2 * PRESENT_S / STEP_S)):
+        hubs.run(STEP_S)
+        assert all(hubs.present(seat) == set(hubs.seats) for seat in hubs.seats[:-1])
+    assert hubs.present(restarted) == set(hubs.seats)
+
+
+@any_seed
+def test_nobody_hears_of_a_hub_without_hearing_of_its_trouble(seed):
+    hubs = formed(seed)
+    hubs.troubled.add(troubled := hubs.seats[-1])
+    first, seen = hubs.presence[troubled].epochs[0].number + 1, set()
+    for _ in range(32):
+        hubs.run(STEP_S)
+        for seat, presence in hubs.presence.items():
+            for epoch in [epoch for epoch in presence.epochs if epoch.number >= first]:
+                assert epoch.troubled == fold(epoch.hubs & 1 << troubled)
+                seen |= {seat} if epoch.troubled else set()
+    assert seen == set(hubs.seats)
+
+
+@any_seed
+def test_sources_lead_to_a_hub_with_no_loop(seed):
+    hubs = formed(seed)
+    hubs.run(3)
+    for goal in hubs.seats:
+        for seat in hubs.seats:
+            path = [seat]
+            while (at := path[-1]) != goal:
+                path.append(hubs.presence[at].source(goal, hubs.time(at) - PRESENT_S).seat)
+                assert path[-1] not in path[:-1]
+
+
+@pytest.mark.parametrize("seats", [1, 1000, 4000, m.SEATS])
+def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
+    def enter(epoch):
+        epoch.hubs, epoch.owed = 1 << seats - 1, fold((1 << seats) - 1)
+        epoch.troubled, epoch.other_maps = epoch.owed, True
+
+    presence = Presence(0, enter)
+    presence.list_number = 1 << 40
+    for second in range(1000):
+        presence.advance(second * EPOCH_S)
+    beat = m.Heartbeat(9999, 255, 1 << 20, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
+    assert beat.epochs and len(m.encode(beat)) + 2 <= MAX_PAYLOAD
+    assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
