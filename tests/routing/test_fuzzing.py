@@ -16,7 +16,7 @@ from hivewise.routing.interface import Observer
 from hivewise.routing.params import UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.routing.garble import KINDS, Garbler, decodes
-from tests.sim.town import agent_of, any_seed, named, road, tell, town
+from tests.sim.town import agent_of, any_seed, listen, named, road, tell, town
 
 ROADS = [road(f"p{n}") for n in range(7)]
 
@@ -97,16 +97,18 @@ def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
 @any_seed
 def test_every_kind_of_message_is_harmless_from_each_role_to_each(seed, liar):
     """Chance alone leaves some pairs of roles unlinked, and some kinds untried on them."""
-    story = town(fog=2, phones=0, seed=seed)
-    for n in range(4):
-        story.phone(f"p{n}", {road(f"p{n}"): 0.8}, relay=n < 2)
-    story.settle()
     cast = {"fog": ("f0", "f1"), "volunteer": ("p0", "p1"), "leaf": ("p2", "p3")}
+    garbler = Garbler(story := Story(Peer, seed=seed))
+    for role, names in cast.items():
+        for name in names:
+            kind, knows = "fog" if role == "fog" else "phone", {road(name): 0.8}
+            device = story.add(name, kind, knows, relay=role != "leaf", start=False)
+            device.observer = Listener(garbler, honest=name != cast[liar][0])
+            story.start(name)
+    story.settle()
     assert all(story.status(name).role == role for role in cast for name in cast[role])
-    garbler, sender = Garbler(story), story.devices[cast[liar][0]]
+    sender = story.devices[cast[liar][0]]
     victims = [story.devices[name] for _, name in cast.values()]
-    for device in story.devices.values():
-        device.observer = Listener(garbler, honest=device is not sender)
 
     def hear(router, kind):
         link = router.links.all.get(sender.name)
@@ -271,7 +273,7 @@ def test_a_hub_outlives_records_that_say_in_its_name_that_it_has_moved(versions)
 @pytest.mark.parametrize("value", [1 << 32, 1 << 62])
 def test_a_recruit_ignores_a_record_of_its_own_that_could_not_be_followed(field, value):
     story = town(fog=1, phones=0)
-    story.phone("ann").observer = Listener(Garbler(story), honest=True)
+    story.phone("ann")
     story.run(1)
     record = replace(true_record(story, "f0"), seat=1, name="ann", **{field: value})
     tell(story, "f0", "ann", m.Recruit(1, story.network.authority.current.signed, [record]))
@@ -290,10 +292,10 @@ def test_a_recruit_ignores_a_record_of_its_own_that_could_not_be_followed(field,
 )
 def test_no_figure_at_the_end_of_its_range_spoils_the_heartbeats_that_pass_it_on(lie):
     story = town(fog=4, phones=2, relay=False)
-    for name in "f0", "f2", "f3":
-        story.devices[name].observer = Listener(Garbler(story), honest=True)
+    said = listen(story)
     tell(story, "f1", "f0", lie)
     story.run(10)
+    assert all(decodes(message) for _, _, message in said)
     assert [story.status(name).gauges["hubs_missing"] for name in named(story, "f")] == [0] * 4
 
 
