@@ -299,13 +299,17 @@ def test_no_figure_at_the_end_of_its_range_spoils_the_heartbeats_that_pass_it_on
     assert [story.status(name).gauges["hubs_missing"] for name in named(story, "f")] == [0] * 4
 
 
-def test_one_false_view_does_not_label_a_phone_s_answers_for_good():
-    story = town(fog=4, phones=2, relay=False)
+def test_a_volunteer_s_false_view_does_not_label_a_phone_s_answers_for_good():
+    story = town(fog=2, phones=2, relay=False)
+    story.phone("liar")
+    story.run_until(lambda: story.status("liar").role == "volunteer", within_s=30)
     story.ask("p0", road("p1"))
-    liar = story.status("p0").neighbours[0]
-    tell(story, liar, "p0", m.View((0, 0), True, True, list_number=1 << 62, oldest_list=1 << 62))
+    address = story.devices["p0"].address
+    story.network.call(story.devices["liar"], lambda router: router.links.dial(address))
+    story.run_until(lambda: story.status("p0").gauges["hub_links"] == 3, within_s=2, step_s=0.01)
+    tell(story, "liar", "p0", m.View((0, 0), True, True, list_number=1 << 62, oldest_list=1 << 62))
     story.run(1)
-    story.kill(liar)
+    story.kill("liar")
     story.start("p0")
     assert story.load(["p0"], [road("p1")], 0.5, UNAIDED_S)[-1].vouched
 
