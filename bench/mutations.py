@@ -14,6 +14,7 @@ import sys
 import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -44,22 +45,35 @@ def read_table() -> list[Mutation]:
 
 
 def tell(story: str, source: Path) -> int:
-    folders = [f"tests/{name}" for name in ("routing", "links", "sim")]
-    command = [sys.executable, "-m", "pytest", "-qx", "-pno:cacheprovider", "-k", story, *folders]
+    """Loads only the files that have one of the story's words, since loading is slow."""
+    words = set(story.split()) - {"and", "or", "not"}
+    files = [
+        path
+        for folder in ("routing", "links", "sim")
+        for path in sorted((ROOT / "tests" / folder).glob("test_*.py"))
+        if any(word in path.read_text(encoding="utf-8") for word in words)
+    ]
+    command = [sys.executable, "-m", "pytest", "-qx", "-pno:cacheprovider", "-k", story, *files]
     env = os.environ | {"PYTHONPATH": str(source), "HIVEWISE_BUILD": "source"}
     return subprocess.run(command, cwd=ROOT, env=env, capture_output=True, check=False).returncode
 
 
+@cache
+def passes(story: str) -> bool:
+    return tell(story, ROOT / "src") == _PASSED
+
+
 def verdict(mutation: Mutation) -> str:
+    try:
+        mutated = mutation.applied()
+    except (ValueError, FileNotFoundError):
+        return "STALE"
+    if not passes(mutation.story):
+        return "NO PASSING STORY"
     with tempfile.TemporaryDirectory() as scratch:
         source = Path(scratch, "src")
         shutil.copytree(ROOT / "src", source, ignore=shutil.ignore_patterns("_compiled"))
-        if tell(mutation.story, source) != _PASSED:
-            return "NO PASSING STORY"
-        try:
-            (source / "hivewise" / mutation.file).write_text(mutation.applied(), encoding="utf-8")
-        except ValueError:
-            return "STALE"
+        (source / "hivewise" / mutation.file).write_text(mutated, encoding="utf-8")
         return "caught" if tell(mutation.story, source) == _FAILED else "MISSED"
 
 

@@ -191,6 +191,15 @@ def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed):
         story.run(60)
 
 
+def test_a_retired_box_that_still_runs_is_an_expert_like_any_phone(seed):
+    story = town(seed, boxes=8)
+    story.publish("f7", {ROAD: 0.9})
+    story.retire("f7", via="f0")
+    assert "low" not in vouched_for(story.load(named(story, "f")[:7], [ROAD], 4, 30)[40:])
+    assert story.status("f7").role == "leaf"
+    assert vouched_for(ask_for(story, "bob", 5)) == {"f7"}
+
+
 def test_labels_end_after_every_hub_has_lost_power(seed):
     story = town(seed, boxes=4)
     story.kill(*named(story, "f"))

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from hivewise.links.link import Link
-from hivewise.routing.messages import Reply
+from hivewise.routing.messages import Query, Reply
 from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.links.pair import Note, Pair
 from tests.sim.town import SPARE, listen, named, shares, town, vouched_for
@@ -77,6 +77,19 @@ def test_a_question_whose_asker_has_given_up_costs_no_reply():
     said = listen(story)
     assert story.ask("p0", SPARE).outcome.reason == "timeout"
     assert not any(isinstance(message, Reply) for _, _, message in said)
+
+
+def test_a_phone_sends_few_questions_while_they_fail_and_all_once_they_are_served():
+    story = swamped_town()
+    swamp(story, "f0", waited_s=0.6)
+    story.load(["p0"], [SPARE], 50, 6)
+    said = listen(story)
+    asked = story.load(["p0"], [SPARE], 50, 4)
+    sent = {message.id for _, _, message in said if isinstance(message, Query)}
+    assert 0 < len(sent) < len(asked) / 4
+    swamp(story, "f0", waited_s=0)
+    story.load(["p0"], [SPARE], 50, 8)
+    assert shares(story.load(["p0"], [SPARE], 50, 2))["ann"] == 1
 
 
 def count_sends(monkeypatch):
