@@ -72,5 +72,6 @@ def test_it_takes_several_devices_to_set_a_cut_off_and_not_runs_of_one(names, cu
     table, road = OfferTable(), ROADS[0]
     for run, name in enumerate(names):
         report = Report(name, run, b"", 1, [], True, 100_000, [])
-        table.take(report, 0, 1, pack([(road, 950)]), now=0.0).told_at = 30.0
+        holding = table.take(report, 0, 1, pack([(road, 950)]), now=0.0)
+        holding.told_at = holding.shared_at = 30.0
     assert table.rows[road].cut_off_for(600, 99, -inf, now=31.0) == cut_off

@@ -93,7 +93,7 @@ def test_boxes_that_are_added_during_a_cut_give_the_small_side_no_quorum(seed):
 def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, stays):
     """They have a quorum of their own list, so an expert that reaches them must tell them."""
     story = town(seed, boxes=8)
-    near, far = named(story, "f")[:5], named(story, "f")[5:]
+    near, far = ["f0", "f1", "f2", "f6", "f7"], ["f3", "f4", "f5"]
     story.publish("f5", {ROAD: 0.5})
     story.sever(near, far)
     mend = story.sever(["ann"], far)
@@ -191,13 +191,15 @@ def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed):
         story.run(60)
 
 
-def test_a_retired_box_that_still_runs_is_an_expert_like_any_phone(seed):
+@pytest.mark.parametrize("box", ["f4", "f7"], ids=["a middle seat", "the last seat"])
+def test_a_retired_box_that_still_runs_is_an_expert_like_any_phone(seed, box):
     story = town(seed, boxes=8)
-    story.publish("f7", {ROAD: 0.9})
-    story.retire("f7", via="f0")
-    assert "low" not in vouched_for(story.load(named(story, "f")[:7], [ROAD], 4, 30)[40:])
-    assert story.status("f7").role == "leaf"
-    assert vouched_for(ask_for(story, "bob", 5)) == {"f7"}
+    story.publish(box, {ROAD: 0.9})
+    story.retire(box, via="f0")
+    others = [name for name in named(story, "f") if name != box]
+    assert "low" not in vouched_for(story.load(others, [ROAD], 4, 30)[40:])
+    assert story.status(box).role == "leaf"
+    assert vouched_for(ask_for(story, "bob", 5)) == {box}
 
 
 def test_labels_end_after_every_hub_has_lost_power(seed):
