@@ -186,9 +186,9 @@ def test_retired_boxes_do_not_return_with_a_box_that_was_away(seed):
     boxes = [*named(story, "f")[:10], "f15"]
     assert gauge(story, "hubs", boxes) == {11} and gauge(story, "hubs_missing", boxes) == {0}
     story.run(TRUST_S)
-    for _ in range(2):
-        assert story.ask("bob", ROAD).vouched
-        story.run(60)
+    story.ask("bob", ROAD)  # its homes may be among those that have gone
+    story.run(60)
+    assert story.ask("bob", ROAD).vouched
 
 
 @pytest.mark.parametrize("box", ["f4", "f7"], ids=["a middle seat", "the last seat"])

@@ -262,16 +262,18 @@ def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
 
 
 def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed):
-    story = town(seed, boxes=15, phones=30)
-    story.ask("bob", ROAD)
+    story = town(seed, phones=40)
+    standbys = story.devices["bob"].router.homes.search.known().standbys
     story.run(25)
     idle = [name for name in named(story, "p") if not story.status(name).neighbours]
+    assert sum(story.devices[name].address in standbys for name in idle) > 3
     heal = story.partition("bob", *idle)
-    story.load(["bob"], [ROAD], 1, 30)
-    story.impair("f9", delay_s=0.05)  # so that it is the last to answer
-    story.partition("bob", "f9", *idle)
+    story.load(["bob"], [ROAD], 1, 20)
+    hub = next(name for name in named(story, "p")[3:] if story.status(name).role == "volunteer")
+    story.impair(hub, delay_s=0.05)  # so that it is the last to answer
+    story.partition("bob", hub, *idle)
     heal()
-    story.run_until(lambda: "f9" in story.status("bob").neighbours, within_s=PING_S + 1)
+    story.run_until(lambda: hub in story.status("bob").neighbours, within_s=PING_S + 1)
 
 
 def test_no_phone_steps_up_while_a_busy_hub_answers_its_pings(seed):
