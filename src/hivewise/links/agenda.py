@@ -55,6 +55,11 @@ class Agenda:
         return self.lag_s > BEHIND_S or self.chores_late_s > 5 * BEHIND_S
 
     @property
+    def full(self) -> bool:
+        """Whether it is so far behind that it takes no caller, who would bring more repair."""
+        return self.waited_s > 4 * BEHIND_S or self.chores_late_s > _STALL_S
+
+    @property
     def chores_late_s(self) -> float:
         return self.now - self._chores[0][0] if self._chores else 0.0
 

@@ -92,6 +92,8 @@ class Answerer:
             self._host.count("malformed", address)
         elif answer is None and kind == Kind.HELLO:
             self._hello(dial_id, body, address)
+        elif answer is None and kind == Kind.RESUME and self._host.agenda.full:
+            self._host.count("turned_away", address)
         elif answer is None and kind == Kind.RESUME:
             self._resume(dial_id, body, address)
         elif answer is None:

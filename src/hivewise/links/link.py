@@ -66,6 +66,8 @@ class Shared:
         """The links that have casts waiting for `uncork`."""
         self.handlers: dict[type, Callable[[Any, Any], None]] = {}
         self.malformed = 0
+        self.last_sample = 0.0, -inf
+        """The latest round trip on any link, and when. A new link goes by it."""
 
     def drop(self, link: Any) -> None:
         raise NotImplementedError
@@ -128,8 +130,10 @@ class Link:
     @property
     def resend_s(self) -> float:
         """A peer that has just acknowledged late has a queue, which resends would lengthen."""
-        recent = self._endpoint.agenda.now < self._sampled_at + _SAMPLE_S
-        slow_s = min(1.25 * self._sample_s, _LONGEST_RESEND_S) if recent else 0.0
+        endpoint = self._endpoint
+        sample_s, at = (self._sample_s, self._sampled_at) if self._acked else endpoint.last_sample
+        recent = endpoint.agenda.now < at + _SAMPLE_S
+        slow_s = min(1.25 * sample_s, _LONGEST_RESEND_S) if recent else 0.0
         return max(1.5 * self.rtt_s, slow_s, 0.03)
 
     @property
@@ -221,6 +225,14 @@ class Link:
         if self.open and self.suspect_since is None:
             self.suspect_since = self._endpoint.agenda.now
             self._endpoint.owner.suspected(self)
+
+    def nudge(self) -> None:
+        """The peer has been heard of, so what is waiting to be resent need wait no longer."""
+        if self.open and self._flight and self._tries > SUSPECT_TRIES:
+            cancel(self._timer)
+            self._resend()
+        else:
+            self.probe()
 
     def suspect(self) -> None:
         """Doubt it, and ask for a sign of life."""
@@ -351,6 +363,8 @@ class Link:
         wait_s = min(self.resend_s * backoff, _LONGEST_RESEND_S)
         if self._tries == 1 or self.resend_s > _SLOW_RESEND_S:
             when = agenda.now + wait_s
+        elif self.silent_s > _UNHEEDED_S:
+            when = agenda.beat(3 * _SLOW_RESEND_S)
         elif wait_s >= _SLOW_RESEND_S / 2:
             when = agenda.beat(_SLOW_RESEND_S)
         elif self.suspect_since is not None:  # many may be, and each wake-up is costly
@@ -381,6 +395,7 @@ class Link:
         _, number, stamp, following = _ACK.unpack(payload)
         rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
         self._sample_s, self._sampled_at = rtt_s - self._endpoint.agenda.waited_s, self.heard_at
+        self._endpoint.last_sample = self._sample_s, self._sampled_at
         flight, self._heeded_at = self._flight, self.heard_at
         if not flight:
             return

@@ -368,6 +368,10 @@ class Heartbeat(Message, tag=15):
     """Since `init`."""
     at_least: bool = False
     """Whether the sender knows only that `init` was before then."""
+    linked: Seats = b""
+    """The hubs to which it has working links, where the list is short enough for that to fit."""
+    spares_bridges: bool = True
+    """Whether its links to its own neighbours do all that a link to another hub could."""
 
 
 class Sync(Message, tag=17):

@@ -25,8 +25,8 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "hello",
-        "late", "leaving", "load", "load_at", "member", "phones", "retest_at", "seat",
-        "steady", "trusted", "usual_rtt_s",
+        "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at", "seat",
+        "spares", "steady", "trusted", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -41,11 +41,13 @@ class Neighbour(Link):
         """Set on a hub, if the directory bears that out."""
         self.trusted = False
         """Whether its replies need no label, as of the owner's last look at the contact."""
+        self.linked = b""
+        """The hubs to which it says that it has links."""
         self.late = False
         """Whether other hubs have lately not heard it either."""
         self.leaving = False
         """Whether it is to be closed once it has no calls."""
-        self.steady, self.phones, self.beat_at = False, 0, -inf
+        self.steady, self.spares, self.phones, self.beat_at = False, False, 0, -inf
         self.answered_at = self.answers_since = -inf
         """The latest and the first of the present run of heartbeats which show that it hears."""
         # Learned from its replies
@@ -64,6 +66,10 @@ class Neighbour(Link):
     @property
     def layout(self) -> int:
         return -1 if self.hello is None else self.hello.layout
+
+    def may_reach(self, seat: int) -> bool:
+        linked, byte, bit = self.linked, seat // 8, seat % 8
+        return not linked or (byte < len(linked) and bool(linked[byte] >> bit & 1))
 
     def told_load(self, percent: int) -> None:
         self.load, self.load_at = percent, self._endpoint.agenda.now

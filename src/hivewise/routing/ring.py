@@ -67,10 +67,14 @@ def holds(zones: Range, zone: int) -> bool:
     return first <= zone < end if first <= end else zone >= first or zone < end
 
 
-@lru_cache(maxsize=8)
+_LAYOUTS: Final[dict[str, int]] = {}
+
+
 def layout_of(city: CityMap) -> int:
     """Equal for maps that put the same segments in the same zones."""
-    return crc32(repr(sorted(city.zone_of.items())).encode())
+    if city.digest not in _LAYOUTS:
+        _LAYOUTS[city.digest] = crc32(repr(sorted(city.zone_of.items())).encode())
+    return _LAYOUTS[city.digest]
 
 
 class Seating:

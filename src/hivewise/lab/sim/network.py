@@ -119,7 +119,14 @@ class Network(Medium):
         device.city = city
         if device.state == "running" and not device.leaving:
             self._remember(device, device.router.memory())
-            self.start(device)
+            self.call(device, lambda router: router.leave())  # as the real node does
+            life = device.starts
+
+            def join() -> None:
+                if device.starts == life and device.state == "running" and not device.leaving:
+                    self.start(device)
+
+            self.at(self.now + GOODBYE_S, join)
 
     def _remember(self, device: Device, memory: bytes) -> None:
         device.memory, device.saved_at = memory, self.now

@@ -276,6 +276,8 @@ class SimWire:
             self._reply(known, source, again=True)
         elif flight != Kind.RESUME:
             self._greet(flight, their_id, source, flight == Kind.HELLO and own_id == _WITH_COOKIE)
+        elif self.agenda.full:
+            self.turned_away += 1
         elif revoked or own_id != self._disk.ticket_key:
             self._send_flight(source, their_id, Kind.NO_TICKET, 0)
         else:

@@ -119,7 +119,7 @@ class Serving:
                 query.avoid = unpack_seats(message.avoid)
             if isinstance(message, InformedQuery) and message.answer and is_sound(message.answer):
                 query.known = message.answer
-                if link.member is None:  # it is the asker's own, whatever its map calls it
+                if not message.visited:  # it is the asker's own, whatever its map calls it
                     query.known = replace(query.known, node=visited[-1])
             self._begin(query, link)
 

@@ -32,9 +32,9 @@ _ADVICE_IDLE_S: Final = 1800.0
 class Homes:
     __slots__ = (
         "_advice_at", "_advice_s", "_agenda", "_agents", "_confirmed", "_dial_at", "_dialled",
-        "_due", "_edition", "_failed", "_host", "_links", "_met_at", "_patience_s", "_questions",
-        "_saved", "_split_at", "_step_up", "_summary", "_timer", "_trust", "advised", "all",
-        "joined", "on_home", "search", "watch",
+        "_due", "_ease_until", "_edition", "_failed", "_host", "_links", "_met_at",
+        "_patience_s", "_questions", "_saved", "_split_at", "_step_up", "_summary",
+        "_timer", "_trust", "advised", "all", "joined", "on_home", "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -43,7 +43,7 @@ class Homes:
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links = host, host.agenda, links
         self._summary, self._step_up, self._saved = summary, step_up, memory
-        now = self._due = self._dial_at = host.agenda.now
+        now = self._due = self._dial_at = self._ease_until = host.agenda.now
         self.all: list[Home] = []
         self.advised = memory.homes
         self.search = Search(host, links, memory.roster)
@@ -301,6 +301,9 @@ class Homes:
             watch.judge(bool(apart))
         if not live:
             return self._look_for_a_home()
+        if self.search.alone_at < now - PATIENCE_S:  # many may be coming back with it
+            spread_s = min(now - self.search.alone_at, ACTIVE_S / 2)
+            self._ease_until = now + spread_s * self._host.random.random()
         self.search.alone_at = inf
         lacking = self._follow_advice(live, apart)
         lasting = apart if now > self._split_at + PATIENCE_S else []
@@ -316,6 +319,9 @@ class Homes:
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
             due = min(due, self.search.for_missing_hubs(missing))
+        if now < self._ease_until and self.advised:
+            due = min(due, self._ease_until)
+            self._advice_at = max(self._advice_at, self._ease_until)
         if now >= self._advice_at:
             self._ask_advice(live)
         if lacking or apart or len(live) < len(self.all):
@@ -340,6 +346,7 @@ class Homes:
                 self._fail(home.link.name)
         # A rider who asks once in a while is served by one link.
         wanted = self.advised if self._is_expert() or self._questions > 1 else []
+        wanted = wanted if now >= self._ease_until else []
         names = {home.link.name for home in live}
         lacking = [(name, address) for name, address in wanted if name not in names]
         self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}

@@ -14,14 +14,16 @@ from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import PING_S, PROBE_S
+from hivewise.routing.params import PING_S, PROBE_S, SEARCH_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S
 from hivewise.routing.pressure import Backoff
+from hivewise.routing.ring import FIRST_LISTED
 
 _FIRST_PINGS: Final = 8
 """Most often some of these answer, and the whole roster need not be tried."""
 _PINGS: Final = 34
 """At once. A long roster takes a few such rounds, all within `PING_S`."""
+_SLOWEST_ROUND_S: Final = 4 * PING_S
 
 
 @lru_cache(maxsize=256)
@@ -35,7 +37,7 @@ def roster_of(encoded: bytes) -> Roster:
 class Search:
     __slots__ = (
         "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_links", "_ping_at",
-        "_pinged", "_standby_dials", "alone_at", "roster",
+        "_pinged", "_round_s", "_standby_dials", "alone_at", "roster",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
@@ -45,7 +47,7 @@ class Search:
         self.alone_at = inf
         """Since when the phone has had no home that answers."""
         self._ping_at = self._hub_heard_at = -inf
-        self._pinged = 0
+        self._pinged, self._round_s = 0, PING_S
         self._dials, self._standby_dials = Backoff(-inf), Backoff(-inf)
         self._called_at: dict[Address, float] = {}
         self._answered: dict[Address, float] = {}
@@ -66,8 +68,13 @@ class Search:
     def answered(self, address: Address) -> None:
         now = self._host.agenda.now
         self._answered.setdefault(address, now)
-        if self._links.willing and any(address == hub for _, hub in self.known().hubs):
+        if address not in self.known().standbys:
+            if now > self._hub_heard_at + self._round_s + PING_S:  # so it was cut off till now
+                self._dials = Backoff(-inf)
             self._hub_heard_at = now
+        for link in list(self._links.all.values()):
+            if link.session.address == address and not link.usable:
+                link.nudge()
         if self.alone_at < inf:
             self._dial_one(0.0)
 
@@ -84,7 +91,7 @@ class Search:
             return inf
         now = self._host.agenda.now
         if now >= self._ping_at:
-            self._ping(missing)
+            self._ping(missing, PING_S)
         return min(self._ping_at, now + PATIENCE_S / 2) if self._answered else self._ping_at
 
     def for_a_home(self, advised: list[Address], hurry: bool) -> float:
@@ -106,14 +113,8 @@ class Search:
             if link.member is None and now > link.heard_at + PING_S:
                 link.probe()
         self._dial_one(0.0)
-        if now >= self._ping_at and (known.hubs or advised):
-            hubs = [address for _, address in known.hubs]
-            if self._pinged < 0:
-                self._ping([*advised, *random.sample(hubs, min(len(hubs), _FIRST_PINGS))])
-                self._ping_at, self._pinged = now + 3 * STEP_S, random.getrandbits(16)
-            else:
-                standbys = known.standbys if now > self.alone_at + PROBE_S else []
-                self._ping([*advised, *hubs, *seeds, *standbys])
+        if now >= self._ping_at:
+            self._ping_round(advised, seeds, known)
         if calling or self._answered or links.endpoint.dialling:
             return now + STEP_S * (1 if now < self.alone_at + PATIENCE_S else 3)
         return max(min(self._ping_at, now + PING_S), now + STEP_S)
@@ -123,7 +124,7 @@ class Search:
         settings, agenda = self._host.settings, self._host.agenda
         if not self._links.willing or settings.kind == "fog":
             return False
-        alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at))
+        alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at + self._round_s))
         chosen = settings.address in settings.seeds or settings.address in self.known().standbys
         return alone_s > PROBE_S and (chosen or settings.founder)
 
@@ -131,14 +132,31 @@ class Search:
         known = self.known()
         return [*self._host.settings.seeds, *[to for _, to in known.hubs], *known.standbys]
 
-    def _ping(self, addresses: list[Address]) -> None:
+    def _ping_round(self, advised: list[Address], seeds: list[Address], known: Roster) -> None:
+        """Hubs that answer and yet give it no home are behind, and more pings would keep them so."""
+        now, random = self._host.agenda.now, self._host.random
+        hubs = [address for seat, address in known.hubs if seat >= FIRST_LISTED]
+        others = [*[to for seat, to in known.hubs if seat < FIRST_LISTED], *known.standbys]
+        if self._pinged < 0:
+            first = random.sample(hubs, min(len(hubs), _FIRST_PINGS))
+            self._ping([*advised, *first], 3 * STEP_S)
+            self._pinged, self._round_s = random.getrandbits(16), PING_S
+            return
+        if self._hub_heard_at > max(now - self._round_s, self.alone_at):
+            self._round_s = min(2 * self._round_s, _SLOWEST_ROUND_S)
+        else:  # once it has noticed, all the grace is left for the search
+            self._round_s = PING_S if now < self.alone_at + SEARCH_S else PING_S + PROBE_S / 2
+        few = random.sample(others, min(len(others), _FIRST_PINGS))
+        self._ping([*advised, *hubs, *seeds, *few], self._round_s)
+
+    def _ping(self, addresses: list[Address], round_s: float) -> None:
         addresses, now = list(dict.fromkeys(addresses)), self._host.agenda.now
         batch = min(len(addresses), _PINGS)
         for step in range(batch):
             self._links.ping(addresses[(self._pinged + step) % len(addresses)])
         self._pinged += batch * (self._pinged >= 0)
         share = batch / len(addresses) if addresses else 1.0
-        self._ping_at = now + PING_S * share * (1 - self._host.random.random() / 4)
+        self._ping_at = now + round_s * share * (1 - self._host.random.random() / 4)
 
     def _call_next(self, advised: list[Address], seeds: list[Address]) -> bool:
         """Each home is called once. Seeds are called in turn until one answers with a roster."""
@@ -173,5 +191,3 @@ class Search:
                     del self._answered[address]
                     links.dial(address)
                 return
-            elif link is not None:
-                link.probe()

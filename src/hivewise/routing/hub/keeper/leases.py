@@ -137,11 +137,14 @@ class Leases:
             and link.heard_at <= fetch.sent_at
         ):
             link.suspect()
-        dead_end |= link is not None and not link.usable
+        if route.home >= 0 and fetch.tries == 1:
+            expert.late_by = route.home
+        silent = link is not None and not link.usable
+        dead_end |= link is not None and not link.open
         if fetch.refused and fetch.tries >= MAX_TRIES:
             self._end(fetch, "busy")
             return
-        if dead_end or (fetch.tries % 2 == 0 and not fetch.refused):
+        if dead_end or silent or (fetch.tries % 2 == 0 and not fetch.refused):
             dead_end = not self._reroute(fetch, dead_end) and dead_end
         if fetch.tries >= MAX_TRIES or dead_end:
             expert.failing, expert.failed_at = True, self._agenda.now

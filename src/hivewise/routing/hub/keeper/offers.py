@@ -25,7 +25,7 @@ class Expert:
 
     __slots__ = (
         "alias_key", "busy_until", "failed_at", "failing", "holdings", "homes", "incarnation",
-        "name", "present", "version",
+        "late_by", "name", "present", "version",
     )  # fmt: skip
 
     def __init__(self, report: Report) -> None:
@@ -38,6 +38,8 @@ class Expert:
         self.homes: list[str] = []
         self.present = False
         """Whether its agent still hears it."""
+        self.late_by = -1
+        """The home by which an ask last had to be repeated. An equal one is preferred to it."""
         self.failing = False
         """Whether the latest ask went unanswered."""
         self.failed_at = self.busy_until = -inf

@@ -10,6 +10,7 @@ from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Ask, AskReply, Routed
 from hivewise.routing.neighbour import Neighbour, public_name
+from hivewise.routing.next_hop import HOP
 from hivewise.routing.params import PROBE_S
 
 _BEYOND_RTT_S: Final = 0.06
@@ -37,8 +38,9 @@ class Reaching:
 
     def link_to(self, expert: Expert) -> Neighbour | None:
         link = self._links.get(expert.name)
-        same = link is not None and link.usable and link.alias_key == expert.alias_key
-        return link if same else None
+        if link is None or link.alias_key != expert.alias_key:
+            return None
+        return link if link.usable or not self.homes(expert) else None
 
     def homes(self, expert: Expert, tried: int = 0) -> list[int]:
         """Neighbours first, the best of them first."""
@@ -52,7 +54,8 @@ class Reaching:
                 link = mesh.linking.by_seat.get(seat)
                 unsure = not mesh.has_unbroken_contact(seat)
                 far = 0.1 + unsure / 3 + mesh.is_late(seat)
-                costs.append((far if link is None else link.cost(), seat))
+                cost = far if link is None else link.cost()
+                costs.append((cost + HOP * (seat == expert.late_by), seat))
         return [seat for _, seat in sorted(costs)]
 
     def route(self, expert: Expert, tried: int) -> Route | None:

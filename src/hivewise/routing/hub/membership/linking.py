@@ -81,14 +81,18 @@ class Linking:
         """Whether it has a link to every neighbour that is present."""
         return not self.wanted & self._present & ~self._linked
 
+    @property
+    def spares_bridges(self) -> bool:
+        return self.complete and bool(self._linked & self.wanted)
+
     def tick(self, present: int, supermajority: bool) -> None:
         now = self._agenda.now
         self._present = present
         if now >= self._listed_at + HEARTBEAT_S:
             self._listed_at = now
             self._list_dials()
-            for link in list(self._bridges) if supermajority and self.complete else ():
-                if now > link.opened_at + GRACE_S / 2 and self._linked & self.wanted:
+            for link in list(self._bridges) if supermajority else ():
+                if now > link.opened_at + GRACE_S / 2 and self.spares_bridges and link.spares:
                     self._links.close(link)
         self._dial_answered()
         self._dial_next()
@@ -150,14 +154,14 @@ class Linking:
             self._links.dial(address, brief)
 
     def _missing(self, supermajority: bool) -> list[Address]:
-        """Neighbours always. Others only while they could be a side of their own."""
+        """Its neighbours, and a few others: this hub may be the only one that reaches them."""
         directory, members = self._directory, self._directory.members
         silent = [s for s, link in self.by_seat.items() if not link.usable and self.wanted >> s & 1]
         absent = directory.known & ~self._present & ~(VOLUNTEERS if supermajority else 0)
         seats = [*{*seats_in(absent & self.wanted & ~self._linked), *silent}]
-        if not supermajority or not self._linked:
-            others = [*seats_in(absent & ~self.wanted)]
-            seats += self._random.sample(others, min(len(others), PINGS_A_SECOND))
+        others = [*seats_in(absent & ~self.wanted)]
+        most = PINGS_A_SECOND // 4 if supermajority and self._linked else PINGS_A_SECOND
+        seats += self._random.sample(others, min(len(others), most))
         addresses = [members[seat].address for seat in seats if seat in members]
         self._random.shuffle(addresses)
         return [*self._unmet_seeds(supermajority), *addresses]

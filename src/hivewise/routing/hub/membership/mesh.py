@@ -18,6 +18,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import (
     EPOCH_S,
+    FULL_MESH,
     HEARTBEAT_S,
     HEARTBEATS_A_SECOND,
     OVERDUE_S,
@@ -63,6 +64,7 @@ class Mesh:
         self.on_return: Callable[[int], None] = lambda hubs: None
         """Is given hubs that may have missed something, or restarted."""
         self._unbroken, self._credit = 0, 0.0
+        self._linked, self._linked_as_of = b"", -1
         self.presence = Presence(self.seat, self._enter)
         self.presence.list_number = directory.seating.number
         self.presence.advance(now)
@@ -154,7 +156,7 @@ class Mesh:
         now, heard_s = self._agenda.now, beat.heard_ms / 1000
         sent_at = now - self._agenda.waited_s
         link.told_load(beat.load)
-        link.late = False
+        link.late, link.linked, link.spares = False, beat.linked, beat.spares_bridges
         link.phones, link.steady = beat.phones, beat.steady
         self.age.hear(beat, sent_at)
         overdue_s = self._overdue_s()
@@ -266,6 +268,10 @@ class Mesh:
         rate = min(max(self._neighbours(), 1) / HEARTBEAT_S, HEARTBEATS_A_SECOND)
         self._credit = min(self._credit + (now - self._beat_at) * rate, rate * 2 * TICK_S + 1)
         self._beat_at, epochs = now, None
+        if self._linked_as_of != self.changes and self.directory.seating.count <= 2 * FULL_MESH:
+            links = self.linking.by_seat.items()
+            self._linked = m.pack_seats(sum([1 << seat for seat, link in links if link.usable]))
+            self._linked_as_of = self.changes
         for _ in range(len(peers)):
             if self._credit < 1 or not peers:
                 break
@@ -289,5 +295,6 @@ class Mesh:
             m.Heartbeat(
                 int((now - link.heard_at) * 1000), self.load, self.phones, self.trust.steady,
                 self.directory.digest, epochs or self.presence.message(now), *self.age.told(),
+                self._linked, self.linking.spares_bridges,
             )
         )  # fmt: skip

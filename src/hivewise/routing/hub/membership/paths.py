@@ -50,7 +50,7 @@ class Paths:
 
     def _forward(self, routed: Routed) -> None:
         link = self._mesh.link_to(routed.to)
-        if link is None and not routed.retrace and (relays := self._corners(routed.to)):
+        if link is None and not routed.retrace and (relays := self._relays(routed.to)):
             link = self._random.choice(relays)
         link = link or self._source(routed.to) or self._mesh.linking.by_seat.get(routed.to)
         if link is not None:
@@ -60,15 +60,20 @@ class Paths:
         """The link to a hub, or else to those that should lead to it."""
         if (link := self._mesh.link_to(seat)) is not None:
             return [link]
-        source = None if (relays := self._corners(seat)) else self._source(seat)
+        source = None if (relays := self._relays(seat)) else self._source(seat)
         return relays if source is None or source.seat < 0 else [source]
 
-    def _corners(self, seat: int) -> list[Neighbour]:
+    def _relays(self, seat: int) -> list[Neighbour]:
+        """The neighbours that say that they have a link to a hub, or else should have one."""
         mesh = self._mesh
-        if mesh.linking.wanted >> seat & 1:
-            return []
-        links = [mesh.link_to(corner) for corner in corners(mesh.seat, seat)]
-        return [link for link in links if link is not None and not link.late]
+        links = [] if mesh.linking.wanted >> seat & 1 else list(corners(mesh.seat, seat))
+        found = [link for corner in links if (link := mesh.link_to(corner)) is not None]
+        found = [link for link in found if not link.late and link.may_reach(seat)]
+        if found or mesh.is_late(seat):
+            return found
+        others = [link for link in mesh.peers if link.linked and link.may_reach(seat)]
+        others = [link for link in others if link.usable and link.seat >= 0]
+        return sorted(others, key=lambda link: link.cost())[:2]
 
     def _source(self, seat: int) -> Neighbour | None:
         """When a hub dies, all have word of it from about then. Only later word shows a way."""

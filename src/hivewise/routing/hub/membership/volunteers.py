@@ -19,6 +19,7 @@ from hivewise.routing.ring import FIRST_LISTED, seats_in
 
 _STRONGER: Final = 1.5
 """A phone must have this many times a hub's capacity to relieve it, which moves its offers."""
+_STANDBYS_S: Final = 300.0
 
 
 class Volunteers:
@@ -100,12 +101,15 @@ class Volunteers:
         return found
 
     def _name_standbys(self, phones: dict[Address, Neighbour]) -> None:
-        """Every hub is told of a change, so they stay while they are linked and nearly the best."""
+        """Every hub and phone is told of a change, so that is rare unless a seat needs filling."""
         directory = self._mesh.directory
+        needed = bool(self._vacant_since) or self._agenda.now > self._named_at + _STANDBYS_S
         ranked = [(link.hello.capacity, to) for to, link in phones.items() if link.hello]
         best = tuple(sorted(ranked, reverse=True)[: m.MAX_STANDBYS])
         named = directory.own.standbys
+        if best == named or (len(named) >= len(best) and not needed):
+            return
         gone = len(named) < len(best) or any(to not in phones for _, to in named)
-        if gone or (best and best[0][0] > _STRONGER * named[-1][0] and best != named):
+        if gone or best[0][0] > _STRONGER * named[-1][0]:
             self._named_at, self._busy_until = self._agenda.now, self._agenda.now + 1.0
             directory.name_standbys(best)
