@@ -99,7 +99,7 @@ class Search:
 
         With `hurry`, it has links to its homes already, and they are silent. Returns when to go on.
         """
-        now, random, links = self._host.agenda.now, self._host.random, self._links
+        now, links = self._host.agenda.now, self._links
         if self.alone_at == inf:
             self._standby_dials = Backoff(now + PROBE_S)
             self.alone_at, self._called_at, self._answered, self._pinged = now, {}, {}, -1
@@ -133,7 +133,7 @@ class Search:
         return [*self._host.settings.seeds, *[to for _, to in known.hubs], *known.standbys]
 
     def _ping_round(self, advised: list[Address], seeds: list[Address], known: Roster) -> None:
-        """Hubs that answer and yet give it no home are behind, and more pings would keep them so."""
+        """Hubs that answer and yet give it no home are behind, and more pings keep them so."""
         now, random = self._host.agenda.now, self._host.random
         hubs = [address for seat, address in known.hubs if seat >= FIRST_LISTED]
         others = [*[to for seat, to in known.hubs if seat < FIRST_LISTED], *known.standbys]
