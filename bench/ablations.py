@@ -1,6 +1,6 @@
 """Measures what each part of Hivewise buys, by taking it out. Prints a line of JSON for each run.
 
-    python -m bench.ablations homes tables          two studies, simulated
+    python -m bench.ablations homes rows            two studies, simulated
     python -m bench.ablations links --real          on 1,000 processes
     python -m bench.ablations leases --seeds 1 2 3 --jobs 4 --processes 2
 
@@ -46,7 +46,7 @@ def _runs(scenario: str, rate: int, seconds: int, variants: str, devices: int = 
 
 
 _HOMES: Final = "shipped random-homes three-links all-links"
-_TABLES: Final = "shipped summaries-alone feedback-alone"
+_FEEDBACK: Final = "shipped no-feedback no-silence no-loss no-delay"
 STUDIES: Final = {
     "homes": _runs("rush-hour", 20_000, 15, _HOMES),
     "many-hubs": _runs("rush-hour", 20_000, 15, _HOMES, 10_000),
@@ -54,11 +54,15 @@ STUDIES: Final = {
         *_runs("rush-hour", 20_000, 30, "shipped three-links all-links"),
         *_runs("blackout", 10_000, 180, "shipped three-links all-links"),
     ],
-    "tables": [
-        *_runs("rush-hour", 20_000, 15, _TABLES),
-        *_runs("rush-hour", 5000, 30, "sick-hubs sick-hubs+summaries-alone"),
-    ],
-    "keepers": _runs("blackout", 1000, 180, "keepers-3 keepers-4 keepers-5"),
+    "rows": _runs(
+        "storm", 2000, 90, "shipped stale-summaries no-corrections stale-summaries+no-corrections"
+    ),
+    "dead-hubs": _runs("blackout", 1000, 180, _FEEDBACK),
+    "sick-hubs": _runs(
+        "rush-hour", 5000, 30, " ".join(f"sick-hubs+{v}" for v in _FEEDBACK.split())
+    ),
+    "full-hubs": _runs("weak-hubs", 5000, 30, "shipped no-load"),
+    "keepers": _runs("blackout", 1000, 180, "keepers-3 shipped keepers-5"),
     "leases": _runs(
         "rush-hour", 20_000, 15, "shipped context-leases lease-0 no-repeats-at-homes no-opinions"
     ),

@@ -6,23 +6,27 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 from dataclasses import dataclass
 from typing import Final
 
-from hivewise.routing import next_hop as ways
-from hivewise.routing import ring as line
-from hivewise.routing.hub import relay as serving
+from hivewise.routing import next_hop, ring
+from hivewise.routing.calls import thousandths
+from hivewise.routing.hub import relay
 from hivewise.routing.hub.home import advice
 from hivewise.routing.hub.keeper import consulting
 from hivewise.routing.hub.keeper.leases import Leases
-from hivewise.routing.hub.membership import volunteers
+from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Query
+from hivewise.routing.messages import Query, unpack
+from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
+from hivewise.routing.params import LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.phone import home
+from hivewise.routing.phone import asking
 from hivewise.routing.phone.asking import Asking, Question
 
 Patch = tuple[object, str, object]
+_LESSONS: Final = "silence", "loss", "delay", "load"
 
-_choose, _linked, _hold = advice.Adviser.choose, Links.linked, Leases._hold
+_choose, _linked, _cost = advice.Adviser.choose, Links.linked, Neighbour.cost
+_hold, _keep = Leases._hold, Leases._keep
 _send, _transmit, _on_reply = Question.send, Question._transmit, Asking.on_reply
 
 
@@ -34,10 +38,49 @@ def _random_homes(self, weights, advise, budget, phone):
     return _choose(self, {}, advise, advice.HOMES, phone)
 
 
-def _any_neighbour(self, zone):
-    """No card says who keeps what, so every neighbour starts with the same estimate."""
-    links = self._mesh.neighbours()
-    return [ways.Way(link, ways.KEEPS - 0.001 * self._mesh._random.random()) for link in links]
+def _publish_in_silence(self, contexts):
+    """Its answers change, and its leases end, but its offers stay those that it started with."""
+    summary, zone_of = self.summary, self._host.city.zone_of
+    for zone in {zone_of.get(context >> 8) for context in contexts} & summary.stamps.keys():
+        summary.stamps[zone] += 1
+
+
+_OFFERED: Final = {}
+"""By each held answer's identity: the answer, which keeps that unique, and its expert's offer."""
+
+
+def _keep_at_its_offer(self, holding, context, answer):
+    _keep(self, holding, context, answer)
+    if answer is not None and (offered := unpack(holding.offers).get(context)):
+        _OFFERED[id(answer)] = answer, offered
+
+
+def _as_offered(answer):
+    return _OFFERED[id(answer)][1] if id(answer) in _OFFERED else thousandths(answer)
+
+
+def _without(*lessons):
+    """The score for the next hop, less some of what replies teach it."""
+
+    def cost(link):
+        learned = link.fault, link.rtt_s, link.late, link.suspect_since
+        if "loss" in lessons:
+            link.fault = 0.0
+        if "delay" in lessons:
+            link.rtt_s = link.usual_rtt_s
+        if "silence" in lessons:
+            link.late, link.suspect_since = False, None if link.usable else link.suspect_since
+        blind = _cost(link)
+        link.fault, link.rtt_s, link.late, link.suspect_since = learned
+        return blind
+
+    patches = [(Neighbour, "cost", cost)]
+    if "silence" in lessons:  # until a link has been silent for so long that state would move
+        usable = property(lambda link: link.open and link.silent_s < PRESENT_S)
+        patches += [(Neighbour, "usable", usable), (Mesh, "is_late", lambda mesh, seat: False)]
+    if "load" in lessons:
+        patches += [(module, "load_of", lambda link, now: 0) for module in (next_hop, asking)]
+    return tuple(patches)
 
 
 def _copies(twice):
@@ -51,19 +94,21 @@ def _copies(twice):
 _ASKED_AT: Final = {}
 
 
-def _hold_one(self, fetch, told):
-    _hold(self, fetch, told)
-    for context in (fetch.context, *[segment << 8 | slot for segment, slot, *_ in told.beside]):
+def _hold_one(self, fetch, reply, name):
+    _hold(self, fetch, reply, name)
+    for context in (fetch.context, *[segment << 8 | slot for segment, slot, *_ in reply.beside]):
         _ASKED_AT[fetch.holding, context] = fetch.sent_at, self._agenda.now
 
 
 def _fresh_alone(self, holding, query):
-    asked_at, told_at = _ASKED_AT[holding, getattr(query, "target", query.context)]
-    return self._agenda.now - asked_at < (1.0 if told_at >= query.began_at else self._lease_s)
+    asked_at, answered_at = _ASKED_AT[holding, getattr(query, "target", query.context)]
+    lease_s = LEASE_S if answered_at >= query.began_at else self._lease_s
+    return holding.asked_beside != query.id and self._agenda.now - asked_at < lease_s
 
 
-def _pending_alone(self, holding, context):
-    return next((f for f in self._by_expert.get(holding.expert, ()) if f.context == context), None)
+def _pending_alone(self, holding, context, call=None):
+    fetches = [f for f in self._by_expert.get(holding.expert, ()) if f.context == context]
+    return next((f for f in fetches if not (call and f.opinion and f.starter is call)), None)
 
 
 def _send_reserving(self, way):
@@ -93,25 +138,21 @@ def _on_either_reply(self, link, reply):
         _on_reply(self, link, reply)
 
 
-def _keepers(count):
-    return (line, "KEEPERS", count), (volunteers, "ENOUGH_HUBS", -(-count * 10 // 3))
-
-
 VARIANTS: Final[dict[str, tuple[Patch, ...]]] = {
     "shipped": (),
     "random-homes": ((advice.Adviser, "choose", _random_homes),),
     # The two sides of a trade-off: an expert is asked through a home, or links to each keeper.
     "three-links": ((advice, "_CAPACITY_A_LINK", 1 << 40),),
     "all-links": ((advice, "_CAPACITY_A_LINK", 1), (advice, "EARNS_A_LINK", 1)),
-    "summaries-alone": ((ways.Way, "learn", _nothing), (ways, "_LEAD", 0.0)),
-    "feedback-alone": (
-        (ways.Ways, "_from_cards", _any_neighbour),
-        (home, "KEEPS", 1.0),
-        (home, "HOP", 0.0),
+    "stale-summaries": ((Peer, "published", _publish_in_silence),),
+    "no-corrections": (
+        (Leases, "_keep", _keep_at_its_offer),
+        (consulting, "thousandths", _as_offered),
     ),
-    "keepers-3": _keepers(3),
-    "keepers-4": _keepers(4),
-    "keepers-5": _keepers(5),
+    **{f"no-{lesson}": _without(lesson) for lesson in _LESSONS},
+    "no-feedback": _without(*_LESSONS),
+    "keepers-3": ((ring, "KEEPERS", 3),),
+    "keepers-5": ((ring, "KEEPERS", 5),),
     "context-leases": (
         (Leases, "_hold", _hold_one),
         (Leases, "pending", _pending_alone),
@@ -119,7 +160,7 @@ VARIANTS: Final[dict[str, tuple[Patch, ...]]] = {
         (consulting, "_RENEW_FROM", 2.0),
     ),
     "no-asking-ahead": ((consulting, "_RENEW_FROM", 2.0),),
-    "no-repeats-at-homes": ((serving, "_Repeat", _nothing),),
+    "no-repeats-at-homes": ((relay, "_Repeat", _nothing),),
     "no-opinions": ((consulting, "OPINIONS", 0),),
     "always-twice": _copies(True),
     "never-twice": _copies(False),

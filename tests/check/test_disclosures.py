@@ -60,7 +60,8 @@ PLAIN = {
     "Advise": "weights homes failed roster",  # `weights` sums a phone's offers in each zone
     "Advice": "homes roster trusted",
     "Recruit": "seat signed_list members",
-    "Heartbeat": "heard_ms load phones steady digest epochs network_age_ms at_least",
+    "Heartbeat": "heard_ms load phones steady digest epochs network_age_ms at_least linked "
+    "spares_bridges",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps",
     "Members": "members signed_list",
     "Sync": "list_number known digests",
