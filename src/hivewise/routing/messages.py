@@ -25,10 +25,11 @@ MAX_ADVISED_ZONES: Final = 256
 MAX_STANDBYS: Final = 4
 MAX_EPOCHS: Final = 4
 MAX_REFERRED: Final = 6
+MAX_MS: Final = 1 << 40
 
 Thousandths: TypeAlias = Annotated[int, Meta(ge=0, le=1000)]
 Count: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
-Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 40)]
+Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_MS)]
 Percent: TypeAlias = Annotated[int, Meta(ge=0, le=255)]
 Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=SLOTS)]
 Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
@@ -66,6 +67,11 @@ def unpack(offers: Offers) -> dict[Context, int]:
     """Leaves out whatever no honest peer would have packed."""
     rows = _OFFER.iter_unpack(offers[: len(offers) - len(offers) % _OFFER.size])
     return {s << 8 | slot: value for s, slot, value in rows if slot < SLOTS and 0 < value <= 1000}
+
+
+def in_ms(seconds: float) -> int:
+    """An age that a peer gave goes on growing, and must still fit when it is passed on."""
+    return int(min(max(seconds * 1000, 0.0), MAX_MS))
 
 
 def pack_seats(hubs: int) -> bytes:
@@ -307,7 +313,7 @@ class View(Message, tag=11):
     supermajority: bool
     may_sleep: bool = False
     """Whether it has had that for so long that its experts may sleep."""
-    seats: Count = 0
+    seats: Annotated[int, Meta(ge=0, le=SEATS)] = 0
     absent: Seats = b""
     """Of so many seats, those of hubs that it cannot reach."""
     search: bool = False

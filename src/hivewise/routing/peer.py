@@ -15,6 +15,7 @@ from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
+from hivewise.routing.hub.membership.directory import can_follow
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
 from hivewise.routing.neighbour import Neighbour
@@ -105,7 +106,7 @@ class Peer:
         if members is not None:
             memory = replace(memory, members=members)
         self.homes.stop()
-        before = [one for one in memory.members if one.seat == seat]
+        before = [one for one in memory.members if one.seat == seat and can_follow(one)]
         term = max([one.term + 1 for one in before], default=0) if seat < FIRST_LISTED else 0
         key = b"" if settings.kind == "fog" else settings.alias_key or settings.name.encode()[:32]
         own = m.Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)

@@ -42,9 +42,10 @@ def place_of(seat: int) -> int:
     return (seat - FIRST_LISTED if seat >= FIRST_LISTED else seat) * _GOLDEN % LINE
 
 
-def corners(one: int, other: int) -> tuple[int, int]:
-    """The two seats that share a row or a column with both of these."""
-    return one - one % GRID + other % GRID, other - other % GRID + one % GRID
+def corners(one: int, other: int) -> list[int]:
+    """The two seats that share a row or a column with both of these, if both are listed."""
+    shift = (other - FIRST_LISTED) % GRID - (one - FIRST_LISTED) % GRID
+    return [one + shift, other - shift] if min(one, other) >= FIRST_LISTED else []
 
 
 def draw(seats: list[int], lists: list[int]) -> list[int]:
@@ -105,13 +106,16 @@ class Seating:
         """Each hub is a neighbour of its own neighbours, so no link is wanted at one end only."""
         if self.count <= FULL_MESH:
             return (self.listed | VOLUNTEERS) & ~(1 << seat)
-        hubs = (1 << GRID) - 1 << seat - seat % GRID
-        for other in range(seat % GRID, self.listed.bit_length(), GRID):
+        if seat < FIRST_LISTED:
+            return VOLUNTEERS & ~(1 << seat)
+        column = (seat - FIRST_LISTED) % GRID
+        hubs = (1 << GRID) - 1 << seat - column
+        for other in range(FIRST_LISTED + column, self.listed.bit_length(), GRID):
             hubs |= 1 << other
         here = bisect_left(self.places, place_of(seat))
-        for step in range(-KEEPERS, KEEPERS + 1) if seat >= FIRST_LISTED else ():
+        for step in range(-KEEPERS, KEEPERS + 1):
             hubs |= 1 << self.order[(here + step) % len(self.order)]
-        return hubs & (self.listed | VOLUNTEERS) & ~(1 << seat)
+        return hubs & self.listed & ~(1 << seat)
 
 
 @lru_cache(maxsize=8)

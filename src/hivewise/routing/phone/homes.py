@@ -192,7 +192,8 @@ class Homes:
         if view.edition not in (self._edition, self.search.known().edition):
             self._edition = view.edition
             self.want_advice()
-        self._trust.oldest_list = max(self._trust.oldest_list, view.oldest_list)
+        if link.session.role == "fog":  # it is kept for good, so no rider's word will do
+            self._trust.oldest_list = max(self._trust.oldest_list, view.oldest_list)
         home.see(view)
         for other in self.all:
             if home.misses(other) and other.link.heard_at < self._agenda.now - PATIENCE_S:

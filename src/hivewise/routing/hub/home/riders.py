@@ -93,7 +93,7 @@ class Riders:
             return
         # A box that was retired during a cut may still have a quorum, on its old list.
         listed = seating.listed if trust.has_supermajority else seating.counted
-        seats = max(listed.bit_length(), FIRST_LISTED)
+        seats = max(seating.counted.bit_length(), FIRST_LISTED)
         # By the ring's reckoning, which a stall of this hub's own does not upset.
         absent = (listed | VOLUNTEERS) & ~mesh.ring.present
         search = must_search((absent & listed).bit_count(), seating.count)

@@ -22,8 +22,11 @@ class CatchingUp:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths, keeper: Keeper) -> None:
         self._agenda, self._zone_of = host.agenda, host.city.zone_of
         self._mesh, self._paths, self._keeper = mesh, paths, keeper
+        self._handed: set[tuple[int, int]] = set()
+        """To whom and which zone, since the last tick. A handover costs far more than a request."""
 
     def tick(self) -> None:
+        self._handed.clear()
         now, mesh, trust = self._agenda.now, self._mesh, self._mesh.trust
         unsure, wanted, room = self._keeper.unsure, dict[int, list[tuple[int, int, int]]](), _ZONES
         # Before `init`, and in a network's first minutes, nobody has anything to hand over.
@@ -64,9 +67,14 @@ class CatchingUp:
         self._mesh.catch_up_with_clock()
         for number, kept_ms, unsure_ms in catch_up.zones[:_ZONES]:
             zone = keeper.zones.get(number) or keeper.others.get(number)
-            if zone is not None and trust.may_hand_over(now):
+            if (
+                zone is not None
+                and trust.may_hand_over(now)
+                and (origin, number) not in self._handed
+            ):
                 vouches_at = zone.tenure.hand_over(trust, now - kept_ms / 1000)
                 if vouches_at < now + unsure_ms / 1000 - SPREAD_S or vouches_at <= now:
+                    self._handed.add((origin, number))
                     self._paths.send(origin, self._handover(number, zone, vouches_at))
 
     def _handover(self, number: int, zone: Zone, vouches_at: float) -> m.Handover:

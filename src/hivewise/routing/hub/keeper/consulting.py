@@ -202,9 +202,10 @@ class Consulting:
         if holding is not None and holding.expert.name != self._name and lead:
             if self._fresh(holding, query):
                 return self._reply(query, answers[lead], holding, best, row)
-            if not last and self._ask(query, holding, thousandths(answers[lead])) in (1, 2):
+            if not last and self._ask(query, holding, thousandths(answers[lead])) > 0:
                 return None
-            lead = 0  # an opinion is too old to be an answer
+            if self._agenda.now >= holding.asked_at + LEASE_S:  # too old to be an answer
+                lead = 0
         return self._reply(query, answers[lead], sources[lead], best, row)
 
     def _opinions(

@@ -145,7 +145,7 @@ class Leases:
             self._end(fetch, "busy")
             return
         if dead_end or silent or (fetch.tries % 2 == 0 and not fetch.refused):
-            dead_end = not self._reroute(fetch, dead_end) and dead_end
+            dead_end = not self._reroute(fetch, dead_end or silent) and dead_end
         if fetch.tries >= MAX_TRIES or dead_end:
             expert.failing, expert.failed_at = True, self._agenda.now
             self._table.recheck(expert)
@@ -161,7 +161,8 @@ class Leases:
         if fetch.carried and starter is not None:
             route = reaching.take_along(expert, starter, fetch.tried, first=False)
         if route is None and (must or not fetch.carried):
-            route, fetch.carried = reaching.route(expert, fetch.tried), False
+            route = reaching.route(expert, fetch.tried)
+            fetch.carried &= route is None
         fetch.route = route or fetch.route
         return route is not None
 

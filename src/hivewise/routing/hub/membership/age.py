@@ -5,7 +5,7 @@ from math import inf
 from hivewise.links.agenda import Agenda
 from hivewise.routing.interface import AlreadyInitialised
 from hivewise.routing.labels import HubTrust
-from hivewise.routing.messages import Heartbeat
+from hivewise.routing.messages import Heartbeat, in_ms
 from hivewise.routing.params import BREAK_S
 
 
@@ -39,4 +39,4 @@ class NetworkAge:
     def told(self) -> tuple[int | None, bool]:
         if not self.initialised:
             return None, False
-        return int((self._agenda.now - self._before) * 1000), self._trust.born_at == -inf
+        return in_ms(self._agenda.now - self._before), self._trust.born_at == -inf

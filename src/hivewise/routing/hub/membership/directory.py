@@ -21,8 +21,8 @@ from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
 
 _RECORDS: Final = 512
 """In one message. A seed that sent each of a city's boxes all of them would serve nobody."""
-_LEAP: Final = 1 << 32
-"""No honest record is further ahead. One at the end of its range could never be outbid."""
+_MOST: Final = 1 << 32
+"""No honest term or version gets so far. One at the end of its range could never be outbid."""
 _ROW: Final = (1 << GRID) - 1
 
 
@@ -30,6 +30,10 @@ _ROW: Final = (1 << GRID) - 1
 def _shared(member: m.Member) -> tuple[m.Member, int]:
     """With its digest. Where one process holds many hubs, they share one copy of each record."""
     return member, int.from_bytes(blake2s(m.encode(member), digest_size=4).digest())
+
+
+def can_follow(member: m.Member) -> bool:
+    return max(member.term, member.version) < _MOST
 
 
 def _rank(member: m.Member) -> tuple[int, str, int, int]:
@@ -79,7 +83,7 @@ class Directory:
             old = self.members.get(seat)
             if old is not None and _rank(member) <= _rank(old):
                 continue
-            if max(member.term, member.version) > _LEAP + (0 if old is None else old.version):
+            if not can_follow(member):
                 continue
             if seat != self.own.seat:
                 self._keep(member)

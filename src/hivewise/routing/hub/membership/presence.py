@@ -124,7 +124,7 @@ class Presence:
         told: list[m.Epoch] = []
         room = _BYTES
         for e in self.epochs[: m.MAX_EPOCHS]:
-            hubs, age_ms = m.pack_seats(e.hubs), int(max(now - e.began_at, 0.0) * 1000)
+            hubs, age_ms = m.pack_seats(e.hubs), m.in_ms(now - e.began_at)
             room -= len(hubs)
             if room < 0 and told:
                 break
