@@ -166,7 +166,8 @@ class Contacts:
         for at, short, _ in reversed(self._returns):
             if now >= at + _WARY_S:
                 break
-            if short and self._lost_since(at - GRACE_S, at) & ~self.present:
+            until = at + 2 * EPOCH_S + PRESENT_S  # one that stayed longer has had time to deliver
+            if short and self._lost_since(at - GRACE_S, until) & ~self.present:
                 hubs |= short
         return hubs
 
@@ -209,6 +210,10 @@ class HubTrust:
         self.steady = self.has_quorum = self.has_supermajority = False
         self.rejoined_at = -inf
         """When hubs last came back that may have had a quorum of their own meanwhile."""
+        self.lost_track_at = self.held_up_at = now
+        """Every tenure begins again at the first, after a break in the quorum or trouble so long
+        that offers were forgotten. After shorter trouble only those do that are not yet sure,
+        since they may lack offers that hold others back."""
         self._supermajority_since = self._judged_at = now
 
     def judge(
@@ -227,7 +232,11 @@ class HubTrust:
         self.prompt.excuse(max(now - self._judged_at - EPOCH_S / 2, 0.0))  # a pause is the quorum's
         self._judged_at = now
         if not troubled:
+            trouble_s = now - self.prompt.heard_at
+            self.held_up_at = now if trouble_s > TROUBLE_S else self.held_up_at
+            self.lost_track_at = now if trouble_s > TRUST_S - REFRESH_S else self.lost_track_at
             self.prompt.hear(now, EPOCH_S, TROUBLE_S)
+        self.lost_track_at = max(self.lost_track_at, self.quorum.mended_at)
         self.has_quorum = now - self.quorum.heard_at <= PRESENT_S
         self.steady = (
             not troubled
@@ -239,10 +248,13 @@ class HubTrust:
         if self.has_supermajority and not held:
             self._supermajority_since = now
 
-    def experts_may_sleep(self, now: float) -> bool:
-        """Then any keeper that this hub has given up on has been without a quorum."""
+    def experts_may_sleep(self, now: float, owing: bool = False) -> bool:
+        """Then any keeper that this hub has given up on has been without a quorum.
+
+        While it is `owing` a keeper, that one may forget an expert sooner than it would wake.
+        """
         since = max(now - GRACE_S, self.born_at + BREAK_S)
-        return self.has_supermajority and self._supermajority_since <= since
+        return self.has_supermajority and self._supermajority_since <= since and not owing
 
     def recently_partitioned(self, now: float) -> bool:
         """What the hub's own app would have to show for itself, were the node a phone."""
@@ -262,7 +274,7 @@ class HubTrust:
 
 
 class Tenure:
-    """One keeper's keeping of one zone. It begins again after each break in the quorum."""
+    """One keeper's keeping of one zone. `HubTrust` says when it begins again."""
 
     __slots__ = ("agreed_at", "ended_at", "since", "vouches_at")
 
@@ -304,8 +316,8 @@ class AskerTrust:
     """What a phone may conclude from its homes. It answers only for the time that it asks."""
 
     __slots__ = (
-        "_added_at", "_homes", "_introduced", "_split_at", "active_until", "anchor", "born_at",
-        "oldest_list",
+        "_added_at", "_anchored_by", "_homes", "_introduced", "_split_at", "active_until", "anchor",
+        "born_at", "oldest_list",
     )  # fmt: skip
 
     def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
@@ -316,7 +328,7 @@ class AskerTrust:
         self._homes: dict[str, Contact] = {}
         self._introduced: dict[str, Contact] = {}
         self.born_at = self._added_at = -inf
-        self._split_at = inf
+        self._split_at, self._anchored_by = inf, ""
         self.active_until = now + ACTIVE_S  # its app may have asked while it was down
         self.oldest_list = oldest_list
         """Other hubs no longer reckon with a hub whose list is older than this."""
@@ -342,7 +354,7 @@ class AskerTrust:
 
     def excuse(self, now: float, paused_s: float) -> None:
         """Leaves out the time since it stopped asking, or a pause that began before that."""
-        self._introduced = {}
+        self._introduced, self._anchored_by = {}, ""
         for contact in [self.anchor, *self._homes.values()]:
             if now - paused_s < self.active_until:
                 contact.excuse(min(paused_s, now - contact.heard_at))
@@ -357,14 +369,27 @@ class AskerTrust:
         """
         self._split_at = min(self._split_at, now) if split else inf
         if self._added_at + SPLIT_S >= self._split_at and now >= self._split_at + SPLIT_S:
-            self._introduced = {}
-            for contact in [self.anchor, *self._homes.values()]:
-                contact.mended_at = now
-        for _, at, supermajority, list_number in () if split else heard:
-            if supermajority and list_number >= self.oldest_list:
+            self._break_with(list(self._homes), now)
+        for home, at, supermajority, list_number in () if split else heard:
+            if supermajority and list_number >= self.oldest_list and at > self.anchor.heard_at:
+                self._anchored_by = home
                 self.anchor.hear(at, _ASKER_USUAL_S, ASKER_BREAK_S)
         for home, at, _, _ in () if split else heard:
             self._homes[home].hear(max(at, self.anchor.heard_at), _ASKER_USUAL_S, ASKER_BREAK_S)
+
+    def outnumbered(self, home: str, missed: list[str], now: float) -> None:
+        """A home has lost its supermajority, and cannot reach these others.
+
+        It took `PRESENT_S` to notice. If its word stood for them meanwhile, that hid a cut.
+        """
+        if home == self._anchored_by:
+            self._anchored_by = ""
+            self._break_with(missed, now)
+
+    def _break_with(self, homes: list[str], now: float) -> None:
+        self._introduced = {}
+        for contact in [self.anchor, *[self._homes[home] for home in homes]]:
+            contact.mended_at = now
 
     def trusts(self, home: str, now: float, split: bool, list_number: int) -> bool:
         return not split and list_number >= self.oldest_list and self._unbroken(home, now)

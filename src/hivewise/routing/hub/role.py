@@ -60,7 +60,7 @@ class Hub:
         now = self._mended_at = self._turn_at = self._review_at = self._placed_at = host.agenda.now
         self.knows_others = len(directory.members) > 1
         self._memory, self._saved, self._saved_at = memory, (-1, False, False), -inf
-        self._retire_at = inf
+        self._retire_at, self._held_up_at = inf, now
         self._timer: Timer = host.agenda.at(now, self._tick)
 
     def start(self) -> None:
@@ -257,10 +257,13 @@ class Hub:
         mesh.troubled = self._door.is_shut()
         mesh.tick()
         # A hub with another map files offers under other zones.
-        mended_at = now if mesh.other_maps else mesh.trust.quorum.mended_at
+        mended_at = now if mesh.other_maps else mesh.trust.lost_track_at
         if mended_at > self._mended_at + mesh.other_maps * EPOCH_S:
             self._mended_at = mended_at
             self.keeper.start_over()
+        if mesh.trust.held_up_at > self._held_up_at:
+            self._held_up_at = mesh.trust.held_up_at
+            self.keeper.start_unsure_over()
         self.keeper.tick()
         self.agent.tick()
         self.riders.tick()

@@ -195,6 +195,9 @@ class Homes:
         if link.session.role == "fog":  # it is kept for good, so no rider's word will do
             self._trust.oldest_list = max(self._trust.oldest_list, view.oldest_list)
         home.see(view)
+        if not view.supermajority:
+            missed = [other.link.name for other in self.all if home.misses(other)]
+            self._trust.outnumbered(link.name, missed, self._agenda.now)
         for other in self.all:
             if home.misses(other) and other.link.heard_at < self._agenda.now - PATIENCE_S:
                 other.link.suspect()

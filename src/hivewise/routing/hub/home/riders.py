@@ -89,7 +89,9 @@ class Riders:
         now, mesh, old = self._agenda.now, self._mesh, self._view
         trust, seating = mesh.trust, mesh.directory.seating
         pressing = self.retiring > old.retiring or trust.steady > old.steady
-        if now < self._view_at and not pressing and trust.has_supermajority >= old.supermajority:
+        may_sleep = trust.experts_may_sleep(now, owing=bool(mesh.owed))
+        worse = trust.has_supermajority < old.supermajority or may_sleep < old.may_sleep
+        if now < self._view_at and not (pressing or worse):
             return
         # A box that was retired during a cut may still have a quorum, on its old list.
         listed = seating.listed if trust.has_supermajority else seating.counted
@@ -98,7 +100,7 @@ class Riders:
         absent = (listed | VOLUNTEERS) & ~mesh.ring.present
         search = must_search((absent & listed).bit_count(), seating.count)
         view = View(
-            self.zones, trust.steady, trust.has_supermajority, trust.experts_may_sleep(now), seats,
+            self.zones, trust.steady, trust.has_supermajority, may_sleep, seats,
             pack_seats(absent), search, seating.number, seating.oldest, mesh.directory.edition,
             self.retiring,
         )  # fmt: skip

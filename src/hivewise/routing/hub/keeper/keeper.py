@@ -81,6 +81,13 @@ class Keeper:
         for zone in self.others.values():
             zone.tenure = Tenure(inf)
 
+    def start_unsure_over(self) -> None:
+        for number, zone in list(self.unsure.items()):
+            if number in self.zones:
+                self._begin(number, zone)
+            else:
+                zone.tenure = Tenure(inf)
+
     def tick(self) -> None:
         now, mesh = self._agenda.now, self._mesh
         if self.table.to_recheck:
