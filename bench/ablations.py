@@ -28,7 +28,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
 
-SEED: Final = 8301
+SEED: Final = 5521
 """Nothing was tuned on it."""
 
 
@@ -57,7 +57,7 @@ STUDIES: Final = {
     "rows": _runs(
         "storm", 2000, 90, "shipped stale-summaries no-corrections stale-summaries+no-corrections"
     ),
-    "dead-hubs": _runs("blackout", 1000, 180, _FEEDBACK),
+    "dead-hubs": _runs("blackout", 2000, 90, _FEEDBACK),
     "sick-hubs": _runs(
         "rush-hour", 5000, 30, " ".join(f"sick-hubs+{v}" for v in _FEEDBACK.split())
     ),
