@@ -78,11 +78,10 @@ def test_each_hub_is_a_neighbour_of_its_own_neighbours(seed, boxes):
 
 @pytest.mark.parametrize("boxes", [FULL_MESH + 1, 700, 4000])
 @any_seed
-def test_any_two_boxes_beyond_the_first_row_share_a_link_or_a_corner(seed, boxes):
-    """The first row begins with the volunteers' seats, so it lacks some corners."""
+def test_any_two_boxes_share_a_link_or_a_corner(seed, boxes):
     seating, random = listing(boxes), Random(seed)
     for _ in range(200):
-        one, other = random.sample([seat for seat in seating.names if seat >= GRID], 2)
+        one, other = random.sample(sorted(seating.names), 2)
         near, shared = seating.neighbours(one), seating.neighbours(other)
         assert near.bit_count() <= GRID + boxes // GRID + 2 * KEEPERS
         assert near >> other & 1 or any((near & shared) >> c & 1 for c in corners(one, other))
