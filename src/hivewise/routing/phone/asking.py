@@ -14,7 +14,6 @@ from hivewise.routing.messages import Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FULL, choose, load_of
 from hivewise.routing.params import LEASE_S
-from hivewise.routing.phone.home import Home
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.pressure import Throttle
 from hivewise.routing.ring import holds
@@ -23,8 +22,8 @@ from hivewise.routing.ring import holds
 class Question(Call):
     asking: "Asking"
     done: Callable[[Outcome], None]
-    sides: list[Home] | None = None
-    """The homes that have replied, if it went on to another side."""
+    open = spent = 0
+    """The hubs that its present try may visit, and those that earlier tries may have."""
     best: Reply | None = None
     best_at = 0.0
 
@@ -77,10 +76,11 @@ class Asking:
                 self.finish(question, refusal("no_route"))
 
     def _send(self, question: Question) -> bool:
-        now, zone, sides = self._agenda.now, question.zone, question.sides
-        homes = self._homes.all
-        if sides is not None:
-            homes = [home for home in homes if all(asked.misses(home) for asked in sides)]
+        now, zone, homes = self._agenda.now, question.zone, self._homes.all
+        if question.spent:
+            homes = [
+                h for h in homes if h.link.member and not question.spent >> h.link.member.seat & 1
+            ]
         ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
         way = choose(ways, question.visited, zone, now, self._random)
         if way is None or not way.link.usable:
@@ -94,11 +94,11 @@ class Asking:
             self.finish(question, question.or_best(refusal("busy")))
             return True
         self.forwards += 1
-        if self._homes.split:  # each side's try keeps to that side's hubs, so none gets both
+        if self._homes.split or question.spent:  # each try keeps to hubs that no other may use
             home = next(home for home in homes if home.link is way.link)
-            question.avoid = home.absent & (1 << home.view.seats) - 1
-            for asked in sides or ():
-                question.avoid |= ~asked.absent
+            width = (1 << home.view.seats) - 1
+            question.avoid = question.spent | home.absent & width
+            question.open = width & ~question.avoid
         if question.steps is not None:
             expected = max(way.first - way.link.cost(), 0.0)
             question.note(self._name, way.link.public(zone), expected, "is the most promising home")
@@ -118,12 +118,11 @@ class Asking:
             self._homes.want_advice()
         if reply.answer is None and question.may_retry(reply) and self._send(question):
             return
-        if question.avoid and not question.unbroken:
+        if question.open and not question.unbroken:
             reply = question.or_best(reply)
-            replied = [home for home in self._homes.all if home.link is link]
-            question.sides = [*(question.sides or ()), *replied]
-            # A silent hub may have passed it on, to a node that the other side would ask too.
-            if replied and not question.silent and question.hops_left and self._send(question):
+            question.spent |= question.open
+            # A silent hub may have passed it on, to an expert that the other side would ask too.
+            if not question.silent and question.hops_left and self._send(question):
                 return
         self.finish(question, reply)
 
