@@ -16,6 +16,8 @@ _SLICES: Final = 21
 _SLICE_S: Final = 0.05
 """Together, a second and the slice that is under way."""
 _SMOOTHING: Final = 0.15
+_WINDOW_S: Final = 0.5
+"""A window times its round trip. With more, a crowd's repair fills every queue."""
 _THROTTLE_S: Final = 2.0
 _ALWAYS_SENT: Final = 3
 """A phone judges by about this long, and sends this many in that time whatever came of them."""
@@ -49,13 +51,23 @@ class Backoff:
 
 
 class RoundTrip:
-    """How long other hubs have lately taken to answer, and so how long to wait for them."""
+    """How long other hubs have lately taken to answer, and so how much to send them."""
 
     def __init__(self, random: Random) -> None:
         self._random, self._mean_s = random.random, 0.0
 
     def measured(self, seconds: float) -> None:
         self._mean_s += (seconds - self._mean_s) / 8
+
+    @property
+    def window(self) -> int:
+        """How many requests may be unanswered. Queues lengthen round trips, and so narrow it."""
+        return int(min(max(_WINDOW_S / max(self._mean_s, 1e-3), 2), 64))
+
+    @property
+    def counts_s(self) -> float:
+        """A request that is older is probably lost, and makes room for another."""
+        return max(2 * self._mean_s, RETRY_S / 3)
 
     def wait_s(self, tries: int) -> float:
         wait_s = max(RETRY_S, 2 * self._mean_s) * 1.5 ** min(max(tries - 1, 0), 8)

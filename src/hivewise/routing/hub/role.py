@@ -281,7 +281,7 @@ class Hub:
             # Later, since after a pause the repeats of old queries are still unread.
             self._agenda.at(now + HEARTBEAT_S, self.serving.turn)
             self.leases.tick()
-            self.riders.sweep()
+            self.riders.sweep(self.agent.registrations)
         state = mesh.directory.digest, mesh.trust.recently_partitioned(now), mesh.age.initialised
         pressing = state[1] > self._saved[1] or state[2] > self._saved[2]
         due_s = SPREAD_S if len(self._memory.members) < 2 else REFRESH_S

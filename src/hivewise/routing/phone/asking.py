@@ -13,7 +13,7 @@ from hivewise.routing.interface import Host, Outcome
 from hivewise.routing.messages import Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FULL, choose, load_of
-from hivewise.routing.params import LEASE_S
+from hivewise.routing.params import GRID, LEASE_S
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.pressure import Throttle
 from hivewise.routing.ring import holds
@@ -24,6 +24,7 @@ class Question(Call):
     done: Callable[[Outcome], None]
     open = spent = 0
     """The hubs that its present try may visit, and those that earlier tries may have."""
+    layout = -1
     best: Reply | None = None
     best_at = 0.0
 
@@ -77,10 +78,9 @@ class Asking:
 
     def _send(self, question: Question) -> bool:
         now, zone, homes = self._agenda.now, question.zone, self._homes.all
-        if question.spent:
-            homes = [
-                h for h in homes if h.link.member and not question.spent >> h.link.member.seat & 1
-            ]
+        if question.spent:  # a hub with another map would not know the experts' aliases
+            homes = [home for home in homes if home.link.layout == question.layout]
+            homes = [home for home in homes if not question.spent >> home.seat & 1]
         ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
         way = choose(ways, question.visited, zone, now, self._random)
         if way is None or not way.link.usable:
@@ -96,9 +96,9 @@ class Asking:
         self.forwards += 1
         if self._homes.split or question.spent:  # each try keeps to hubs that no other may use
             home = next(home for home in homes if home.link is way.link)
-            width = (1 << home.view.seats) - 1
+            width = (1 << home.view.seats + GRID) - 1  # its list may have grown since its view
             question.avoid = question.spent | home.absent & width
-            question.open = width & ~question.avoid
+            question.open, question.layout = width & ~question.avoid, home.link.layout
         if question.steps is not None:
             expected = max(way.first - way.link.cost(), 0.0)
             question.note(self._name, way.link.public(zone), expected, "is the most promising home")

@@ -46,6 +46,9 @@ class Home:
     def is_agent(self) -> bool:
         return bool(self.sent) and not self.relieved
 
+    @property
+    def seat(self) -> int:
+        return 0 if self.link.member is None else self.link.member.seat
+
     def misses(self, other: "Home") -> bool:
-        member = other.link.member
-        return member is not None and bool(self.absent >> member.seat & 1)
+        return other.link.member is not None and bool(self.absent >> other.seat & 1)

@@ -14,7 +14,7 @@ from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import PING_S, PROBE_S, SEARCH_S
+from hivewise.routing.params import HOMES, PING_S, PROBE_S, SEARCH_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.ring import FIRST_LISTED
@@ -104,7 +104,7 @@ class Search:
             self._standby_dials = Backoff(now + PROBE_S)
             self.alone_at, self._called_at, self._answered, self._pinged = now, {}, {}, -1
             self._ping_at, self._dials = (
-                now + (0 if hurry else len(advised)) * STEP_S,
+                now + (0 if hurry else 2 * STEP_S / 3),
                 Backoff(-inf),
             )
         seeds, known = list(self._host.settings.seeds), self.known()
@@ -113,10 +113,10 @@ class Search:
             if link.member is None and now > link.heard_at + PING_S:
                 link.probe()
         self._dial_one(0.0)
-        if now >= self._ping_at:
+        if now >= self._ping_at and (hurry or advised or now > self.alone_at + PATIENCE_S):
             self._ping_round(advised, seeds, known)
         if calling or self._answered or links.endpoint.dialling:
-            return now + STEP_S * (1 if now < self.alone_at + PATIENCE_S else 3)
+            return now + STEP_S * (2 / 3 if now < self.alone_at + STEP_S else 3)
         return max(min(self._ping_at, now + PING_S), now + STEP_S)
 
     def may_step_up(self) -> bool:
@@ -159,7 +159,7 @@ class Search:
         self._ping_at = now + round_s * share * (1 - self._host.random.random() / 4)
 
     def _call_next(self, advised: list[Address], seeds: list[Address]) -> bool:
-        """Each home is called once. Seeds are called in turn until one answers with a roster."""
+        """One home is called, and then the others. Seeds are called in turn until one answers with a roster."""
         now, called_at, links = self._host.agenda.now, self._called_at, self._links
         linked = {link.session.address for link in links.all.values() if link.usable}
         waiting = [to for to in advised if to not in called_at and to not in linked]
@@ -169,9 +169,9 @@ class Search:
             if recent or not self._dials.allows(now, self._host.random):
                 return True
             waiting = [min(seeds, key=lambda seed: called_at.get(seed, -inf))]
-        if waiting:
-            called_at[waiting[0]] = now
-            links.dial(waiting[0], brief=now > self.alone_at + PING_S)
+        for address in waiting[: HOMES if called_at and advised else 1]:
+            called_at[address] = now
+            links.dial(address, brief=now > self.alone_at + PING_S)
         return bool(waiting)
 
     def _dial_one(self, after_s: float) -> None:

@@ -18,8 +18,6 @@ from hivewise.routing.params import GRACE_S, OVERDUE_S
 from hivewise.routing.pressure import RoundTrip
 
 _ROWS: Final = 64
-_WINDOW: Final = 32
-"""Checks in flight. Each answer lets the next go, so no keeper's queue grows."""
 
 
 class _Row:
@@ -70,7 +68,9 @@ class Checks:
         if self._late:
             self._late = {n: late for n, late in self._late.items() if late[0] > now - OVERDUE_S}
         groups: dict[int, list[_Row]] = {}
-        while queue and len(self._flight) + len(groups) < _WINDOW:
+        recent, later = now - self._round_trip.counts_s, list[_Row]()
+        room = self._round_trip.window - sum([at > recent for at, _ in self._flight.values()])
+        while queue and room > 0 and len(later) < 4 * _ROWS:
             row = queue.popleft()
             if not row.wanted:
                 continue
@@ -78,10 +78,15 @@ class Checks:
             if keeper < 0:
                 self._answered(row.r, row.zone, b"")
                 continue
+            if keeper not in groups and len(groups) >= room:
+                later.append(row)  # the search goes on for rows that can share a packet
+                continue
             row.tries += 1
             groups.setdefault(keeper, []).append(row)
             if len(groups[keeper]) == _ROWS:
+                room -= 1
                 self._send(keeper, groups.pop(keeper))
+        queue.extendleft(reversed(later))
         for keeper, asked in groups.items():
             self._send(keeper, asked)
 

@@ -18,19 +18,19 @@ from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.ring import seats_in
 
 _BATCH_BYTES: Final = 8000
-_WINDOW: Final = 64
-"""Batches in flight to all keepers together."""
 
 
 class _Outbox:
-    __slots__ = ("due", "due_since", "flight", "number", "retry_at", "sent_at", "since", "tries")
+    __slots__ = (
+        "due", "due_since", "flight", "number", "retry_at", "sent_at", "since", "tried_at", "tries",
+    )  # fmt: skip
 
     def __init__(self, now: float) -> None:
         self.due: dict[Registration, set[int]] = {}
         """With the zones to report. With none, it is only the expert's homes or its loss."""
         self.flight: dict[Registration, set[int]] = {}
         self.number = self.tries = 0
-        self.retry_at = self.sent_at = -inf
+        self.retry_at = self.sent_at = self.tried_at = -inf
         self.since, self.due_since = now, inf
         """When the oldest of all that it holds was posted, and the oldest not yet sent."""
 
@@ -90,17 +90,17 @@ class Courier:
                 del self._outboxes[keeper]
 
     def flush(self) -> None:
-        now, mesh = self._agenda.now, self._mesh
-        room = _WINDOW - sum([outbox.tries == 1 for outbox in self._outboxes.values()])
-        for keeper, outbox in self._outboxes.items():
+        """Keepers take turns, the one that has waited longest first."""
+        now, mesh, outboxes = self._agenda.now, self._mesh, self._outboxes
+        recent = now - self._round_trip.counts_s
+        room = self._round_trip.window - sum([box.tried_at > recent for box in outboxes.values()])
+        for keeper, outbox in list(outboxes.items()):
             if room <= 0:
                 break
             if now >= outbox.retry_at and (mesh.is_present(keeper) or mesh.link_to(keeper)):
-                room -= not outbox.tries
+                room -= keeper != mesh.seat
                 self._send(keeper, outbox)
-        for keeper, outbox in self._outboxes.items() if room <= 0 else ():
-            if outbox.tries == 1 and now >= outbox.retry_at:
-                self._send(keeper, outbox)
+                outboxes[keeper] = outboxes.pop(keeper)
 
     def on_delivered(self, keeper: int, delivered: Delivered) -> list[Registration]:
         """Returns those of which it has now heard."""
@@ -119,10 +119,8 @@ class Courier:
             for r in heard:
                 r.waiting.discard(keeper)
             outbox.flight, outbox.since = {}, outbox.due_since
-        outbox.tries = 0
-        if outbox.due or outbox.flight:
-            self._send(keeper, outbox)
-        else:
+        outbox.tries, outbox.retry_at, outbox.tried_at = 0, -inf, -inf
+        if not (outbox.due or outbox.flight):
             del self._outboxes[keeper]
         return heard
 
@@ -134,10 +132,10 @@ class Courier:
 
     def _send(self, keeper: int, outbox: _Outbox) -> None:
         now = self._agenda.now
-        outbox.tries += 1
+        outbox.tries, outbox.tried_at = outbox.tries + 1, now
         outbox.retry_at = now + self._round_trip.wait_s(outbox.tries)
         if outbox.tries > 1:  # only a probe, until it answers
-            self._paths.send(keeper, Deliver(0, []), retrace=outbox.tries % 2 == 0)
+            self._paths.send(keeper, Deliver(0, []), retrace=outbox.tries % 3 == 0)
             return
         for r, unsent in outbox.flight.items():
             outbox.due.setdefault(r, set()).update(unsent)

@@ -1,8 +1,10 @@
 """A hub's links to phones: what it tells them of the network, and when it gives them up."""
 
+from collections.abc import Container
 from math import inf
 from typing import Final
 
+from hivewise.links.link import DEAD_S
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import must_search
@@ -72,10 +74,15 @@ class Riders:
         for link in due[: _VIEWS_A_TICK // 4 if self._agenda.behind else _VIEWS_A_TICK]:
             self._tell(link)
 
-    def sweep(self) -> None:
-        for link in list(self._links.all.values()):
-            if self._agenda.listened_s(link.heard_at) > KEEP_ALIVE_S + PROBE_S:
-                link.suspect()
+    def sweep(self, agent_of: Container[str]) -> None:
+        """A phone repeats its keep-alives only to its agent, so another home allows for a loss.
+
+        It is not probed, since after an outage there may be thousands that have gone elsewhere.
+        """
+        for link in [link for link in self._links.all.values() if link.member is None]:
+            periods = 1 if link.name in agent_of else 2
+            if self._agenda.listened_s(link.heard_at) > periods * KEEP_ALIVE_S + DEAD_S:
+                self._links.endpoint.drop(link)
 
     def _tell(self, link: Neighbour) -> None:
         self._behind.pop(link, None)

@@ -17,6 +17,7 @@ from hivewise.routing.labels import HubTrust, is_quorum, is_supermajority, is_tr
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import (
+    BREAK_S,
     EPOCH_S,
     FULL_MESH,
     HEARTBEAT_S,
@@ -37,6 +38,7 @@ class Mesh:
     ) -> None:  # fmt: skip
         self._agenda, self._links, self._layout = host.agenda, links, layout_of(host.city)
         now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
+        self._behind_at = -inf
         self._listed_at = inf
         """Since when it has known that there is a newer list."""
         self.directory, self.seat = directory, directory.own.seat
@@ -218,12 +220,7 @@ class Mesh:
             self.changes, self._lately = self.changes + 1, lately
             for seat, link in self.linking.by_seat.items():
                 link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2
-        if now >= self._placed_at and self._agenda.listened_s(-inf) > PRESENT_S / 2:
-            self._placed_at = now
-            self._place(present)
-        else:
-            self._placed_at = max(self._placed_at, -inf if self.ring.present & ~present else now)
-            self._place(self.ring.present | present)
+        self._place(self._presumed(present))
         if back:
             self.on_return(back)
         unbroken = trust.contacts.unbroken(now, trust.born_at)
@@ -235,6 +232,23 @@ class Mesh:
             # Until it can vouch it must not relieve a hub that can.
             self.in_charge = trust.steady or not any(link.steady for link in self.peers)
             self.in_charge &= bool(self.peers) or not seating.count or trust.steady
+
+    def _presumed(self, present: int) -> int:
+        """The hubs whose zones stay where they are. Where hubs are behind, word of them is slow,
+        and a move would make it slower.
+        """
+        now, agenda = self._agenda.now, self._agenda
+        if agenda.behind:
+            self._behind_at = now
+        if now < self._placed_at or agenda.listened_s(-inf) < PRESENT_S / 2:
+            presumed = self.ring.present | present
+        elif now < self._behind_at + EPOCH_S:
+            presumed = self.ring.present & self.presence.heard_since(now - BREAK_S) | present
+        else:
+            presumed = present
+        if presumed == present:
+            self._placed_at = max(self._placed_at, now)
+        return presumed
 
     def _trust(self, link: Neighbour) -> None:
         link.trusted = link.steady and self.has_unbroken_contact(link.seat)

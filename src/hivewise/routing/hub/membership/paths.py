@@ -15,7 +15,7 @@ from hivewise.routing.next_hop import KEEPS, RELAYS, Way
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.ring import corners, layout_of
 
-_HOPS: Final = 24
+_HOPS: Final = 16
 _AFFINITY: Final = 0.01
 """Breaks ties alike on every hub, so that a zone's questions meet at one keeper's leases."""
 
@@ -68,7 +68,8 @@ class Paths:
         mesh = self._mesh
         links = [] if mesh.linking.wanted >> seat & 1 else corners(mesh.seat, seat)
         found = [link for corner in links if (link := mesh.link_to(corner)) is not None]
-        found = [link for link in found if not link.late and link.may_reach(seat)]
+        found = [link for link in found if link.may_reach(seat)]
+        found = [link for link in found if not link.late] or found * self._agenda.behind
         if found or mesh.is_late(seat):
             return found
         others = [link for link in mesh.peers if link.linked and link.may_reach(seat)]
