@@ -92,6 +92,10 @@ class Throttle:
         self._served += admitted  # until it fails, or a trip's burst of questions would be cut
         return admitted
 
+    @property
+    def holds_back(self) -> bool:
+        return self._asked > 2 * self._served + _ALWAYS_SENT
+
     def failed(self) -> None:
         self._served = max(self._served - 1, 0.0)
 

@@ -22,7 +22,8 @@ from hivewise.routing.ring import holds
 class Question(Call):
     asking: "Asking"
     done: Callable[[Outcome], None]
-    open = spent = 0
+    open = 0
+    spent = 0
     """The hubs that its present try may visit, and those that earlier tries may have."""
     layout = -1
     best: Reply | None = None
@@ -131,7 +132,9 @@ class Asking:
         if question.ways and reply.answer is None and reply.reason in ("busy", "timeout"):
             self._throttle.failed()
         own, name = self._answering.own(question.context), self._name
-        question.conclude(reply, own, self._homes.awake)
+        # Overload can last, and a stable network must not give poor answers: better a retry.
+        overloaded = reply.answer is None and (reply.reason == "busy" or self._throttle.holds_back)
+        question.conclude(reply, None if overloaded else own, self._homes.awake)
         knows = own is not None or question.steps is not None
         question.done(outcome(reply, name, self._answering.public(question.zone) if knows else ""))
 

@@ -25,7 +25,7 @@ from hivewise.routing.summary import OwnSummary
 
 _ADVICE_S: Final = 2.0
 """The least pause between requests for advice. It doubles each time, up to one of these two."""
-_ADVICE_ASKING_S: Final = 24.0
+_ADVICE_ASKING_S: Final = 40.0
 _ADVICE_IDLE_S: Final = 1800.0
 
 
@@ -34,7 +34,7 @@ class Homes:
         "_advice_at", "_advice_s", "_agenda", "_agents", "_confirmed", "_dial_at", "_dialled",
         "_due", "_ease_until", "_edition", "_failed", "_host", "_links", "_met_at",
         "_patience_s", "_questions", "_saved", "_split_at", "_step_up", "_summary",
-        "_timer", "_trust", "advised", "all", "joined", "on_home", "search", "watch",
+        "_timer", "_trust", "_unanswered", "advised", "all", "joined", "on_home", "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -58,7 +58,7 @@ class Homes:
         """In this spell of asking."""
         self._split_at = self._met_at = inf
         self._advice_at, self._advice_s, self._edition = now, _ADVICE_S / 2, -1
-        self._confirmed = False
+        self._confirmed = self._unanswered = False
         """Whether the latest advice was to stay."""
         self._dialled: dict[Address, float] = {}
         self._failed: dict[str, float] = {}
@@ -94,7 +94,7 @@ class Homes:
     def want_advice(self) -> None:
         """Something suggests that other homes would serve better."""
         sooner = self._advice_at - self._advice_s + _ADVICE_S
-        if sooner < self._advice_at:
+        if sooner < self._advice_at and not self._unanswered:  # a hub that is behind gives none
             self._advice_at, self._advice_s = sooner, _ADVICE_S
             self.wake(sooner)
 
@@ -222,6 +222,7 @@ class Homes:
     def on_advice(self, link: Neighbour, advice: m.Advice) -> None:
         if link.session.role == "phone":
             return
+        self._unanswered = False
         if advice.roster and (link.member is not None or not self.search.roster):
             self.search.learn(advice.roster)
             self.joined |= bool(self.all) and self.search.known().quorate
@@ -255,6 +256,7 @@ class Homes:
     def _fail(self, name: str) -> None:
         self._failed[name] = self._agenda.now + ACTIVE_S
         self.advised = [home for home in self.advised if home[0] != name]
+        self._unanswered = False  # it may have been the adviser
         self.want_advice()
 
     # The tick
@@ -406,4 +408,4 @@ class Homes:
         often = self.watch.active and self._questions > 1
         self._advice_s = min(2 * self._advice_s, _ADVICE_ASKING_S if often else _ADVICE_IDLE_S)
         self._advice_s *= 1 - self._host.random.random() / 2  # or a loss would keep phones in step
-        self._advice_at = now + self._advice_s
+        self._advice_at, self._unanswered = now + self._advice_s, True

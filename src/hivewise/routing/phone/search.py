@@ -159,7 +159,7 @@ class Search:
         self._ping_at = now + round_s * share * (1 - self._host.random.random() / 4)
 
     def _call_next(self, advised: list[Address], seeds: list[Address]) -> bool:
-        """One home is called, and then the others. Seeds are called in turn until one answers with a roster."""
+        """One home is called, and then the others. With none, the seeds are called in turn."""
         now, called_at, links = self._host.agenda.now, self._called_at, self._links
         linked = {link.session.address for link in links.all.values() if link.usable}
         waiting = [to for to in advised if to not in called_at and to not in linked]

@@ -86,6 +86,7 @@ class Watch:
             watched = live
         elif self.active and (not watched or not watched[0].view.supermajority):
             watched.append(max(sure, key=lambda home: home.link.heard_at))
+        spaced = not (sure or unsure) and len(live) == len(self._homes) > 1
         due = self._kept_alive_at + KEEP_ALIVE_S
         if now >= due:
             self._kept_alive_at, due = now, now + KEEP_ALIVE_S
@@ -97,7 +98,9 @@ class Watch:
         for home in live if self.active else ():
             home.link.retest()
         for home in watched if vigilant else ():
-            quiet_until = home.link.heard_at + (PATIENCE_S / 2 if split else PROBE_S - STEP_S)
+            # Beside its agent, a home need only be heard before the silence would count.
+            gap_s = PROBE_S - STEP_S if home.is_agent or not spaced else 2 * PROBE_S - PATIENCE_S
+            quiet_until = home.link.heard_at + (PATIENCE_S / 2 if split else gap_s)
             if now >= quiet_until:
                 home.link.probe()
             due = min(due, quiet_until if quiet_until > now else now + PROBE_S)

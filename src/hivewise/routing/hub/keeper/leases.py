@@ -156,7 +156,11 @@ class Leases:
 
     def _reroute(self, fetch: Fetch, must: bool) -> bool:
         reaching, expert, starter = self._reaching, fetch.expert, fetch.starter
-        fetch.tried |= 1 << (reaching.own_seat if fetch.route.home < 0 else fetch.route.home)
+        first, home = fetch.route.link, fetch.route.home
+        if (
+            first is None or home < 0 or first.seat == home
+        ):  # else the hub before it may be at fault
+            fetch.tried |= 1 << (reaching.own_seat if home < 0 else home)
         route = None
         if fetch.carried and starter is not None:
             route = reaching.take_along(expert, starter, fetch.tried, first=False)
