@@ -6,30 +6,29 @@ An unlabelled answer must be within 10% of every offer that was within reach for
 minutes. A keeper cannot tell a dead expert from a cut-off one, and a new keeper knows of neither.
 Labelling everything is safe and useless, so the aim is no missing label with few needless ones.
 
-## The first rule, and why it went
+## The rule
 
-Up to 0.3.0 a keeper trusted by default, and each known cause of doubt had its own patch: *doubts*
-handed on with a zone, 10 s of wariness after a heal, starting over on a small side, a list of hubs
-that an asker had lost. Random schedules found about twenty holes, one at a time, and seven stayed
-open. It was cheap in labels, 7 to 23% in `blackout`. Three lessons were kept.
-
-- Plain schedules miss most holes, since a stale keeper is nearly always right anyway. Offers must
-  rise during cuts. Code that had passed 2,000 plain schedules failed 2 of 1,200 such ones.
-- Being sure again once every lost neighbour is back cut needless labels from 64% to 40% in a world
-  of overlapping cuts, and was unsound on 10 of 10 seeds: an expert can join the other side, and be
-  cut off there, without ever meeting this keeper.
-- "The network is new" cannot be guessed, or be a window. A wiped seed looks the same.
-
-## The rule now
-
-Distrust by default. The paragraph is at the top of `routing/tables/labels.py`.
+Distrust by default. The paragraph is at the top of `routing/labels.py`.
 
 | Option | Outcome |
 | --- | --- |
 | Vouch for the best live entry | Misses labels in every partition. The checker's tests plant it. |
+| Trust by default, with a patch for each cause of doubt (to 0.3.0) | Superseded. It was cheap in labels, 7 to 23% in `blackout`, but random schedules found about twenty holes and seven stayed open. |
 | Vouch only with a majority of hubs | Rejected by argument: with 60% of the boxes dead, everything is labelled. |
 | Unbroken contact on every link, and nothing else | Labels a rider at each change of home, and an expert can never sleep. |
-| The same, with a quorum of a quarter, and *calm* at four fifths | Chosen. A calm hub speaks for all that can vouch, so phones can change home and sleep. |
+| The same, with a quorum of a quarter and *calm* at four fifths, by the capacity of the hubs that each had heard of (0.4.0) | Superseded. It assumed that hubs agree on who the hubs are. They did not after a long cut among volunteers, past 81 hubs, or when a box was added while a phone was off. Each gave missing labels. |
+| A quorum of over a quarter and a supermajority of three quarters, counted on every list in use | Chosen. Any two sides count on one common list, so the two exclude each other at any size. |
+
+These parts of 0.4.0's rule are superseded too.
+
+| Was | Is |
+| --- | --- |
+| A recruit had no say for 130 s | Volunteers never vote, and may vouch like any keeper |
+| A hub judged by a sample, and needed nine tenths | Each hears every hub's bit in each epoch |
+| Only a steady keeper caught up, from a sure one | It catches up at once, and inherits the time at which its giver may vouch |
+| An unsteady keeper waited anew on meeting any hub | Every hub notes when others come back while it lacks a supermajority |
+| Six offers known to all set a bar | Six set a cut-off if three are known to all, and the third is remembered when one falls |
+| Delivery within the grace was assumed | A home that is overdue says so, and keepers label |
 
 ## How it is checked
 
@@ -37,77 +36,66 @@ Distrust by default. The paragraph is at the top of `routing/tables/labels.py`.
 | --- | --- |
 | Spin or TLC | Not built. The model would be a second copy of the rule, and pytest would need another program. |
 | Search the whole router | Not built. Its links, timers and random draws leave no two states equal. |
-| Search the shipped `labels.py`, inside small models | Chosen: `spec/`. A clause is taken out by editing the source's text as it is loaded. |
+| Search the shipped source, inside small models | Chosen: `spec/`. A clause is taken out by editing the source's text as it is loaded. |
 
-Each of the rule's objects is first run through all its moves and reduced to a small table, so that a
-state is a few integers. The models are split along the argument (path, keeper, bar), and the largest
-has a few hundred thousand states.
+The models are split along the argument, and the largest has about 130,000 states. A keeper's giver
+is assumed to keep exactly the promise that the keeper is shown to keep. So one keeper is searched and
+not two, and the claim holds along any chain of handovers.
 
-## What was wrong with the first draft
+## What was wrong with the first draft of this rule
 
-The model of bars led to the sixth and seventh. The rest came from reading the router against the
-promise. Each has a test in `tests/sim/test_label_holes.py`. The first six missed labels in the
-simulator on 8 of 8 seeds without their fixes, and on none with them.
+A second reading and the models found these. The figures are simulator seeds with missing labels, of
+12, before the change. None had any after it. The others were not reproduced in the simulator.
 
-| Counterexample | Change to the rule |
-| --- | --- |
-| An asker is cut off with an expert, and falls idle before the heal. A silence was noted only when it ended, and idleness erased it. | Going idle ends the silence, and it counts. |
-| With no fog boxes, a lone hub recruits 13 volunteers within the 7.2 s that are forgiven. It has a quorum while the rest are calm, and an asker crosses over. | A recruit has no say until it is steady, or has been known for 130 s. |
-| A volunteer asks in one half of a cut, and restarts as a phone in the other. Its disk said only that it had been steady. | It must have been calm. |
-| Two halves heal while a keeper is paused. The home is calm, so its expert sleeps, and the home dies before the keeper wakes. | An expert sleeps only on calm that has lasted 10 s. A keeper is given up after 10 s, not 7.2. |
-| Six experts rise in one half, and are cut off with their home at the heal. Their keeper bars a seventh, of which the other half's keeper then never hears. | An offer bars only if its home still reported it 10 s after it rose, and after any rejoin, and lately. The first bars come at 60 s, not 30. An unaided keeper waits 296 s, not 263. |
-| An offer that both halves know is barred in one. At the heal its home reports the zone without it, which reads as a withdrawal. | A home that is not calm holds a zone back whole or not at all, and takes nothing back. |
-| A keeper that is not yet steady spends a cut in the other half. The rejoin is ignored, so bars outlast its wait. Seen only in the model, and only at its second size. | Until it is steady, meeting a hub begins its wait anew. |
-| A phone becomes an expert in a second zone, and its bars in the first go unchecked for 180 s, where 130 are allowed for. Measured on 1 of 8 seeds. | They are checked as it becomes one. The longest gap was then 120 s. |
+| Counterexample | Seeds | Change |
+| --- | ---: | --- |
+| An asker reaches a blocked-off box for 10.5 s, and then the box dies. It finds the second side late, so its silence looks usual. | 12 | A second side that took finding, and lasts 1 s, is a break. |
+| A phone joins through a wiped seed on an island. It is ready with a roster of one, and never finds the rest. | 12 | Joining needs a roster of a quorum. |
+| A box is retired during a cut. It has a quorum on its old list, but rosters drop it, so experts that cross over never find it. | 11 | Rosters are drawn from every list in use. |
+| An asker and an expert are cut off for 4.6 s, then with their home for 5.5 s. The home claims its supermajority for 3 s more, which splits the silence in two. | 11 | When that home admits the loss, contact that rested on its word breaks. |
+| The same pair for 4.6 s, then the keepers for 5.6 s, then the expert and its home for good. 0.4.0 left this open. | 1 | A short absence is forgiven only if the hubs that went with it come back too. |
+| A stale supermajority of 3 s and a forgiven silence of 7.2 s exceed the grace. | | An asker forgives 6.6 s. |
+| A home is overdue with one keeper, and dies. Its offers set cut-offs at the others for 293 s, and that keeper labels for 130 s. | | Only a home that owes nobody makes an offer known to all. Trouble restarts a tenure that is unsure, and long trouble any. |
+| That home's experts sleep on, and count for longer than the keeper labels. | | They may not sleep while it is owing. |
+| A box is retired and enrolled again, which rewrites the list's past. Three of five boxes then have a supermajority, and the other two a quorum. | | The list keeps the gap. |
+| Above 100 hubs, one that is far behind was tolerated, though its phones did not move. A hub with an old list delivered to the old keepers. | | Such a hub says that it owes every keeper. |
 
-`python -m spec --without CLAUSE` prints the counterexample for each clause in `spec/checks.py`.
+What these changes cost in needless labels was not measured apart.
 
 ## What stays open
 
-`spec/README.md` states the assumptions. These are the cases behind them.
+`spec/README.md` states the assumptions. `Piles` shows where the last one is needed. With cuts of 3 s,
+or with 3.5 s for an expert to find a home and deliver, it has counterexamples. So it has among 403
+hubs when a cut heals for half a second. Closing the first two means forgiving nothing. Closing the
+third means that one flapping box of thousands labels the city.
 
-- **Forgiven silences add up.** An asker and an expert are cut off for 4.6 s, then all four keepers
-  for 5.5 s, and then the expert with its home for good. Labels went missing on 7 of 8 seeds. Closing
-  it means forgiving nothing, so that each pause of a few seconds would cost two minutes of labels.
-  One fault leaves room: when a cut left an expert with 27% of 20 or 60 boxes and none of its homes,
-  its offer reached a keeper in 0.7 to 1.6 s.
-- **A long cut among volunteers** makes two cities. An asker that crossed to the small one was
-  labelled after 240 s, and not after 330 s. The model proves 120 s. Any rule that lets a shrunken
-  network vouch again has such a limit.
-- **Samples.** Past 81 hubs each hears only some. These are random cuts of 4,000 seats, computed from
-  who neighbours whom. Nine tenths was chosen there. Its price is that experts stay awake while a tenth
-  of the boxes is down.
-
-  | Cut off | Of those, with a quorum | Of the rest, calm at four fifths | Calm at nine tenths |
-  | ---: | ---: | ---: | ---: |
-  | 15% | 0.2% | 97% | 3.7% |
-  | 18% | 2% | 80% | 0.3% |
-  | 20% | 9% | 58% | 0.1% |
-  | 23% | 34% | 25% | 0 |
-
-An asker that bridged two sides for 10.3 to 15 s, until one died, was labelled in all of 24 runs.
+A phone that joins is held to a roster of a quorum, and not to a complete one. With that, no phone
+would be ready while over a quarter of the listed boxes had yet to be installed.
 
 ## Needless labels
 
-These are simulated runs of `blackout-60` with 200 devices and 20 boxes, on seeds 7 and 8.
+These are from 0.4.0's rule, in simulated runs of `blackout-60` with 200 devices and 20 boxes, on seeds
+7 and 8. Both choices still stand.
 
 | Rule | Needless labels | Points added by the asker | By a keeper that is not sure |
 | --- | --- | --- | --- |
-| The first draft | 37.2 and 42.6% | 23 and 27 | 4 and 7 |
+| No introductions | 37.2 and 42.6% | 23 and 27 | 4 and 7 |
 | A trusted home introduces the homes that it trusts (chosen) | 29.8 and 28.5% | 16 and 10 | 4 and 8 |
 | The same, with six keepers for four | 26.4 and 25.1% | 13 and 10 | 4 and 5 |
 
 An introduction is as sound as relaying through that home, and the model checks it. Six keepers would
-enlarge every table by half, for three points. By the world's events, about 11 points are askers that
-really were partitioned, which no sound rule can vouch for.
-
-At the same size, on one seed, needless labels were 0 with no faults, 0.3% with one box killed, and
-2.4% in `storm`.
+enlarge every table by half, for three points.
 
 ## Wrong guesses
 
-- That zones which lost all their keepers caused most of the needless labels. Askers did: while no
-  home was calm, each change of home cost 130 s.
+- That plain schedules find holes. A stale keeper is nearly always right anyway, so offers must rise
+  during cuts. Code that had passed 2,000 plain schedules failed 2 of 1,200 such ones.
+- That a keeper may be sure again once every lost neighbour is back. It was unsound on 10 of 10 seeds:
+  an expert can join the other side, and be cut off there, without ever meeting this keeper.
+- That "the network is new" can be guessed. A wiped seed looks the same.
 - That a keeper which a home has given up on has had a break. It may have had a quorum of its own.
 - That an offer which a keeper has held for 10 s has reached every keeper. Its home may be gone.
-- That the smallest model is enough. One hole needs a keeper to stay unsteady for three steps.
+- That a clause with no counterexample at the small sizes is needless. With the clauses on suspects
+  cut down so, three of the four larger sizes of `Piles` broke.
+- That a smaller model is only a weaker check. With the two minutes cut to nothing, the model of
+  cut-offs held because no keeper ever vouched. Its clauses showed that, by having no counterexamples.

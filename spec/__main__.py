@@ -4,7 +4,8 @@ import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-from spec.checks import CLAUSES, SIZES, check, check_without
+from spec.checks import SIZES, check
+from spec.clauses import CLAUSES, check_without
 
 
 def show(clause: str) -> int:
@@ -16,13 +17,11 @@ def show(clause: str) -> int:
 def check_all(processes: int | None) -> int:
     failures = 0
     with ProcessPoolExecutor(processes) as pool:
-        whole = {
-            f"{model.__name__} {size or 'with the shipped periods'}": pool.submit(
-                check, model, size
-            )
-            for model, sizes in SIZES.items()
-            for size in sizes
-        }
+        # A clause's own size must hold with the clause, or its counterexample would show nothing.
+        runs = [(model, size) for model, sizes in SIZES.items() for size in sizes]
+        runs += [(model, size) for model, _, size in CLAUSES.values() if size]
+        named = {f"{model.__name__} {size}": (model, size) for model, size in runs}
+        whole = {name: pool.submit(check, *run) for name, run in named.items()}
         lacking = {clause: pool.submit(check_without, clause) for clause in CLAUSES}
         for name, future in whole.items():
             verdict = future.result()
@@ -41,7 +40,7 @@ def check_all(processes: int | None) -> int:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(prog="python -m spec", description=__doc__)
-    parser.add_argument("--without", choices=CLAUSES, metavar="CLAUSE", help="from checks.py")
+    parser.add_argument("--without", choices=CLAUSES, metavar="CLAUSE", help="from clauses.py")
     parser.add_argument("--processes", type=int, help="by default, one for each core")
     arguments = parser.parse_args()
     sys.exit(show(arguments.without) if arguments.without else check_all(arguments.processes))

@@ -1,12 +1,17 @@
 """The search, and what lets it hold the shipped module's objects in its states."""
 
+from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol
 
+_PLAIN = {int, bool, str, type(None)}
+
 
 class Model(Protocol):
+    """Its class is given the rule, and `modules` names what it needs beside labels and params."""
+
     start: Hashable
 
     def after(self, state: Any) -> Iterable[tuple[object, Hashable]]:
@@ -40,23 +45,38 @@ def explore(model: Model) -> Verdict:
     return Verdict(len(came_from), None)
 
 
-def freeze(thing: object, now: float, horizon_s: float) -> tuple[object, ...]:
-    """Its fields, with times counted from `now`, and forgotten once past the horizon."""
-    fields = []
-    for name in thing.__slots__:
-        value = getattr(thing, name)
+def freeze(thing: Any, now: float, horizon_s: float, name: str = "") -> Hashable:
+    """A value for it, with times counted from `now`, and forgotten once past the horizon."""
+    kind = type(thing)
+    if kind is float:
         if name.endswith("_s"):
-            value = min(value, horizon_s)
-        elif isinstance(value, float):
-            value = value - now if value >= now - horizon_s else -inf
-        fields.append(value)
-    return tuple(fields)
+            return min(thing, horizon_s)
+        return round(thing - now, 3) if thing >= now - horizon_s else -inf
+    if kind in _PLAIN:
+        return thing
+    if kind is tuple:
+        return kind, tuple([freeze(item, now, horizon_s) for item in thing])
+    if kind is deque:  # a log, whose records each begin with their time
+        records = [
+            freeze(record, now, horizon_s) for record in thing if record[0] >= now - horizon_s
+        ]
+        return kind, tuple(dict.fromkeys(records))
+    if kind is not dict:
+        thing = {n: getattr(thing, n) for n in getattr(kind, "__slots__", None) or vars(thing)}
+    return kind, tuple([(n, freeze(thing[n], now, horizon_s, n)) for n in sorted(thing)])
 
 
-def thaw(kind: type, fields: tuple[object, ...]) -> Any:
+def thaw(frozen: Any) -> Any:
+    if type(frozen) is not tuple:
+        return frozen
+    kind, parts = frozen
+    if kind in (tuple, deque):
+        return kind([thaw(part) for part in parts])
+    if kind is dict:
+        return {name: thaw(part) for name, part in parts}
     thing = object.__new__(kind)
-    for name, value in zip(kind.__slots__, fields, strict=True):
-        setattr(thing, name, value)
+    for name, part in parts:
+        setattr(thing, name, thaw(part))
     return thing
 
 
@@ -76,13 +96,12 @@ class Table:
         moves: Mapping[str, tuple[float, Callable[[Any], object]]],
         queries: Mapping[str, Callable[[Any, float], Hashable]],
     ) -> None:
-        kind = type(first)
         states = [(freeze(first, 0.0, horizon_s), born_at)]
         numbers, leads = {states[0]: 0}, []
         for fields, born in states:
             leads.append([])
             for seconds, move in moves.values():
-                thing = thaw(kind, fields)
+                thing = thaw(fields)
                 thing = move(thing) or thing
                 age = born - seconds if born - seconds >= -horizon_s else -inf
                 following = freeze(thing, seconds, horizon_s), age
@@ -91,7 +110,7 @@ class Table:
                     states.append(following)
                 leads[-1].append(numbers[following])
         answers = [
-            tuple(query(thaw(kind, fields), born) for query in queries.values())
+            tuple(query(thaw(fields), born) for query in queries.values())
             for fields, born in states
         ]
         merged = _merge(answers, leads)

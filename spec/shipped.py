@@ -1,14 +1,20 @@
-"""Loads the shipped labels.py and params.py, with shorter periods or with one clause taken out."""
+"""Loads the shipped source of the rule, with shorter periods or with one clause taken out."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
-from types import SimpleNamespace
+from types import CodeType, SimpleNamespace
 
-_ROUTING = Path(__file__).parents[1] / "src" / "hivewise" / "routing"
-TIMING = (_ROUTING / "params.py").read_text(encoding="utf-8")
-LABELS = (_ROUTING / "labels.py").read_text(encoding="utf-8")
+_PACKAGE = Path(__file__).parents[1] / "src" / "hivewise"
+PARAMS, LABELS = "routing.params", "routing.labels"
+HUB_LIST, RING, OFFERS = "pki.hublist", "routing.ring", "routing.hub.keeper.offers"
+SOURCES = {
+    module: (_PACKAGE / f"{module.replace('.', '/')}.py").read_text(encoding="utf-8")
+    for module in (PARAMS, LABELS, HUB_LIST, RING, OFFERS)
+}
+_OWN_IMPORT = rf"^from hivewise\.({'|'.join(SOURCES)}) import (\([^)]*\)|.*)$"
 
 # The promise's own figures. They are not read from the code, which is held to them.
 GRACE_S = 10
@@ -25,7 +31,7 @@ class Without:
 
 
 class Rule(SimpleNamespace):
-    """Every name of both modules."""
+    """Every name of the modules that were loaded."""
 
     window_s: int
     without: Without
@@ -34,19 +40,29 @@ class Rule(SimpleNamespace):
         return step != self.without.step
 
 
-def load(window_s: int, periods: Mapping[str, float], without: Without) -> Rule:
+def load(
+    modules: Sequence[str], window_s: int, periods: Mapping[str, float], without: Without
+) -> Rule:
     """Periods that the source derives from others are derived from the new ones."""
-    labels = _once(r"^from hivewise\.routing\.params import (\([^)]*\)|.*)$", "", LABELS)
-    source = TIMING + labels
+    sources = {module: SOURCES[module] for module in (PARAMS, LABELS, *modules)}
     if without.text:
-        source = _once(re.escape(without.text), without.instead, source)
-    source = _once(rf"(?<![\d.]){WINDOW_S}\.0\b", f"{window_s}.0", source)
+        _once(re.escape(without.text), "", "".join(sources.values()))
+        sources = {m: text.replace(without.text, without.instead) for m, text in sources.items()}
+    sources[PARAMS] = _once(rf"(?<![\d.]){WINDOW_S}\.0\b", f"{window_s}.0", sources[PARAMS])
     for name, seconds in periods.items():
-        source = _once(rf"^{name}: Final = [\d.]+$", f"{name} = {float(seconds)}", source)
-    names: dict[str, object] = {}
-    # The source's own asserts would stop a faulty rule before the models could.
-    exec(compile(source, "the shipped rule", "exec", optimize=1), names)
+        pattern = rf"^{name}: Final = [\d.]+$"
+        sources[PARAMS] = _once(pattern, f"{name} = {float(seconds)}", sources[PARAMS])
+    names: dict[str, object] = {"__name__": __name__}
+    for module, source in sources.items():
+        exec(_compiled(module, source), names)
     return Rule(**names, window_s=window_s, without=without)
+
+
+@cache
+def _compiled(module: str, source: str) -> CodeType:
+    """Without the source's own asserts, which would stop a faulty rule before the models could."""
+    source = re.sub(_OWN_IMPORT, "", source, flags=re.MULTILINE)
+    return compile(source, module, "exec", optimize=1)
 
 
 def _once(pattern: str, instead: str, source: str) -> str:

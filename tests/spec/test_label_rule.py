@@ -4,9 +4,10 @@ import ast
 
 import pytest
 
-from hivewise.routing import params as timing
-from spec.checks import CLAUSES, SIZES, check, check_without
-from spec.shipped import GRACE_S, LABELS, WINDOW_S
+from hivewise.routing import params
+from spec.checks import SIZES, check
+from spec.clauses import CLAUSES, check_without
+from spec.shipped import GRACE_S, LABELS, SOURCES, WINDOW_S
 
 
 @pytest.mark.parametrize("model", SIZES, ids=lambda model: model.__name__)
@@ -20,13 +21,16 @@ def test_some_order_of_faults_breaks_it_without_any_one_clause(clause):
 
 
 def test_every_part_of_the_rule_has_a_clause_that_is_taken_out():
-    texts = [without.text for _, without in CLAUSES.values() if without.text]
-    parts = [n for n in ast.parse(LABELS).body if isinstance(n, ast.FunctionDef | ast.ClassDef)]
-    sources = {part.name: ast.get_source_segment(LABELS, part) for part in parts}
-    assert [name for name, source in sources.items() if not any(t in source for t in texts)] == []
+    texts, source = [c.without.text for c in CLAUSES.values() if c.without.text], SOURCES[LABELS]
+    parts = [n for n in ast.parse(source).body if isinstance(n, ast.FunctionDef | ast.ClassDef)]
+    sources = {part.name: ast.get_source_segment(source, part) for part in parts}
+    assert [name for name, part in sources.items() if not any(t in part for t in texts)] == []
 
 
 def test_what_the_models_take_for_granted_of_the_periods():
-    assert (timing.GRACE_S, timing.TRUST_S) == (GRACE_S, WINDOW_S + GRACE_S)
-    assert timing.ACTIVE_S >= 30  # an asker answers for 30 s after each question
-    assert timing.KEEP_ALIVE_S <= timing.REFRESH_S + timing.REST_S  # as in every size
+    assert (params.GRACE_S, params.TRUST_S) == (GRACE_S, WINDOW_S + GRACE_S)
+    assert params.ACTIVE_S >= 30  # an asker answers for 30 s after each question
+    assert params.KEEP_ALIVE_S <= params.REFRESH_S + params.REST_S  # as in every size
+    # An expert that fell asleep on a stale supermajority finds a new home within its memory.
+    waking_s = params.PRESENT_S + params.KEEP_ALIVE_S + params.SEARCH_S + 4 * params.RETRY_S
+    assert waking_s + WINDOW_S <= params.LOST_MEMORY_S
