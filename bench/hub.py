@@ -241,7 +241,6 @@ def main():
         address, knowledge = prepare(folder, options.lease_ms), deal_knowledge()
         names = ASKERS + KNOWERS
         hub = partial(read_hub, folder, start_hub(folder, core, closing))
-        call_hub(folder, Client.init)
         crowds = [
             start_crowd(closing, folder, address, names[n::CROWDS], knowledge)
             for n in range(CROWDS)
@@ -250,6 +249,8 @@ def main():
             if not crowd.poll(60):
                 sys.exit("the phones did not settle in 60 s")
             crowd.recv()
+        # Only now, as the lab does: a hub that is behind with a crowd's offers labels for minutes.
+        call_hub(folder, Client.init)
         print("the hub has {links:.0f} links and {contexts_kept:,.0f} contexts".format_map(hub()))
         print(
             "    q/s    right  p50 ms  p99 ms p99.9 ms  packets  relayed opinions  hub us", end=""
