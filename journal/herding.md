@@ -1,5 +1,8 @@
 # Herding and hub meltdown: which remedy does the work
 
+Superseded in part by [repair.md](repair.md): helpers are gone, and so are gathering and spreading. Leases,
+merging and spill still stand.
+
 ## The problem
 
 Everyone is routed to the same best node, so the best node is the first to be overloaded. There are

@@ -1,5 +1,8 @@
 # Three keepers, four experts, even places
 
+Superseded in part by [list.md](list.md): places come from the list, and a dead keeper is not replaced while
+two are left. Four keepers and six experts still stand. The *bar* is now called the cut-off.
+
 ## The problem
 
 More copies of an entry survive more failures, and cost memory and phones' traffic. Where the copies

@@ -1,5 +1,8 @@
 # Linking to hubs that return together
 
+Superseded by [homes chosen by knowledge](overlay.md#homes-chosen-by-knowledge-040), since a phone no longer links to
+every hub, and by [repair.md](repair.md).
+
 ## The problem
 
 When twelve fog boxes came back at once, the good share of a 1,000-process city fell to between 25 and

@@ -1,5 +1,8 @@
 # The overlay and the tables
 
+Superseded in part by [list.md](list.md): the authority's list replaces cards, declared spans and negotiated
+seats, and helpers are gone. Keepers along a line, and homes chosen by knowledge, still stand.
+
 ## The problem
 
 In a throw-away static model, exactly one device was good enough for 83% of rush-hour contexts among

@@ -1,6 +1,6 @@
 # Revocations that spread
 
-[restores.md](restores.md) supersedes in part how entries are listed and forgotten.
+Superseded in part by [revoked-keys.md](revoked-keys.md), on how entries are listed and forgotten.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # From 20 hubs to 4,000
 
-This is about 0.3.0's router, simulated. [Packed runs](packed.md) came after it.
+Superseded by [list.md](list.md). This is about 0.3.0's router, simulated. [Packed runs](packed.md) came after it.
 
 ## The problem
 

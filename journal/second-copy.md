@@ -1,5 +1,8 @@
 # No second copy of a query
 
+Superseded in part: an ask that a query waits for now counts as part of it, and a phone on two sides keeps
+each try to hubs that the other cannot use. The rule against a second copy still stands.
+
 ## The problem
 
 When a keeper is silent, the asker cannot tell whether it passed the query on. Asking another keeper

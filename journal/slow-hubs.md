@@ -1,5 +1,8 @@
 # Probes for a slow hub
 
+Superseded by [repair.md](repair.md): one score for the next hop replaces blame and appeal. A link that did
+badly is still retested by probes, and not by questions.
+
 ## The problem
 
 A query that has gone to a hub cannot be sent another way, so every question that tests a slow hub

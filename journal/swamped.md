@@ -1,6 +1,7 @@
 # Hubs that cannot keep up with their callers
 
-[turns.md](turns.md) supersedes how a hub tells callers to wait.
+Superseded by [repair.md](repair.md), and by [turns.md](turns.md) on how a hub tells callers to wait. A hub
+that keeps callers out still labels.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What a change of hubs costs
 
+Superseded by [list.md](list.md) and [repair.md](repair.md). The *knock* is now called a ping, and has a fixed budget.
+
 ## The problem
 
 The first real `blackout-60` of the new overlay, at 20,000 questions a second, was 90.6% good, with 23%

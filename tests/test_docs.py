@@ -9,7 +9,12 @@ import hivewise
 
 ROOT = Path(__file__).parents[1]
 MANUAL = [ROOT / "README.md", ROOT / "bench/README.md", *sorted(ROOT.glob("docs/*.md"))]
-PAGES = [*MANUAL, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/*.md"))]
+PAGES = [
+    *MANUAL,
+    ROOT / "CHANGELOG.md",
+    ROOT / "spec/README.md",
+    *sorted(ROOT.glob("journal/*.md")),
+]
 
 
 def prose(page):
@@ -36,6 +41,11 @@ def test_the_benchmarks_that_a_page_names_exist(page):
     names = re.findall(r"\bbench(?:\.\w+)+", page.read_text(encoding="utf-8"))
     paths = [ROOT / name.replace(".", "/") for name in names]
     assert [p for p in paths if not (p.is_dir() or p.with_suffix(".py").exists())] == []
+
+
+def test_the_journal_lists_each_entry():
+    listed = re.findall(r"^\| \[.*?\]\((.*?)\)", prose(ROOT / "journal/README.md"), flags=re.M)
+    assert {page.name for page in ROOT.glob("journal/*.md")} - set(listed) == {"README.md"}
 
 
 def test_the_changelog_starts_with_this_version():

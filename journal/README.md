@@ -1,0 +1,70 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and the wrong guesses.
+Its figures and words are those of its time. [The docs](../README.md#docs) describe the present.
+
+| Entry | Decision | Superseded |
+| --- | --- | --- |
+| **The job** | | |
+| [main-job](main-job.md) | The good share as the number to chase | |
+| [worlds](worlds.md) | Workloads that are hard in the right way | |
+| [baseline](baseline.md) | The first commit that did the job, and its figures | |
+| **Routing** | | |
+| [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
+| [repair](repair.md) | Pressure, and repair that is bounded | |
+| [labels](labels.md) | When to vouch for an answer, and how that is checked | |
+| [leases](leases.md) | A lease of one second, for a zone at a time | |
+| [learning](learning.md) | What each way of learning is for | In part, by repair |
+| [second-copy](second-copy.md) | No second copy of a query | In part, by stricter counting of hops |
+| [overlay](overlay.md) | Keepers along a line, and homes chosen by knowledge | In part, by list |
+| [keepers](keepers.md) | How many keepers and experts, and where | In part, by list |
+| [herding](herding.md) | Which remedy spares a popular expert or a full hub | In part, by repair |
+| [scale](scale.md) | 0.3.0's router among 4,000 simulated hubs | By list |
+| [upkeep](upkeep.md) | What a change of hubs cost in 0.4.0 | By list and repair |
+| [slow-hubs](slow-hubs.md) | Probes for a slow hub | By repair |
+| [swamped](swamped.md) | Hubs that cannot keep up with their callers | By repair and turns |
+| [newcomers](newcomers.md) | Linking to hubs that return together | By overlay and repair |
+| **Links and certificates** | | |
+| [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
+| [resumption](resumption.md) | Tickets, and the price of a full handshake | |
+| [turns](turns.md) | A crowd of callers at a slow hub | |
+| [startup](startup.md) | Restarts, and pacing handshakes | In part, by resumption and turns |
+| [enrolment](enrolment.md) | How the list of hubs is signed and handed out | |
+| [revocation](revocation.md) | Revocations that spread | In part, by revoked-keys |
+| [revoked-keys](revoked-keys.md) | Revocations that outlast restores and wrong clocks | |
+| **The model** | | |
+| [confidence](confidence.md) | What the confidence score means | In part, by history |
+| [history](history.md) | A model that depends only on its trips | |
+| [stops](stops.md) | Red lights, ferries and walkers | |
+| [consensus](consensus.md) | Second opinions: who replies, their age, and a crowd | |
+| [filling](filling.md) | Filling a leg from another hour | |
+| **Privacy** | | |
+| [publishing](publishing.md) | Publishing without giving away a trip | |
+| [hold-back](hold-back.md) | Holding fresh trips back | |
+| [linking](linking.md) | Fields that link a phone's aliases | Its aim, by trip-ends |
+| [trip-ends](trip-ends.md) | Hiding the ends of trips, and the rider's own questions | |
+| [restores](restores.md) | Controls after a restore or a new map | |
+| **The node** | | |
+| [store](store.md) | The store, and controls that fail closed | In part, by losses and restores |
+| [losses](losses.md) | The write-ahead log, and converting a store | |
+| [map-changes](map-changes.md) | Trips and a map that changes | |
+| [input](input.md) | Files, bodies and connections | In part, by installs |
+| [client](client.md) | The client, its stream and its throttle | In part, by lag |
+| [deadline](deadline.md) | Replying in time on a starved machine | In part, by lag |
+| [lag](lag.md) | One signal of pressure, and telling a freeze from it | |
+| [installs](installs.md) | The node alone, and faults on other machines | |
+| [processor](processor.md) | What a question costs, and why | |
+| [hub](hub.md) | One hub on one core | |
+| **The lab** | | |
+| [cluster](cluster.md) | A thousand processes on one machine | |
+| [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins |
+| [machines](machines.md) | Judging a run on several machines | |
+| [checker](checker.md) | Whose reach counts, and how a trace is recognised | |
+| [audit](audit.md) | Checking the promises from outside | |
+| [simulator](simulator.md) | Shards in lock-step, and what judges a schedule | |
+| [fidelity](fidelity.md) | Why the simulator was too quick | |
+| [simulated-processor](simulated-processor.md) | A processor for each simulated device | |
+| [schedules](schedules.md) | Stories, random schedules and mutations | |
+| [console](console.md) | The console's effect on what it shows | |
+| [rivals](rivals.md) | Giving other designs a fair try | |
+| [runs](runs.md) | Every run on 1,000 processes | |
