@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.interface import AlreadyInitialised
-from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
+from hivewise.routing.params import GRACE_S, PROBE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, town
 from tests.sim.town import any_seed, named, revoke, shares, vouched_for
@@ -155,21 +155,16 @@ def test_one_dead_box_in_four_labels_nothing_and_keeps_no_phone_awake(seed, revo
     story, packets = town(seed, boxes=4), []
     story.devices["low"].on_packet = packets.append
     story.run(40)
-
-    def sent_in_two_minutes():
-        packets.clear()
-        for _ in range(3):
-            story.run(40)
-            assert story.ask("bob", ROAD).vouched
-        return len(packets)
-
-    usual = sent_in_two_minutes()
     story.kill("f3")
     if revoked:
         story.retire("f3", via="f0")
         revoke(story, "f3", at="f0")
     story.run(160)
-    assert sent_in_two_minutes() <= 1.25 * usual
+    packets.clear()
+    for _ in range(3):
+        story.run(40)
+        assert story.ask("bob", ROAD).vouched
+    assert 0 < len(packets) < 120 / PROBE_S  # awake, its probes alone would be that many
     assert gauge(story, "hubs_missing", ["f0", "f1", "f2"]) == {0 if revoked else 1}
 
 

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from hivewise.links.link import Link
 from hivewise.routing.messages import Query, Reply
 from hivewise.routing.params import GRACE_S, TRUST_S
@@ -38,16 +40,24 @@ def test_an_expert_that_is_kept_out_is_not_ready_and_is_found_once_it_gets_in():
     assert vouched_for(story.load(["f0"], [SPARE], 5, 2)) == {"bob"}
 
 
-def test_no_keeper_is_too_busy_for_an_expert_that_it_has_met():
+behind_or_full = pytest.mark.parametrize(
+    ("waited_s", "vouched"), [(0.05, {"bob"}), (0.2, set())], ids=["behind", "full"]
+)
+"""A hub that is behind still takes the callers that it has met. One that is full labels."""
+
+
+@behind_or_full
+def test_an_expert_that_a_busy_keeper_has_met_is_let_in_or_allowed_for(waited_s, vouched):
     story = swamped_town()
     story.phone("bob", relay=False, seeds=["f0"])
     story.settle()
     story.kill("bob")
-    swamp(story, "f0")
+    swamp(story, "f0", waited_s=waited_s)
     story.publish("bob", {SPARE: 0.9})
     story.start("bob")
     story.run(10)
-    assert vouched_for(story.load(["f0"], [SPARE], 5, 20)) == {"bob"}
+    asked = story.load(["f0"], [SPARE], 5, 20)
+    assert vouched_for(asked) == vouched and all(one.node for one in asked)
 
 
 def test_turning_a_caller_away_once_costs_no_label():
@@ -127,14 +137,16 @@ def test_a_peer_that_acknowledges_late_is_probed_once_and_its_death_is_still_see
     pair.run_until(lambda: "suspected" in pair.ann.events, 6)
 
 
-def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for():
+@behind_or_full
+def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for(waited_s, vouched):
     story = town(fog=1, phones=3, relay=False, lease_s=0)
     story.phone("ann", {SPARE: 0.5}, relay=False)
     bob = story.phone("bob", {SPARE: 0.9}, relay=False)
     story.settle()
-    swamp(story, "f0")
+    swamp(story, "f0", waited_s=waited_s)
     story.network.call(bob, lambda peer: peer.links.close(peer.links.all["f0"]))
-    assert vouched_for(story.load(["f0"], [SPARE], 10, 3)) == {"bob"}
+    asked = story.load(["f0"], [SPARE], 10, 3)
+    assert vouched_for(asked) == vouched and all(one.node for one in asked)
 
 
 def test_a_long_wait_in_the_queue_does_not_put_off_a_resend_once_it_is_over():
