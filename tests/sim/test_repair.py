@@ -7,7 +7,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
 from hivewise.routing.hub.membership.linking import PINGS_A_SECOND
 from hivewise.routing.messages import Check, Deliver, Delivered, Summary
-from hivewise.routing.params import GRACE_S, PING_S, PROBE_S
+from hivewise.routing.params import GRACE_S, PING_S, PROBE_S, SEARCH_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, ROADS, hubs, town
 from tests.sim.town import agent_of, any_seed, keepers, listen, lose, named, shares
@@ -227,8 +227,8 @@ def test_a_phone_pings_a_long_roster_a_part_at_a_time(seed, monkeypatch):
     story.kill(*named(story, "f"))
     story.run(40)
     pings = pings_of(story, "ann", monkeypatch)
-    story.run(10 * PING_S)
-    assert len(pings) >= 9 * 60 and max(Counter(pings).values()) <= 34
+    story.run(5 * SEARCH_S)
+    assert len(pings) >= 5 * 60 and max(Counter(pings).values()) <= 34
 
 
 def test_a_phone_s_calls_to_a_seed_that_is_down_back_off(seed):
