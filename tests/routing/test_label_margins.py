@@ -51,6 +51,19 @@ def test_a_short_absence_is_forgiven_only_if_all_that_went_together_return(back,
     assert is_steady_after(*[0b0011] * 4, back) == steady
 
 
+@pytest.mark.parametrize(
+    ("trouble_s", "held_up", "lost_track"),
+    [(2, False, False), (10, True, False), (110, True, True)],
+)
+def test_the_longer_the_trouble_the_more_tenures_begin_again(trouble_s, held_up, lost_track):
+    trust = HubTrust(0.0)
+    for turn in range(1, 800):
+        now = turn / 2
+        trust.judge(now, 0b1111, now, now, troubled=200 < now <= 200 + trouble_s, listed=4)
+    assert (trust.held_up_at > 200, trust.lost_track_at > 200) == (held_up, lost_track)
+    assert trust.experts_may_sleep(now) and not trust.experts_may_sleep(now, owing=True)
+
+
 def asker():
     trust = AskerTrust(0.0, recently_partitioned=False, oldest_list=5)
     trust.add("home", 0.0)
@@ -77,6 +90,18 @@ def test_an_asker_that_has_found_a_second_side_has_had_a_break(split_s, trusted)
     hear(trust, "home", 10, 10 + split_s, split=True)
     hear(trust, "home", 10.5 + split_s, 30)
     assert trust.trusts("home", 30, False, 5) == trusted
+
+
+@pytest.mark.parametrize(("outnumbered", "trusted"), [("other", True), ("home", False)])
+def test_a_home_whose_word_stood_for_others_takes_it_back(outnumbered, trusted):
+    trust = asker()
+    trust.add("other", 0.0)
+    trust.add("third", 0.0)
+    for now in range(1, 20):
+        heard = [("home", now, True, 5), ("other", now, False, 5), ("third", NEVER, False, 5)]
+        trust.hear(heard, False, now)
+    trust.outnumbered(outnumbered, ["third"], now)
+    assert trust.trusts("third", now, False, 5) == trusted
 
 
 @pytest.mark.parametrize(("list_number", "trusted"), [(5, True), (4, False)])
