@@ -140,8 +140,11 @@ class Agent:
             # The sweep checks an expert from now on, but may not reach it for three laps.
             if now > r.round_at + GRACE_S and not any(r.shown.values()):
                 self._begin_round(r)
+            news = (
+                always or not m.unpack(offers).items() <= m.unpack(r.shown.get(zone, b"")).items()
+            )
             r.shown[zone] = offers
-            self._courier.post_zone(r, zone)
+            self._courier.post_zone(r, zone, changed=True, news=news)
             self._stir(r)
 
     # Keepers that come and go
@@ -151,7 +154,8 @@ class Agent:
         for zone, keeper in gained:
             for r in self._in_zone.get(zone, ()):
                 if r.shown.get(zone, _UNKNOWN) != _UNKNOWN:
-                    self._courier.post(r, keeper, zone, r in self.unsettled)
+                    unsettled = r in self.unsettled
+                    self._courier.post(r, keeper, zone, changed=unsettled, news=unsettled)
         self._gather()
 
     def _restarted(self, keeper: int) -> None:

@@ -18,21 +18,29 @@ from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.ring import seats_in
 
 _BATCH_BYTES: Final = 8000
+_LATE_S: Final = 15.0
+"""What is no news may wait this long behind what is. Keepers remember an offer far longer."""
+
+
+class _Post:
+    __slots__ = ("due_at", "zones")
+
+    def __init__(self, due_at: float) -> None:
+        self.due_at = due_at
+        self.zones: set[int] = set()
+        """With none, it is only the expert's homes or its loss."""
 
 
 class _Outbox:
     __slots__ = (
-        "due", "due_since", "flight", "number", "retry_at", "sent_at", "since", "tried_at", "tries",
+        "due", "excused_until", "flight", "number", "retry_at", "sent_at", "tried_at", "tries",
     )  # fmt: skip
 
-    def __init__(self, now: float) -> None:
-        self.due: dict[Registration, set[int]] = {}
-        """With the zones to report. With none, it is only the expert's homes or its loss."""
-        self.flight: dict[Registration, set[int]] = {}
+    def __init__(self) -> None:
+        self.due: dict[Registration, _Post] = {}
+        self.flight: dict[Registration, _Post] = {}
         self.number = self.tries = 0
-        self.retry_at = self.sent_at = self.tried_at = -inf
-        self.since, self.due_since = now, inf
-        """When the oldest of all that it holds was posted, and the oldest not yet sent."""
+        self.retry_at = self.sent_at = self.tried_at = self.excused_until = -inf
 
 
 class Courier:
@@ -45,18 +53,23 @@ class Courier:
         self._number = host.random.getrandbits(40)
         self.on_restart: Callable[[int], None] = lambda keeper: None
 
-    def post(self, r: Registration, keeper: int, zone: int | None, changed: bool) -> None:
-        outbox = self._outbox(keeper)
-        outbox.due_since = min(outbox.due_since, self._agenda.now)
-        zones = outbox.due.setdefault(r, set())
+    def post(
+        self, r: Registration, keeper: int, zone: int | None, changed: bool, news: bool = False
+    ) -> None:
+        """The phone waits to hear that a change has arrived. `news` may be a better offer."""
+        due, due_at = self._outbox(keeper).due, self._agenda.now + (OVERDUE_S if news else _LATE_S)
+        post = due.get(r)
+        if post is None:
+            post = due[r] = _Post(due_at)
+        post.due_at = min(post.due_at, due_at)
         if zone is not None:
-            zones.add(zone)
+            post.zones.add(zone)
         if changed:
             r.waiting.add(keeper)
 
-    def post_zone(self, r: Registration, zone: int, changed: bool = True) -> None:
+    def post_zone(self, r: Registration, zone: int, changed: bool, news: bool = False) -> None:
         for keeper in self._mesh.ring.keepers(zone):
-            self.post(r, keeper, zone, changed)
+            self.post(r, keeper, zone, changed, news)
 
     def post_whereabouts(self, r: Registration) -> None:
         keepers = self._mesh.ring.keepers
@@ -69,15 +82,15 @@ class Courier:
             if keeper in self._incarnations or keeper in self._outboxes:
                 outbox = self._outbox(keeper)
                 outbox.tries, outbox.retry_at = 0, -inf
-                outbox.since = max(outbox.since, self._agenda.now - OVERDUE_S + 2 * EPOCH_S)
-                outbox.due_since = max(outbox.due_since, outbox.since)
+                outbox.excused_until = self._agenda.now + 2 * EPOCH_S
 
     def overdue(self) -> int:
         """The keepers that have been kept waiting."""
-        late, hubs = self._agenda.now - OVERDUE_S, 0
+        now, hubs = self._agenda.now, 0
         for keeper, outbox in self._outboxes.items():
-            if outbox.since < late and (outbox.due or outbox.flight):
-                hubs |= 1 << keeper
+            if now > outbox.excused_until and self._mesh.is_present(keeper):
+                posts = [*outbox.flight.values(), *outbox.due.values()]
+                hubs |= any(post.due_at < now for post in posts) << keeper
         return hubs
 
     def forget_the_lost(self) -> None:
@@ -118,7 +131,7 @@ class Courier:
             heard = [r for r in outbox.flight if r not in outbox.due]
             for r in heard:
                 r.waiting.discard(keeper)
-            outbox.flight, outbox.since = {}, outbox.due_since
+            outbox.flight = {}
         outbox.tries, outbox.retry_at, outbox.tried_at = 0, -inf, -inf
         if not (outbox.due or outbox.flight):
             del self._outboxes[keeper]
@@ -127,7 +140,7 @@ class Courier:
     def _outbox(self, keeper: int) -> _Outbox:
         outbox = self._outboxes.get(keeper)
         if outbox is None:
-            outbox = self._outboxes[keeper] = _Outbox(self._agenda.now)
+            outbox = self._outboxes[keeper] = _Outbox()
         return outbox
 
     def _send(self, keeper: int, outbox: _Outbox) -> None:
@@ -138,15 +151,15 @@ class Courier:
             self._paths.send(keeper, Deliver(0, []), retrace=outbox.tries % 3 == 0)
             return
         for r, unsent in outbox.flight.items():
-            outbox.due.setdefault(r, set()).update(unsent)
+            post = outbox.due.setdefault(r, unsent)
+            post.zones, post.due_at = post.zones | unsent.zones, min(post.due_at, unsent.due_at)
         outbox.flight, reports, size = {}, [], 0
-        while outbox.due and size < _BATCH_BYTES:
-            r = next(iter(outbox.due))
-            zones = outbox.flight[r] = outbox.due.pop(r)
-            reports.append(r.report(sorted(zones), now))
-            size += 50 + sum([len(r.shown[zone]) for zone in zones])
-        if not outbox.due:
-            outbox.due_since = inf
+        for r, post in sorted(outbox.due.items(), key=lambda item: item[1].due_at):
+            if size >= _BATCH_BYTES:
+                break
+            outbox.flight[r] = outbox.due.pop(r)
+            reports.append(r.report(sorted(post.zones), now))
+            size += 50 + sum([len(r.shown[zone]) for zone in post.zones])
         self._number = outbox.number = self._number + 1
         outbox.sent_at = now
         self._paths.send(keeper, Deliver(outbox.number, reports, bool(self._mesh.owed)))
