@@ -11,9 +11,9 @@ from hivewise.routing.messages import Hello, Member
 UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
 """An answer that must be labelled counts as this much less confident."""
-_RETEST_S: Final = 1.0
+_RETEST_S: Final = 2.0
 _JITTER_S: Final = 0.02
-_FORGIVING: Final = 0.9
+_FORGIVING: Final = 0.7
 _FORGIVEN: Final = 0.005
 
 

@@ -35,11 +35,12 @@ class Role(Protocol):
 
 
 class Links:
-    __slots__ = ("_host", "_telling", "all", "endpoint", "member", "role", "willing")
+    __slots__ = ("_host", "_replaced", "_telling", "all", "endpoint", "member", "role", "willing")
     role: Role
 
     def __init__(self, host: Host) -> None:
         self._host, self._telling = host, False
+        self._replaced: Neighbour | None = None
         settings = host.settings
         tap = None if host.observer is None else host.observer.sent
         self.endpoint = Endpoint(settings.name, host.agenda, host.wire, self, Neighbour, tap)
@@ -112,11 +113,15 @@ class Links:
     def linked(self, link: Neighbour) -> None:
         phones = (self._host.settings.kind != "fog") + (link.session.role != "fog")
         link.rtt_s = link.usual_rtt_s = phones * _PHONE_RTT_S or _FOG_RTT_S
+        old, self._replaced = self._replaced, None
+        if old is not None and old.name == link.name and old.usual_rtt_s < old.rtt_s:
+            link.rtt_s, link.fault = old.rtt_s, old.fault  # a new link makes no slow peer fast
         link.twice = phones == 2  # a resend there would take a third of the deadline
         link.send(self._hello())
         self.role.linked(link)
 
     def unlinked(self, link: Neighbour) -> None:
+        self._replaced = link if link.suspect_since is None else None
         self.role.parted(link)
 
     def suspected(self, link: Neighbour) -> None:

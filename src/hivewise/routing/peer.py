@@ -23,8 +23,8 @@ from hivewise.routing.neighbours import Links
 from hivewise.routing.params import ENOUGH_HUBS, ROSTER_S
 from hivewise.routing.phone.asking import Asking
 from hivewise.routing.phone.homes import Homes
-from hivewise.routing.phone.search import roster_of
 from hivewise.routing.ring import FIRST_LISTED, seating_of
+from hivewise.routing.rosters import roster_of
 from hivewise.routing.summary import OwnSummary
 
 _READY_S: Final = 2.6

@@ -168,10 +168,11 @@ class _Witnesses:
         """Whoever received the query is taken to have relayed it, unless asked as an expert.
 
         The files do not say which. A device with an offer for the context was asked for that,
-        unless it comes before the voucher on the path, or is a hub that has a successor there.
+        unless it comes before the voucher on the path, or is a hub that has a successor there and
+        did not give the answer.
         """
         steps = answers.select(
-            *("answer", "asker", "context", "voucher", "due_s", "replied_s"),
+            *("answer", "asker", "context", "voucher", "node", "due_s", "replied_s"),
             name=pl.col("path").str.split(" "),
             steps_left=pl.int_ranges(pl.col("path").str.count_matches(" ").cast(int), -1, -1),
         ).explode("name", "steps_left")
@@ -180,7 +181,8 @@ class _Witnesses:
         at_voucher = left.filter(pl.col("device") == pl.col("voucher")).max().over("answer")
         when = (column.to_numpy() for column in steps.select("device", "due_s", "replied_s"))
         is_hub = pl.Series(self._journeys.links.hubs.meets(*when))
-        steps = steps.with_columns(passed_on=(left > at_voucher) | (left > 0) & is_hub)
+        between = (left > 0) & is_hub & pl.col("device").ne_missing(pl.col("node"))
+        steps = steps.with_columns(passed_on=(left > at_voucher) | between)
         columns = "answer", "asker", "context", "device"
         received = pl.concat(
             [steps.select(*columns, "passed_on"), visits.select(*columns, passed_on=False)]

@@ -28,6 +28,7 @@ from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, REFRESH_S, SPREAD_S
 from hivewise.routing.pressure import Door
 from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.rosters import better_roster
 from hivewise.routing.summary import OwnSummary
 
 _TURN_S: Final = MAX_DEADLINE_S + 0.5
@@ -114,7 +115,8 @@ class Hub:
         retired = directory.seating.counted & ~directory.seating.listed
         near = (mesh.linking.wanted | retired | 1 << mesh.seat) & directory.known
         members = [directory.members[seat] for seat in seats_in(near) if seat >= FIRST_LISTED]
-        roster = self.adviser.roster("") if members else self._memory.roster
+        kept = self._memory.roster
+        roster = better_roster(self.adviser.roster(""), kept) if members else kept
         partitioned = mesh.trust.recently_partitioned(self._agenda.now)
         oldest_list = max(directory.seating.oldest, self._memory.oldest_list)
         return m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)

@@ -48,7 +48,7 @@ class Homes:
         self.advised = memory.homes
         self.search = Search(host, links, memory.roster)
         self._trust = AskerTrust(now, memory.recently_partitioned, memory.oldest_list)
-        self.watch = Watch(host.agenda, self.all, self._trust)
+        self.watch = Watch(host.agenda, self.all, self._trust, host.random.random())
         self._agents = Agents(host.agenda, summary, self.all)
         self._patience_s = PROBE_S + SEARCH_S * host.random.random()
         """How long a silent home keeps its place. It differs, so phones do not move together."""
@@ -304,7 +304,7 @@ class Homes:
         apart = homes_apart(live)
         self._split_at = min(self._split_at, now) if apart else inf
         if watch.active:
-            watch.judge(bool(apart))
+            watch.judge(bool(apart) or self.search.kept_out)
         if not live:
             return self._look_for_a_home()
         if self.search.alone_at < now - PATIENCE_S:  # many may be coming back with it

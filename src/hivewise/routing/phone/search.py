@@ -8,16 +8,15 @@ from math import inf
 from typing import Final
 from zlib import crc32
 
-from msgspec import MsgspecError, msgpack
-
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import HOMES, PING_S, PROBE_S, SEARCH_S
+from hivewise.routing.params import HOMES, KEEP_ALIVE_S, PING_S, PROBE_S, SEARCH_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.ring import FIRST_LISTED
+from hivewise.routing.rosters import better_roster, roster_of
 
 _FIRST_PINGS: Final = 8
 """Most often some of these answer, and the whole roster need not be tried."""
@@ -27,27 +26,25 @@ _SLOWEST_ROUND_S: Final = 4 * PING_S
 
 
 @lru_cache(maxsize=256)
-def roster_of(encoded: bytes) -> Roster:
-    try:
-        return msgpack.decode(encoded, type=Roster)
-    except MsgspecError:
-        return Roster()
+def _round_s(searched_s: float) -> float:
+    """A search that is under way loses none of the grace in noticing that it is needed."""
+    return PING_S if searched_s < SEARCH_S else PING_S + PROBE_S / 2
 
 
 class Search:
     __slots__ = (
-        "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_links", "_ping_at",
-        "_pinged", "_round_s", "_standby_dials", "alone_at", "roster",
+        "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_kept_out", "_links",
+        "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials", "alone_at", "roster",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
         self._host, self._links = host, links
         self.roster = roster
-        """Kept encoded, since it is seldom read."""
         self.alone_at = inf
         """Since when the phone has had no home that answers."""
         self._ping_at = self._hub_heard_at = -inf
-        self._pinged, self._round_s = 0, PING_S
+        self._pinged, self._round_s, self._missed_at = 0, PING_S, inf
+        self._kept_out: dict[Address, Backoff] = {}
         self._dials, self._standby_dials = Backoff(-inf), Backoff(-inf)
         self._called_at: dict[Address, float] = {}
         self._answered: dict[Address, float] = {}
@@ -60,10 +57,7 @@ class Search:
         return roster_of(self.roster)
 
     def learn(self, roster: bytes) -> None:
-        """A hub on an island knows few others, and must not make the phone forget them."""
-        new, old = roster_of(roster), self.known()
-        if (new.complete, new.quorate) >= (old.complete, old.quorate):
-            self.roster = roster
+        self.roster = better_roster(roster, self.roster)
 
     def answered(self, address: Address) -> None:
         now = self._host.agenda.now
@@ -78,20 +72,32 @@ class Search:
         if self.alone_at < inf:
             self._dial_one(0.0)
 
+    @property
+    def kept_out(self) -> bool:
+        """Whether a hub that its homes miss answers, and yet has not taken this phone's call."""
+        return any(backoff.pause_s > 2 * SEARCH_S for backoff in self._kept_out.values())
+
     def for_missing_hubs(self, missing: list[Address]) -> float:
-        """One that answers has usually just returned, which its homes will soon say.
+        """One that answers has usually just returned, which its homes will soon say. If it does not
+        then take a call it is behind, and every phone's pings would keep it so.
 
         Returns when to go on.
         """
+        now, random = self._host.agenda.now, self._host.random
+        if self._kept_out:
+            self._kept_out = {to: one for to, one in self._kept_out.items() if to in missing}
         if self._answered:
             self._answered = {to: at for to, at in self._answered.items() if to in missing}
-            self._dial_one(PING_S)
+            if (called := self._dial_one(PING_S)) is not None:
+                backoff = self._kept_out.setdefault(called, Backoff(-inf, SEARCH_S))
+                backoff.allows(now, random, KEEP_ALIVE_S)
         if not missing:
-            self._dials = Backoff(-inf)
+            self._dials, self._missed_at = Backoff(-inf), inf
             return inf
-        now = self._host.agenda.now
+        self._missed_at = min(self._missed_at, now)
         if now >= self._ping_at:
-            self._ping(missing, PING_S)
+            waiting = [to for to, backoff in self._kept_out.items() if now < backoff.at]
+            self._ping([to for to in missing if to not in waiting], _round_s(now - self._missed_at))
         return min(self._ping_at, now + PATIENCE_S / 2) if self._answered else self._ping_at
 
     def for_a_home(self, advised: list[Address], hurry: bool) -> float:
@@ -144,8 +150,8 @@ class Search:
             return
         if self._hub_heard_at > max(now - self._round_s, self.alone_at):
             self._round_s = min(2 * self._round_s, _SLOWEST_ROUND_S)
-        else:  # once it has noticed, all the grace is left for the search
-            self._round_s = PING_S if now < self.alone_at + SEARCH_S else PING_S + PROBE_S / 2
+        else:
+            self._round_s = _round_s(now - self.alone_at)
         few = random.sample(others, min(len(others), _FIRST_PINGS))
         self._ping([*advised, *hubs, *seeds, *few], self._round_s)
 
@@ -174,11 +180,11 @@ class Search:
             links.dial(address, brief=now > self.alone_at + PING_S)
         return bool(waiting)
 
-    def _dial_one(self, after_s: float) -> None:
+    def _dial_one(self, after_s: float) -> Address | None:
         """A hub that was only slow is given a moment to be heard on its old link."""
         now, links = self._host.agenda.now, self._links
         if not self._answered or links.endpoint.dialling - self._called_at.keys():
-            return
+            return None
         linked = {link.session.address: link for link in links.all.values()}
         standbys = self.known().standbys  # they answer pings whether or not they are hubs yet
         for address, at in sorted(self._answered.items(), key=lambda one: one[0] in standbys):
@@ -190,4 +196,6 @@ class Search:
                 if backoff.allows(now, self._host.random):
                     del self._answered[address]
                     links.dial(address)
-                return
+                    return address
+                break
+        return None

@@ -27,9 +27,9 @@ def homes_apart(live: list[Home]) -> list[Home]:
 class Watch:
     __slots__ = ("_agenda", "_former", "_homes", "_kept_alive_at", "_trust")
 
-    def __init__(self, agenda: Agenda, homes: list[Home], trust: AskerTrust) -> None:
+    def __init__(self, agenda: Agenda, homes: list[Home], trust: AskerTrust, phase: float) -> None:
         self._agenda, self._homes, self._trust = agenda, homes, trust
-        self._kept_alive_at = agenda.now
+        self._kept_alive_at = agenda.now - phase * KEEP_ALIVE_S  # phones may start together
         self._former: dict[int, Address] = {}
         """The listed hubs that have been its homes, the latest last."""
 

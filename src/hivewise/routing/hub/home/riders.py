@@ -112,5 +112,5 @@ class Riders:
             self.retiring,
         )  # fmt: skip
         if view != old:
-            self._view_at = now + EPOCH_S
+            self._view_at = now + (PROBE_S if self._agenda.behind else EPOCH_S)
             self._view, self._behind = view, dict(self.all)

@@ -131,12 +131,11 @@ class Leases:
         """The second copy goes the same way, and later ones by another home if there is one."""
         route, expert = fetch.route, fetch.expert
         link = route.link
-        if (
-            link is not None
-            and fetch.tries + 1 >= SUSPECT_AT_TRY
-            and link.heard_at <= fetch.sent_at
-        ):
-            link.suspect()
+        if link is not None and link.heard_at <= fetch.sent_at:
+            if fetch.tries + 1 >= SUSPECT_AT_TRY:
+                link.suspect()
+            elif fetch.tries > 1 and route.home < 0:  # it may have left, and its farewell been lost
+                link.probe()
         if route.home >= 0 and fetch.tries == 1:
             expert.late_by = route.home
         silent = link is not None and not link.usable

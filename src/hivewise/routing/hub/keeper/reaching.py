@@ -12,6 +12,7 @@ from hivewise.routing.messages import Ask, AskReply, Routed
 from hivewise.routing.neighbour import Neighbour, public_name
 from hivewise.routing.next_hop import HOP
 from hivewise.routing.params import PROBE_S
+from hivewise.routing.ring import FIRST_LISTED
 
 _BEYOND_RTT_S: Final = 0.06
 """What the expert's own link is taken to add, where a home stands between."""
@@ -86,7 +87,9 @@ class Reaching:
         for seat in between:
             call.avoid |= 1 << seat
             call.unbroken &= mesh.has_unbroken_contact(seat)
-            call.visited.append("")
+            hub = mesh.directory.members[seat]  # a volunteer may be known elsewhere as a phone
+            named = public_name(hub.name, hub.alias_key, call.zone) if seat < FIRST_LISTED else ""
+            call.visited.append(named)
         if first:
             call.visited.append(name)
             call.silent = [*(call.silent or ()), name]
