@@ -181,7 +181,7 @@ class _Witnesses:
         at_voucher = left.filter(pl.col("device") == pl.col("voucher")).max().over("answer")
         when = (column.to_numpy() for column in steps.select("device", "due_s", "replied_s"))
         is_hub = pl.Series(self._journeys.links.hubs.meets(*when))
-        between = (left > 0) & is_hub & pl.col("device").ne_missing(pl.col("node"))
+        between = (left > 0) & is_hub & pl.col("name").ne_missing(pl.col("node"))
         steps = steps.with_columns(passed_on=(left > at_voucher) | between)
         columns = "answer", "asker", "context", "device"
         received = pl.concat(
