@@ -64,6 +64,13 @@ def test_the_longer_the_trouble_the_more_tenures_begin_again(trouble_s, held_up,
     assert trust.experts_may_sleep(now) and not trust.experts_may_sleep(now, owing=True)
 
 
+def test_experts_sleep_only_once_a_supermajority_has_lasted_a_grace():
+    trust = HubTrust(0.0)
+    for now in range(1, 130):
+        trust.judge(now, 0b1111, now, now if now >= 100 else NEVER, troubled=False, listed=4)
+        assert trust.experts_may_sleep(now) == (now >= 100 + GRACE_S)
+
+
 def asker():
     trust = AskerTrust(0.0, recently_partitioned=False, oldest_list=5)
     trust.add("home", 0.0)

@@ -112,6 +112,35 @@ def test_boxes_that_are_retired_during_a_cut_still_count_as_a_side(seed, stays):
     assert vouched_for(asked) <= {"ann"} and all(one.node for one in asked)
 
 
+def test_one_box_of_three_that_is_retired_during_a_cut_is_found_by_an_expert(seed):
+    story = town(seed, boxes=3)
+    story.phone("best", {ROAD: 0.3}, dialable=False, seeds=["f0"])
+    story.settle()
+    heal = story.partition("f2", "low")
+    story.retire("f2", via="f0")
+    story.run(200)
+    story.partition("f2", "low", "best")
+    heal()
+    story.publish("best", {ROAD: 0.9})
+    story.run(15)
+    assert shares(ask_for(story, "f2", 30))["best"] == 1
+
+
+def test_a_phone_that_has_met_only_a_wiped_box_on_an_island_is_not_ready(seed):
+    """It knows of no side that can vouch, so its offers could not come to one."""
+    story = town(seed, boxes=5)
+    story.phone("new", {ROAD: 0.9}, dialable=False, seeds=["f0"], start=False)
+    heal = story.partition("f0", "new")
+    story.wipe("f0")
+    story.start("new")
+    story.run(30)
+    assert story.status("new").neighbours == ["f0"] and not story.status("new").ready
+    heal()
+    story.run_until(lambda: story.status("new").ready, within_s=GRACE_S)
+    story.run(2)
+    assert shares(ask_for(story, "f1", 2))["new"] == 1
+
+
 def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed):
     """Once the authority has dropped that list, the other side has a supermajority without it."""
     story = town(seed, boxes=8)
