@@ -245,5 +245,8 @@ def test_a_question_goes_to_no_other_half_after_a_hub_was_silent(seed, monkeypat
 def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoined(seed):
     story, boxes, phones = wrongly_split(seed)
     roads = [road(phone) for phone in phones]
+    said = listen(story)
     asked = story.load(phones, ROADS + roads, 200, 5)  # a second visit would raise
+    sends = {(message.id, to, by) for by, to, message in said if isinstance(message, Query)}
+    assert len({send[:2] for send in sends}) == len(sends)  # a hub takes that for a resend
     assert max(len(set(one.visits) & set(boxes)) for one in asked) > 3

@@ -6,9 +6,10 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import OfferTable
-from hivewise.routing.messages import Deliver, Report, pack, unpack
+from hivewise.routing.messages import Deliver, Reopen, Report, pack, unpack
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, named
+from tests.sim.poor_answers import ROAD, town
+from tests.sim.town import any_seed, keepers, listen, named
 
 ROADS = [Story.context(segment) for segment in range(0, 240, 60)]
 PHONES = 100
@@ -75,3 +76,19 @@ def test_it_takes_several_devices_to_set_a_cut_off_and_not_runs_of_one(names, cu
         holding = table.take(report, 0, 1, pack([(road, 950)]), now=0.0)
         holding.told_at = holding.shared_at = 30.0
     assert table.rows[road].cut_off_for(600, 99, -inf, now=31.0) == cut_off
+
+
+@any_seed
+def test_a_keeper_that_finds_all_its_experts_silent_tells_its_fellows(seed):
+    """One of them may have set the cut-off, and not be asking those experts."""
+    six = [f"e{n}" for n in range(6)]
+    story = town(seed, boxes=12, riders=six)
+    for name in six:
+        story.publish(name, {ROAD: 0.9})
+    story.run(150)
+    said, fellows = listen(story), keepers(story, ROAD)
+    story.kill(*six)
+    story.load(fellows[:1], [ROAD], 10, 5)
+    told = [(by, to) for by, to, one in said if isinstance(getattr(one, "body", None), Reopen)]
+    first = told[0][0]
+    assert {first, *[to for by, to in told if by == first]} >= set(fellows)

@@ -141,6 +141,14 @@ def test_a_phone_that_has_met_only_a_wiped_box_on_an_island_is_not_ready(seed):
     assert shares(ask_for(story, "f1", 2))["new"] == 1
 
 
+def test_a_new_phone_goes_on_to_another_seed_if_its_first_knows_no_other_hub(seed):
+    story = town(seed, boxes=8)
+    story.sever(["f1"], [name for name in named(story, "f") if name != "f1"])
+    story.wipe("f1")
+    new = [story.phone(f"n{n}", dialable=False).name for n in range(12)]
+    story.run_until(lambda: all(story.status(name).ready for name in new), within_s=5)
+
+
 def test_an_asker_trusts_no_hub_whose_list_is_forgotten(seed):
     """Once the authority has dropped that list, the other side has a supermajority without it."""
     story = town(seed, boxes=8)

@@ -124,7 +124,7 @@ def test_a_new_keeper_leaves_questions_to_its_fellows_while_its_offers_are_on_th
 
 def test_a_slow_keeper_is_waited_for_as_long_as_it_has_lately_taken(seed):
     story, agent, kept_by = remote_expert(seed)
-    story.impair(agent, delay_s=0.4)
+    story.impair(agent, delay_s=0.55)
     said = listen(story)
     for turn in range(12):
         said.clear()

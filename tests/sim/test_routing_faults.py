@@ -122,7 +122,7 @@ def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
     assert is_returned_to(story, asker, expert, hub)
 
 
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("seed", range(1, 5))
 def test_keepers_learn_to_avoid_an_expert_s_lossy_home(seed):
     story = town(fog=12, phones=0, seed=seed, lease_s=0)
     kept_by = keepers(story, SPARE)

@@ -33,6 +33,18 @@ def test_a_late_start_is_excused_only_for_a_wiped_device_and_only_until_it_can_r
     assert not schedule.strands("wiped", 6, 14.9, ready_s=2.3)
 
 
+def test_a_seed_that_was_wiped_on_an_island_is_no_way_to_join_until_it_can_have_been_told():
+    devices = [Device(f"f{n}", "fog", 5000) for n in range(8)] + [Device("p", "phone", 200, False)]
+
+    def strands(island, wiped, to_s):
+        faults = [Fault("partition", 0, 40, (*island, "p")), Fault("wipe", 1, 1, (*wiped, "p"))]
+        return Schedule(0, devices, faults).strands("p", 2, to_s)
+
+    assert strands(["f0"], ["f0"], 44.9) and not strands(["f0"], ["f0"], 45.1)
+    assert strands(["f0", "f7"], ["f0"], 16.9) and not strands(["f0", "f7"], ["f0"], 17.1)
+    assert not strands(["f0"], [], 7.1) and not strands(["f0", "f6", "f7"], ["f0"], 7.1)
+
+
 def test_the_schedules_cover_every_fault_and_size():
     schedules = [Schedule.draw(seed) for seed in range(3000)]
     boxes = {sum(device.kind == "fog" for device in schedule.devices) for schedule in schedules}

@@ -2,7 +2,7 @@
 
 import csv
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from math import inf
 from pathlib import Path
@@ -22,7 +22,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.routing.interface import RouterFactory
-from hivewise.routing.params import TRUST_S
+from hivewise.routing.params import GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
 
 RECOVERED_SHARE: Final = 0.97
@@ -232,13 +232,27 @@ class Schedule:
         late = {name for fault in self.happening if fault.kind == "add" for name in fault.names}
         seeds = seeds_of([device for device in self.devices if device.name not in late])
         for seed in (seed for seed in seeds if seed != name):
-            cuts = sorted(f.span_s for f in self.happening if f.separates(name, seed))
+            cuts = [f.span_s for f in self.happening if f.separates(name, seed)]
             reached_s = wiped_s
-            for cut_s, healed_s in [*cuts, (to_s, to_s)]:
+            for cut_s, healed_s in [*sorted([*cuts, *self._knows_no_quorum(seed)]), (to_s, to_s)]:
                 if min(cut_s, to_s) - reached_s > READY_WITHIN_S:
                     return False
                 reached_s = max(reached_s, healed_s)
         return True
+
+    def _knows_no_quorum(self, seed: str) -> Iterator[tuple[float, float]]:
+        """When a seed was wiped on a side with no quorum, and so cannot tell a phone of one.
+
+        That lasts until the heal, or for a grace if some box there has kept its disk.
+        """
+        boxes = {device.name for device in self.devices if device.kind == "fog"}
+        for wipe in (f for f in self.happening if f.kind == "wipe" and seed in f.names):
+            for cut in self.happening:
+                side = {box for box in boxes if not cut.separates(seed, box) or box == seed}
+                during = cut.kind == "partition" and cut.at_s <= wipe.end_s < cut.end_s
+                if during and 4 * len(side) <= len(boxes):
+                    told_s = wipe.end_s + GRACE_S if side - {*wipe.names} else inf
+                    yield wipe.end_s, min(told_s, cut.end_s)
 
 
 def _draw_devices(random: Random, boxes: int) -> list[Device]:
