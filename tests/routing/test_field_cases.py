@@ -3,12 +3,14 @@
 In all of them `ann` offers 0.5 and `best` 0.9, so an unlabelled answer from `ann` is the fault.
 """
 
+from itertools import combinations
+
 import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.relay import Serving
-from hivewise.routing.messages import Query, Reply, pack_seats
+from hivewise.routing.messages import Query, Reply, pack_seats, unpack_seats
 from hivewise.routing.params import CUT_OFF_MEMORY_S, GRACE_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone.asking import Question
@@ -247,6 +249,10 @@ def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoi
     roads = [road(phone) for phone in phones]
     said = listen(story)
     asked = story.load(phones, ROADS + roads, 200, 5)  # a second visit would raise
-    sends = {(message.id, to, by) for by, to, message in said if isinstance(message, Query)}
-    assert len({send[:2] for send in sends}) == len(sends)  # a hub takes that for a resend
+    listed, allowed = story.devices["f0"].router.hub.mesh.directory.seating.listed, {}
+    for by, to, query in said:
+        if isinstance(query, Query) and by in phones:
+            allowed.setdefault(query.id, {})[to] = listed & ~unpack_seats(query.avoid)
+    pairs = [pair for tries in allowed.values() for pair in combinations(tries.values(), 2)]
+    assert pairs and not any(one & other for one, other in pairs)
     assert max(len(set(one.visits) & set(boxes)) for one in asked) > 3
