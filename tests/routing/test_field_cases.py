@@ -250,8 +250,9 @@ def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoi
     said = listen(story)
     asked = story.load(phones, ROADS + roads, 200, 5)  # a second visit would raise
     listed, allowed = story.devices["f0"].router.hub.mesh.directory.seating.listed, {}
-    for by, to, query in said:
-        if isinstance(query, Query) and by in phones:
+    refused = {(one.id, by) for by, _, one in said if isinstance(one, Reply) and not one.reached}
+    for by, to, query in said:  # a try that went no further has used no other hub
+        if isinstance(query, Query) and by in phones and (query.id, to) not in refused:
             allowed.setdefault(query.id, {})[to] = listed & ~unpack_seats(query.avoid)
     pairs = [pair for tries in allowed.values() for pair in combinations(tries.values(), 2)]
     assert pairs and not any(one & other for one, other in pairs)
