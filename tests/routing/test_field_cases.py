@@ -205,9 +205,10 @@ def test_phones_that_reach_both_halves_of_the_hubs_are_answered_from_both(seed):
     assert sum(answer.estimate.confidence == 0.9 for answer in answers) >= 0.97 * len(asked)
     asked = story.load(boxes, [road(phone) for phone in phones], 20, 10)
     assert shares(asked)[None] <= 0.02
-    story.publish("p0", dict.fromkeys(LATER, 0.9))
+    for phone, context in zip(phones, LATER, strict=True):
+        story.publish(phone, {context: 0.9})
     story.run(2)
-    assert shares(story.load(boxes, LATER, 20, 5))["p0"] >= 0.98
+    assert shares(story.load(boxes, LATER, 20, 10))[None] <= 0.02
 
 
 def wrongly_split(seed):
