@@ -3,6 +3,7 @@
 from typing import Any
 
 from spec.cut_offs import CutOffs, Fallen, Rows
+from spec.deputies import Deputies
 from spec.explore import Verdict, explore
 from spec.keepers import Keepers, Moves
 from spec.lists import Lists, Rosters, StandIns
@@ -47,6 +48,7 @@ SIZES: dict[type, list[Size]] = {
     SteppingDown: [short(10), {}],
     Relays: [short(10), short(60)],
     Askers: [short(10), short(40)],
+    Deputies: [short(10), short(20)],
     Keepers: [short(10), short(30, 30, 30), short(40, 20, rest_s=20)],
     Moves: [{}],
     CutOffs: [

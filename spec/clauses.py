@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from spec.checks import SIZES, Size, check, faults, hubs, short
 from spec.cut_offs import CutOffs, Fallen, Rows
+from spec.deputies import Deputies
 from spec.explore import Verdict
 from spec.keepers import Keepers, Moves
 from spec.lists import Lists, Rosters, StandIns
@@ -116,6 +117,11 @@ CLAUSES: dict[str, Clause] = {
     "an asker allows for stale homes": text(
         Bridges, "ASKER_BREAK_S: Final = 6.6", "ASKER_BREAK_S = 8.0"
     ),
+    # Deputies
+    "a deputy needs a steady hub": text(Deputies, "return hub_steady and", "return"),
+    "and fresh orders": text(Deputies, " and now < ordered_at + LEASE_S", ""),
+    "and unbroken contact": text(Deputies, " and trusts_hub and", " and"),
+    "and to have watched all along": text(Deputies, " and is_witness", ""),
     # Short cuts
     "an outnumbered home hid a cut": text(Piles, "if home == self._anchored_by:", "if False:"),
     "wary after a short silence": text(Piles, "now >= self.wary_until or", "True or"),

@@ -62,6 +62,9 @@ class Answering:
     def answer(self, ask: Ask) -> AskReply:
         if not self.admit_ask(ask):
             return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")
+        return self.reply_to(ask)
+
+    def reply_to(self, ask: Ask) -> AskReply:
         context, summary = ask.segment << 8 | ask.slot, self._summary
         answer = self.own(context)
         beside = self._beside(context) if ask.first and answer is not None else []

@@ -13,6 +13,9 @@ A quorum is over a quarter of the list, so that any phone on that side can find 
 with three quarters has a *supermajority*: the rest then have no quorum. An expert sleeps only once
 such a hub has delivered its offers. Only `init` excuses what came before it.
 
+A deputy is a witness like any hub on the path. It is steady only while its hub has just said that
+it is, and it has itself watched its homes for `TRUST_S` with nothing excused (`deputy_is_steady`).
+
 `spec/` runs this module through every order of faults.
 """
 
@@ -28,6 +31,7 @@ from hivewise.routing.params import (
     CUT_OFF_MEMORY_S,
     EPOCH_S,
     GRACE_S,
+    LEASE_S,
     PRESENT_S,
     PROBE_S,
     REFRESH_S,
@@ -316,8 +320,8 @@ class AskerTrust:
     """What a phone may conclude from its homes. It answers only for the time that it asks."""
 
     __slots__ = (
-        "_added_at", "_anchored_by", "_homes", "_introduced", "_split_at", "active_until", "anchor",
-        "born_at", "oldest_list",
+        "_added_at", "_anchored_by", "_excused_at", "_homes", "_introduced", "_split_at",
+        "active_until", "anchor", "born_at", "oldest_list",
     )  # fmt: skip
 
     def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
@@ -330,6 +334,7 @@ class AskerTrust:
         self.born_at = self._added_at = -inf
         self._split_at, self._anchored_by = inf, ""
         self.active_until = now + ACTIVE_S  # its app may have asked while it was down
+        self._excused_at = now
         self.oldest_list = oldest_list
         """Other hubs no longer reckon with a hub whose list is older than this."""
 
@@ -354,7 +359,7 @@ class AskerTrust:
 
     def excuse(self, now: float, paused_s: float) -> None:
         """Leaves out the time since it stopped asking, or a pause that began before that."""
-        self._introduced, self._anchored_by = {}, ""
+        self._introduced, self._anchored_by, self._excused_at = {}, "", now
         for contact in [self.anchor, *self._homes.values()]:
             if now - paused_s < self.active_until:
                 contact.excuse(min(paused_s, now - contact.heard_at))
@@ -394,6 +399,10 @@ class AskerTrust:
     def trusts(self, home: str, now: float, split: bool, list_number: int) -> bool:
         return not split and list_number >= self.oldest_list and self._unbroken(home, now)
 
+    def is_witness(self, now: float) -> bool:
+        """Whether it answers for all its recent past, and not only for the time that it asked."""
+        return now < self.active_until and now >= _matters_until(self._excused_at, self.born_at)
+
     def _unbroken(self, home: str, now: float) -> bool:
         return self._homes[home].unbroken(now, _ASKER_USUAL_S, self.born_at)
 
@@ -401,6 +410,15 @@ class AskerTrust:
         contact = self._introduced.pop(home, None)
         if contact is not None and not self._unbroken(home, now):
             self._homes[home] = contact
+
+
+def deputy_is_steady(
+    hub_steady: bool, ordered_at: float, trusts_hub: bool, is_witness: bool, now: float
+) -> bool:
+    """`ordered_at` is when it sent the report that its latest orders answer. Its copy, and the
+    hub's word on itself and on each zone, are then no older than a reply that a relay repeats.
+    """
+    return hub_steady and now < ordered_at + LEASE_S and trusts_hub and is_witness
 
 
 def known_to_all(

@@ -19,17 +19,21 @@ from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
 
 SEATS: Final = MAX_SEATS + 64
 MAX_BESIDE: Final = 12
+MAX_LENT: Final = 10
+"""More might not fit in a packet, and would then hold up the stream."""
 MAX_HOMES: Final = 12
 MAX_FAILED: Final = 32
 MAX_ADVISED_ZONES: Final = 256
 MAX_STANDBYS: Final = 4
 MAX_EPOCHS: Final = 4
 MAX_REFERRED: Final = 6
+MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
 
 Thousandths: TypeAlias = Annotated[int, Meta(ge=0, le=1000)]
 Count: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
 Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_MS)]
+Clock: TypeAlias = Annotated[int, Meta(ge=-MAX_CLOCK_MS, le=MAX_CLOCK_MS)]
 Percent: TypeAlias = Annotated[int, Meta(ge=0, le=255)]
 Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=SLOTS)]
 Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
@@ -357,6 +361,73 @@ class Recruit(Message, tag=14):
     members: list[Member]
 
 
+# Between a hub, its deputies and their phones. A `Handover` and each later `Deliver` make the copy.
+
+
+class Appoint(Message, tag=40):
+    """From a hub, it begins or ends a duty. From a phone, it declines or resigns."""
+
+    on_duty: bool
+
+
+class Duty(Message, tag=41):
+    """A deputy's report to its hub, and that hub's to its fellow keepers. It is cast.
+
+    The receiver then lends to the sender, with times by the sender's clock, rounded down.
+    """
+
+    clock_ms: Clock
+    load: Percent
+    may_vouch: bool
+
+
+class Orders(Message, tag=42):
+    """The reply to a `Duty`. On the stream it follows all that the hub knew at that time."""
+
+    clock_ms: Clock
+    zones: Range
+    unsure: Annotated[list[Zone], Meta(max_length=ZONES)]
+    """Those that the hub is not sure of, or has yet to copy."""
+    steady: bool
+    unbroken: Seats
+    """The homes that would tell of a change in good time."""
+    load: Percent
+
+
+Lent: TypeAlias = tuple[int, Slot, int, Estimate | None]
+"""Segment, slot, version and estimate."""
+
+
+class Loan(Message, tag=43):
+    """Some of the answers that a hub holds from one expert in one zone, with their lease."""
+
+    expert: Count
+    name: str
+    """Its incarnation, and what it is called in the zone."""
+    zone: Zone
+    stamp: int
+    asked_ms: Clock
+    answers: Annotated[list[Lent], Meta(max_length=MAX_LENT)]
+    told_ms: Clock
+    agent: Annotated[int, Meta(ge=-1, lt=SEATS)]
+    """When the expert was last reported, and by which home."""
+    spared: bool
+    """Whether the hub asks it for no opinions at present."""
+
+
+class Refer(Message, tag=44):
+    """Questions in the sender's range may go to this deputy, or with no address to none."""
+
+    name: str
+    address: Dialable | None
+
+
+class Acting(Message, tag=45):
+    """The sender is ready to serve as this hub's deputy, until it closes the link."""
+
+    hub: str
+
+
 # Between neighbouring hubs
 
 
@@ -460,6 +531,7 @@ class Routed(Message, tag=25):
 ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
+    Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""
@@ -488,6 +560,10 @@ def disclosures(message: msgspec.Struct) -> Iterator[tuple[str | None, Context |
                 yield name, -1, answer
             for _, _, version, estimate in beside:
                 yield name, -1, Answer(name, version, estimate)
+        case Loan(name=name, answers=answers):
+            for _, _, version, lent in answers:
+                if lent is not None:
+                    yield name, -1, Answer(name, version, lent)
         case Routed(body=body):
             yield from disclosures(body)
         case Summary(zones=zones):

@@ -24,7 +24,7 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "fault", "hello",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "hello",
         "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at", "seat",
         "spares", "steady", "trusted", "usual_rtt_s",
     )  # fmt: skip
@@ -45,6 +45,8 @@ class Neighbour(Link):
         """The hubs to which it says that it has links."""
         self.late = False
         """Whether other hubs have lately not heard it either."""
+        self.deputy = False
+        """Set on a hub, if it has accepted the duty."""
         self.leaving = False
         """Whether it is to be closed once it has no calls."""
         self.steady, self.spares, self.phones, self.beat_at = False, False, 0, -inf

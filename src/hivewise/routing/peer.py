@@ -15,6 +15,7 @@ from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
+from hivewise.routing.deputy import Deputy
 from hivewise.routing.hub.membership.directory import can_follow
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
@@ -56,7 +57,7 @@ def _recall(host: Host) -> m.Memory:
 class Peer:
     __slots__ = (
         "_host", "_last_memory", "_ready", "_started_at", "_visited", "answering", "asking",
-        "homes", "hub", "links", "summary",
+        "deputy", "homes", "hub", "links", "summary",
     )  # fmt: skip
     homes: Homes
     asking: Asking
@@ -70,6 +71,7 @@ class Peer:
         self.summary = OwnSummary(host)
         self.answering = Answering(host, self.summary)
         self.hub: Hub | None = None
+        self.deputy: Deputy | None = None
         self._be_phone(_recall(host))
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
@@ -83,7 +85,7 @@ class Peer:
         self.asking = Asking(host, homes, self.answering)
         self._handle(
             {
-                m.Reply: self.asking.on_reply,
+                m.Reply: self._on_reply,
                 m.Ask: self._on_ask,
                 m.Query: self._on_query,
                 m.InformedQuery: self._on_query,
@@ -94,6 +96,10 @@ class Peer:
                 m.Advice: homes.on_advice,
                 m.Recruit: self._on_recruit,
                 m.Members: self._on_members,
+                m.Refer: homes.on_refer,
+                m.Acting: homes.deputies.on_acting,
+                m.Appoint: self._on_appoint,
+                **dict.fromkeys((m.Orders, m.Loan, m.Handover, m.Deliver), self._on_hub_message),
             }
         )
 
@@ -105,6 +111,7 @@ class Peer:
         memory = self.homes.memory()
         if members is not None:
             memory = replace(memory, members=members)
+        self._resign()
         self.homes.stop()
         before = [one for one in memory.members if one.seat == seat and can_follow(one)]
         term = max([one.term + 1 for one in before], default=0) if seat < FIRST_LISTED else 0
@@ -162,6 +169,24 @@ class Peer:
             if self.hub is None:
                 self._be_hub(recruit.seat, recruit.members, [])
 
+    def _on_appoint(self, link: Neighbour, appoint: m.Appoint) -> None:
+        if self.deputy is not None and (link is self.deputy.hub or not self.deputy.on_duty):
+            self._resign()
+        if appoint.on_duty and link.member is not None:
+            if self.deputy is None and self.links.willing and not self._host.agenda.behind:
+                self.deputy = Deputy(self._host, self.links, self.homes, self.answering, link)
+            else:
+                link.send(m.Appoint(False))
+
+    def _on_hub_message(self, link: Neighbour, message: Any) -> None:
+        if self.deputy is not None and self.deputy.on_duty and link is self.deputy.hub:
+            self.deputy.on_hub_message(message)
+
+    def _resign(self) -> None:
+        if self.deputy is not None:
+            self.deputy.resign()
+            self.deputy = None
+
     def _on_members(self, link: Neighbour, message: m.Members) -> None:
         """A fog box that has no list, or an old one without its name, has asked for the list."""
         self._host.hubs.accept(message.signed_list)
@@ -172,9 +197,14 @@ class Peer:
             self.asking.on_reply(link, reply)
         elif self.hub is not None:
             self.hub.serving.on_reply(link, reply)
+        elif self.deputy is not None:
+            self.deputy.serving.on_reply(link, reply)
 
     def _on_query(self, link: Neighbour, query: m.Query) -> None:
-        self.links.close(link)  # the sender takes this node for a hub
+        if self.deputy is not None and self.deputy.on_duty:
+            self.deputy.on_query(link, query)
+        else:
+            self.links.close(link)  # the sender takes this node for a hub
 
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
         if link.member is None:
@@ -234,6 +264,7 @@ class Peer:
 
     def leave(self) -> None:
         self._last_memory = self.memory()
+        self._resign()
         self.homes.stop()
         self.asking.end_all()
         if self.hub is not None:
@@ -272,6 +303,13 @@ class Peer:
         counters = {"forwards": self.asking.forwards, "malformed": self.links.endpoint.malformed}
         if hub is not None:
             hub.report(gauges, counters)
+        if self.deputy is not None and self.deputy.on_duty:
+            gauges["deputy"] = 1
+            counters["passed_on"] = self.deputy.serving.forwards
+            counters["served"], counters["busy"] = (
+                self.deputy.serving.served,
+                self.deputy.serving.busy,
+            )
         name = "leaf" if hub is None else "fog" if settings.kind == "fog" else "volunteer"
         settled = ready and (alone or role.settled)
         return Status(ready, settled, name, sorted(self.links.all), gauges, counters)

@@ -69,8 +69,11 @@ class Serving:
         self.replied: Recent[bytes] = Recent()
         self.repeats: Recent[_Repeat] = Recent()
         self.served = self.busy = self.repeated = self.forwards = self.corrected = 0
+        self.delegable = 0
+        """The queries, refused or not, that a deputy could have taken."""
         self.judged: dict[tuple[bool, Reason | None], int] = {}
         """The queries that ended here, by whether they had an answer and by label."""
+        self.on_deputy_query: Callable[[Neighbour, Context], None] = lambda link, context: None
         leases.resume = self._resume
 
     def ask(
@@ -121,12 +124,15 @@ class Serving:
                 query.known = message.answer
                 if not message.visited:  # it is the asker's own, whatever its map calls it
                     query.known = replace(query.known, node=visited[-1])
+            if link.deputy:
+                self.on_deputy_query(link, query.context)
             self._begin(query, link)
 
     def _admit(self, link: Neighbour, message: Query) -> bool:
-        if link.member is not None:
-            return self._answering.admit(message.id, PASSED_ON)
         kept = self._zone_of.get(message.segment) in self._keeper.zones
+        self.delegable += kept and not link.deputy
+        if link.member is not None or link.deputy:
+            return self._answering.admit(message.id, PASSED_ON)
         return self._answering.admit(message.id, NEW if kept else RELAYED)
 
     def _begin(self, query: Served, origin: Neighbour | None) -> None:
@@ -164,7 +170,7 @@ class Serving:
         own = KEEPS if mesh.trust.steady else KEEPS - UNTRUSTED
         if zone is None:
             own, ways = -inf, self._paths.toward(number)
-        elif query.ways or query.hops_left < 2:
+        elif query.ways or query.hops_left < 2 or (origin is not None and origin.deputy):
             return None
         elif not self._keeper.sure(zone) and (mesh.trust.steady or not zone.is_filled(now)):
             own -= UNTRUSTED if zone.is_filled(now) else 2 * UNTRUSTED

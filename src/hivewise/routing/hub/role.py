@@ -9,6 +9,7 @@ from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
+from hivewise.routing.hub.deputies import Deputies
 from hivewise.routing.hub.home.advice import Adviser
 from hivewise.routing.hub.home.agent import Agent
 from hivewise.routing.hub.home.riders import Riders
@@ -53,6 +54,10 @@ class Hub:
         consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
         self.serving = Serving(host, mesh, paths, keeper, leases, consulting, answering)
         self.riders = Riders(host, links, mesh)
+        self._deputies = Deputies(
+            host, mesh, keeper, self._catching_up, leases, self.riders, answering
+        )
+        self.serving.on_deputy_query = self._deputies.on_query
         self.adviser = Adviser(host, mesh)
         self._volunteers = Volunteers(host, mesh)
         self._door = Door(host.agenda, host.wire)
@@ -83,6 +88,9 @@ class Hub:
             m.Reply: self.serving.on_reply,
             m.Ask: self._on_ask,
             m.AskReply: self._on_ask_reply,
+            m.Appoint: self._deputies.on_appoint,
+            m.Duty: self._deputies.on_duty,
+            m.Loan: self._deputies.on_loan,
             m.Heartbeat: self.mesh.on_heartbeat,
             m.Routed: self._on_routed,
             m.Summary: partial(self._put_off, self.agent.on_summary, False),
@@ -144,6 +152,7 @@ class Hub:
         gauges["zones_kept"] = len(keeper.zones)
         gauges["zones_catching_up"] = len(keeper.unsure.keys() & keeper.zones.keys())
         gauges["contexts_kept"] = len(keeper.table.rows)
+        gauges["deputies"] = len(self._deputies.all)
         gauges["ways"] = len(self.paths)
         gauges["summaries"] = len(self.agent.registrations)
         gauges["answers_held"] = len(leases.held)
@@ -269,6 +278,8 @@ class Hub:
         self.keeper.tick()
         self.agent.tick()
         self.riders.tick()
+        self._deputies.tick(self.serving.delegable)
+        self.adviser.deputised = bool(self._deputies.all)
         if now >= self._review_at:
             self._review()
 

@@ -83,13 +83,15 @@ class Asking:
             homes = [home for home in homes if home.link.layout == question.layout]
             homes = [home for home in homes if not question.spent >> home.seat & 1]
         ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
+        if self._homes.deputies.ways and not (self._homes.split or question.spent):
+            ways += self._homes.deputies.toward(zone)
         way = choose(ways, question.visited, zone, now, self._random)
         if way is None or not way.link.usable:
             return False
         if not question.in_time(way):
             self.finish(question, question.or_best(refusal("timeout")))
             return True
-        relays = not any(way is home.kept for home in homes)
+        relays = any(way is home.elsewhere for home in homes)
         if (question.ways or relays) and load_of(way.link, now) > FULL:  # it would only say so
             self._homes.want_advice()
             self.finish(question, question.or_best(refusal("busy")))
@@ -117,8 +119,11 @@ class Asking:
         question.replied(way, reply)
         if reply.reason == "busy":
             self._homes.want_advice()
-        if reply.answer is None and question.may_retry(reply) and self._send(question):
-            return
+        if reply.answer is None and question.may_retry(reply):
+            # A deputy's refusal does not say whether it could have vouched for a path through it.
+            question.unbroken &= link not in self._homes.deputies.acting
+            if self._send(question):
+                return
         if question.open and not question.unbroken:
             reply = question.or_best(reply)
             question.spent |= question.open

@@ -19,6 +19,7 @@ from hivewise.routing.neighbours import Links
 from hivewise.routing.params import ACTIVE_S, BREAK_S, HOMES, PROBE_S, SEARCH_S, TRUST_S
 from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
+from hivewise.routing.phone.referrals import Referrals
 from hivewise.routing.phone.search import Search
 from hivewise.routing.phone.watch import Watch, homes_apart
 from hivewise.routing.summary import OwnSummary
@@ -34,7 +35,8 @@ class Homes:
         "_advice_at", "_advice_s", "_agenda", "_agents", "_confirmed", "_dial_at", "_dialled",
         "_due", "_ease_until", "_edition", "_failed", "_host", "_links", "_met_at",
         "_patience_s", "_questions", "_saved", "_split_at", "_step_up", "_summary",
-        "_timer", "_trust", "_unanswered", "advised", "all", "joined", "on_home", "search", "watch",
+        "_timer", "_trust", "_unanswered", "advised", "all", "deputies", "joined", "on_home",
+        "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -50,6 +52,7 @@ class Homes:
         self._trust = AskerTrust(now, memory.recently_partitioned, memory.oldest_list)
         self.watch = Watch(host.agenda, self.all, self._trust, host.random.random())
         self._agents = Agents(host.agenda, summary, self.all)
+        self.deputies = Referrals(host, links)
         self._patience_s = PROBE_S + SEARCH_S * host.random.random()
         """How long a silent home keeps its place. It differs, so phones do not move together."""
         self.joined = False
@@ -79,11 +82,14 @@ class Homes:
         if idle:
             self._tick()
 
+    def stay_watchful(self) -> None:
+        self.note_question()
+        self._questions -= 1
+
     def notify(self, event: Event) -> None:
         """A packet from its new address, or before the radio sleeps, keeps each home's way open."""
         if event == "woke":
-            self.note_question()
-            self._questions -= 1
+            self.stay_watchful()
         for home in self.all:
             home.link.probe()
 
@@ -124,6 +130,10 @@ class Homes:
         return self._agenda.now <= self._due + PATIENCE_S or self._due == -inf
 
     @property
+    def is_witness(self) -> bool:
+        return self.awake and self._trust.is_witness(self._agenda.now)
+
+    @property
     def split(self) -> bool:
         return self._split_at < inf
 
@@ -158,7 +168,7 @@ class Homes:
         elif self._home(link) is not None:
             self._fail(link.name)
             self._links.close(link)
-        elif link.session.dialled:
+        elif link.session.dialled and not self.deputies.needs(link):
             link.send(m.Advise([], [], [], self.search.checksum))  # it may know of hubs
         self.wake()
 
@@ -202,6 +212,11 @@ class Homes:
             if home.misses(other) and other.link.heard_at < self._agenda.now - PATIENCE_S:
                 other.link.suspect()
         self._tick()
+
+    def on_refer(self, link: Neighbour, refer: m.Refer) -> None:
+        if (home := self._home(link)) is not None:
+            self.deputies.refer(home, refer)
+            self.wake()
 
     def on_network_age(self, link: Neighbour, age: m.NetworkAge) -> None:
         """News that comes late would make the network seem younger, so the first to come counts."""
@@ -322,6 +337,7 @@ class Homes:
         may_sleep = self.delivered and any(home.view.may_sleep and home.is_agent for home in live)
         vigilant = watch.active or not may_sleep
         due = watch.keep_alive(live, vigilant, bool(apart))
+        due = min(due, self.deputies.tend(watch.active and self._questions > 1))
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
             due = min(due, self.search.for_missing_hubs(missing))
@@ -380,7 +396,7 @@ class Homes:
         for link in list(self._links.all.values()):
             home, link.leaving = self._home(link), False
             wanted = link.name in advised and not (home is not None and home.relieved)
-            if wanted or self._agenda.now < link.opened_at + STEP_S:
+            if wanted or self._agenda.now < link.opened_at + STEP_S or self.deputies.needs(link):
                 continue
             if home is None:
                 if link.session.dialled and link.hello is not None:

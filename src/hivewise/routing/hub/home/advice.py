@@ -1,5 +1,6 @@
 """A hub's advice to a phone on which homes to have: those that keep most of what it knows."""
 
+from collections import Counter
 from math import inf
 from typing import Final
 from zlib import crc32
@@ -34,6 +35,8 @@ class Adviser:
     def __init__(self, host: Host, mesh: Mesh) -> None:
         self._agenda, self._random, self._zones = host.agenda, host.random, host.city.zones
         self._mesh = mesh
+        self.deputised = False
+        """Whether this hub would be full but for its deputies."""
         self._rosters: dict[int, bytes] = {}
         self._digest, self._counted_at = -1, -inf
         # Of this hub and its neighbours together:
@@ -75,7 +78,8 @@ class Adviser:
     ) -> list[Member]:
         """The phone stays where it is unless a fresh choice is clearly better."""
         mesh = self._mesh
-        if self._mostly_phones or self._load > FILLING:
+        full = self._load > FILLING or self.deputised
+        if self._mostly_phones or full:
             # A detour through a phone takes a quarter of the deadline, and one through a full hub
             # is refused, so the phone links to the whole ring.
             sample = self._zones[:: -(-len(self._zones) // _SAMPLE)]
@@ -93,10 +97,26 @@ class Adviser:
             fresh, fresh_worth = self._cover(weights, merits, budget, agent, agent)
             if fresh_worth > (1 + _WORTH_A_MOVE * max(len(merits), 15)) * worth:
                 homes = fresh
+        if full and not self._mostly_phones:
+            homes = self._fill_out([seat for seat in had if seat in merits], homes, merits)
         for seat in homes:  # until its next heartbeat, expect that other hubs advise the same
             if seat not in had:
                 self._sent[seat] = self._sent.get(seat, 0) + min(len(self._near), _ADVISERS)
         return [mesh.directory.members[seat] for seat in homes]
+
+    def _fill_out(self, homes: list[int], best: list[int], merits: dict[int, float]) -> list[int]:
+        """Among full hubs a phone only adds homes: for the zones that it lacks, then the `best`."""
+        keepers = self._mesh.ring.keepers
+        gaps = [keepers(zone) for zone in self._zones[:: -(-len(self._zones) // (4 * _SAMPLE))]]
+        homes = homes or best
+        while len(homes) < MAX_HOMES:
+            gaps = [seats for seats in gaps if not any(seat in homes for seat in seats)]
+            gains = Counter([seat for seats in gaps for seat in seats if seat in merits])
+            if not gains:
+                break
+            homes.append(max([(gain, s in best, merits[s], s) for s, gain in gains.items()])[-1])
+        others = [seat for seat in best if seat not in homes]
+        return homes + others[: max(3 * HOMES - len(homes), 0)]
 
     def roster(self, phone: str) -> bytes:
         """Phones get different parts of a long list, and each the same part from every hub."""

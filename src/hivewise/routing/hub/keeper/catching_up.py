@@ -75,9 +75,9 @@ class CatchingUp:
                 vouches_at = zone.tenure.hand_over(trust, now - kept_ms / 1000)
                 if vouches_at < now + unsure_ms / 1000 - SPREAD_S or vouches_at <= now:
                     self._handed.add((origin, number))
-                    self._paths.send(origin, self._handover(number, zone, vouches_at))
+                    self._paths.send(origin, self.handover(number, zone, vouches_at))
 
-    def _handover(self, number: int, zone: Zone, vouches_at: float) -> m.Handover:
+    def handover(self, number: int, zone: Zone, vouches_at: float) -> m.Handover:
         now, table = self._agenda.now, self._keeper.table
         reports = [held.report(number, held.offers, now) for held in zone.holdings.values()]
         cut_offs = [

@@ -1,5 +1,6 @@
 """A hub as the keeper of its zones: it takes offers in, and hands out cut-offs."""
 
+from collections.abc import Callable
 from math import inf
 from typing import Final
 
@@ -47,6 +48,7 @@ class Keeper:
         self.others: dict[int, Zone] = {}
         """Those that it has just handed on, or that some agent already takes to be its own."""
         self.unsure: dict[int, Zone] = {}
+        self.on_reports: Callable[[list[m.Report]], None] = lambda reports: None
         self._sweep_at = host.agenda.now + _SWEEP_S
 
     def sure(self, zone: Zone) -> bool:
@@ -116,6 +118,7 @@ class Keeper:
     def take(self, reports: list[m.Report]) -> list[Holding]:
         """Returns the holdings for which these were the latest word."""
         now, taken = self._agenda.now, []
+        self.on_reports(reports)
         for report in reports:
             self.table.locate(report)
             for number, stamp, offers in report.zones:

@@ -18,7 +18,7 @@ from hivewise.routing.calls import MAX_TRIES, SUSPECT_AT_TRY, Call, is_sound, re
 from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable
 from hivewise.routing.hub.keeper.reaching import Reaching, Route
 from hivewise.routing.interface import Answer, Host, Reason
-from hivewise.routing.messages import Ask, AskReply
+from hivewise.routing.messages import Ask, AskReply, Loan
 from hivewise.routing.neighbour import public_name
 from hivewise.routing.ring import layout_of
 
@@ -34,8 +34,8 @@ class Fetch:
     """An ask that has yet to be answered."""
 
     __slots__ = (
-        "carried", "context", "expert", "holding", "leases", "nonce", "opinion", "refused", "route",
-        "sent_at", "starter", "timer", "tried", "tries", "urgent", "waiters", "zone",
+        "carried", "context", "expert", "first", "holding", "leases", "nonce", "opinion", "refused",
+        "route", "sent_at", "starter", "timer", "tried", "tries", "urgent", "waiters", "zone",
     )  # fmt: skip
 
     def __init__(
@@ -46,7 +46,7 @@ class Fetch:
         self.sent_at = 0.0
         self.nonce = self.tries = self.tried = 0
         """The last is the homes that it has been sent to."""
-        self.opinion = self.refused = self.carried = False
+        self.opinion = self.refused = self.carried = self.first = False
         self.urgent = False
         """Whether some query wants it for its answer."""
         self.starter: Call | None = None
@@ -65,6 +65,7 @@ class Leases:
         self._zone_of, self._layout = host.city.zone_of, layout_of(host.city)
         self.resume: Callable[[Call, Reason | None], None] = lambda call, failure: None
         """Is given each waiter when its ask has been answered, is late or has failed."""
+        self.on_end: Callable[[Fetch], None] = lambda fetch: None
         self._room = min(HELD_FOR_CAPACITY * host.settings.capacity, MAX_HELD)
         self._by_nonce: dict[int, Fetch] = {}
         self._by_expert: dict[Expert, list[Fetch]] = {}
@@ -117,7 +118,7 @@ class Leases:
         agenda, context, starter = self._agenda, fetch.context, fetch.starter
         fetch.tries += 1
         query = starter.id if fetch.carried and starter is not None else None
-        first = context not in fetch.holding.answers
+        first = fetch.first = context not in fetch.holding.answers
         ask = Ask(
             fetch.nonce, context >> 8, context & 255, self._layout, query, not fetch.urgent, first
         )
@@ -194,13 +195,35 @@ class Leases:
             fetch.refused = True
             self._wake(fetch, "busy")
 
+    def hold_own(self, holding: Holding, context: Context, zone: int, reply: AskReply) -> None:
+        """This hub's own answers, so that it can lend them like any others."""
+        fetch, expert = Fetch(self, holding, context, zone, Route(None, -1)), holding.expert
+        fetch.sent_at = self._agenda.now
+        self._hold(fetch, reply, public_name(expert.name, expert.alias_key, zone))
+
+    def borrow(self, loan: Loan) -> Holding | None:
+        """Takes what a hub has fetched as if this node had. Returns whose answers they are."""
+        now, expert = self._agenda.now, self._table.experts.get(loan.expert)
+        holding = None if expert is None else expert.holdings.get(loan.zone)
+        asked_at = min(loan.asked_ms / 1000, now)
+        if holding is None or (loan.stamp != holding.stamp and asked_at < holding.asked_at):
+            return None
+        self._confirm(holding, loan.stamp, asked_at)
+        for segment, slot, version, estimate in loan.answers:
+            answer = None if estimate is None else Answer(loan.name, version, estimate)
+            self._keep(holding, segment << 8 | slot, answer)
+        return holding
+
+    def _confirm(self, holding: Holding, stamp: int, asked_at: float) -> None:
+        if stamp != holding.stamp:
+            holding.stamp, holding.answers, holding.asked_at = stamp, {}, asked_at
+        if stamp == holding.reported:
+            holding.changed_at = min(holding.changed_at, asked_at)
+        holding.asked_at = max(holding.asked_at, asked_at)
+
     def _hold(self, fetch: Fetch, reply: AskReply, name: str) -> None:
         holding, answer = fetch.holding, reply.answer
-        if reply.stamp != holding.stamp:
-            holding.stamp, holding.answers, holding.asked_at = reply.stamp, {}, fetch.sent_at
-        if reply.stamp == holding.reported:
-            holding.changed_at = min(holding.changed_at, fetch.sent_at)
-        holding.asked_at = max(holding.asked_at, fetch.sent_at)
+        self._confirm(holding, reply.stamp, fetch.sent_at)
         starter = fetch.starter
         holding.asked_beside = -1 if fetch.carried or starter is None else starter.id
         holding.answered_at, fetch.expert.failing = self._agenda.now, False
@@ -238,6 +261,7 @@ class Leases:
         fetches.remove(fetch)
         if not fetches:
             del self._by_expert[fetch.expert]
+        self.on_end(fetch)
         self._wake(fetch, failure)
 
     def _wake(self, fetch: Fetch, failure: Reason | None) -> None:

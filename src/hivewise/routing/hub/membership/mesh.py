@@ -253,6 +253,10 @@ class Mesh:
     def _trust(self, link: Neighbour) -> None:
         link.trusted = link.steady and self.has_unbroken_contact(link.seat)
 
+    @property
+    def unbroken(self) -> int:
+        return max(self._unbroken, 0)
+
     def has_unbroken_contact(self, seat: int) -> bool:
         return seat >= 0 and self._unbroken > 0 and bool(self._unbroken >> seat & 1)
 
