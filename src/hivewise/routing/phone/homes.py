@@ -327,6 +327,10 @@ class Homes:
             self._ease_until = now + spread_s * self._host.random.random()
         self.search.alone_at = inf
         lacking = self._follow_advice(live, apart)
+        if not self.joined and now > self._met_at + PATIENCE_S / 2:
+            lacking = True  # its home knows too few hubs, and another seed may know more
+            self.search.call_a_seed()
+            self.want_advice()
         lasting = apart if now > self._split_at + PATIENCE_S else []
         # Each change of agent or homes is posted to every keeper, so the first waits for advice.
         self._met_at = min(self._met_at, now)
