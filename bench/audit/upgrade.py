@@ -28,7 +28,7 @@ LABELLED_S = 330
 """The changelog promises labels for about five minutes."""
 BACKEND = """
 from pathlib import Path
-from hivewise.pki.authority import Authority, make_request, new_key
+from hivewise.links.authority import Authority, make_request, new_key
 authority = Authority(Path("ca"))
 assert authority.enrol(make_request(new_key(), "new"), name="d-81f3")
 assert authority.certificate and authority.revocations()
@@ -62,7 +62,9 @@ class Node:
         self.name, self.home, self.road = name, Path(name), NAMES.index(name)
         self.config, self.log = self.home / "hivewise.toml", self.home / "log"
         command(old, "ca", "request", name, self.home)
-        command(old, "ca", "enrol", "ca", self.home / "device.csr", self.home, "--name", name)
+        role = "fog" if name in BOXES else "relay" if name == "relay" else "phone"
+        request = self.home / "device.csr"
+        command(old, "ca", "enrol", "ca", request, self.home, "--name", name, "--role", role)
         settings = {
             "map": "../segments.csv",
             "time_zone": "UTC",
@@ -114,7 +116,8 @@ class Node:
     def state(self) -> tuple:
         status = self.call("status")
         shared = sorted((one["segment"], one["days"]) for one in self.call("shared"))
-        return status["observations"], status["controls"], self.call("private-areas"), shared
+        controls = [status["controls"][name] for name in ("share", "relay", "suspended")]
+        return status["observations"], controls, self.call("private-areas"), shared
 
 
 def set_up(old: Path, stack: ExitStack) -> dict[str, Node]:
@@ -165,11 +168,10 @@ def upgrade(nodes: dict[str, Node], verdicts: Verdicts) -> None:
 
     hear("the old network answers", ("plain", "crashed"), ("fog-a", "plain"))
     command(new, "ca", "publish", "ca")
-    for name, role in (dict.fromkeys(BOXES, "fog") | {"relay": "relay"}).items():
-        command(new, "ca", "renew", "ca", name, f"{name}.pem", "--role", role)
-        shutil.copy(f"{name}.pem", nodes[name].home / "device.pem")
+    listed = run(new, "-m", "hivewise", "ca", "hubs", "ca").stdout
+    expect("the first list has the boxes", all(box in listed for box in BOXES), listed)
+    for name in BOXES:
         shutil.copy("ca/revoked.pem", nodes[name].home)
-        nodes[name].call("reload", {})
     move("fog-a", "fog-b", "plain")
     hear("both networks answer meanwhile", ("plain", "fog-b"), ("crashed", "fog-c"))
     for name in "fog-a", "fog-c":

@@ -132,6 +132,8 @@ class Host:
     hubs: KnownList = field(default_factory=KnownList)
     memory_age_s: float = 0.0
     """How long ago `memory` was saved, by the wall clock."""
+    running_s: float = 0.0
+    """How long the node has already run, if this router takes over from another."""
 
 
 @dataclass(slots=True)

@@ -63,7 +63,7 @@ class Peer:
     asking: Asking
 
     def __init__(self, host: Host) -> None:
-        self._host, self._started_at = host, host.agenda.now
+        self._host, self._started_at = host, host.agenda.now - host.running_s
         self._visited = None if host.observer is None else host.observer.visited
         self._ready = False
         self._last_memory: bytes | None = None

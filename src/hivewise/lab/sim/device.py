@@ -26,8 +26,8 @@ class Backup(NamedTuple):
 class Device(Station):
     __slots__ = (
         "agenda", "backlog", "calls", "city", "clock_s", "hubs", "leaving", "memory", "model",
-        "observer", "restored", "router", "saved_at", "settings", "starts", "state", "wakes_at",
-        "wire", "wire_disk",
+        "observer", "restored", "router", "saved_at", "settings", "started_at", "starts", "state",
+        "wakes_at", "wire", "wire_disk",
     )  # fmt: skip
     agenda: Agenda
     model: Published
@@ -41,7 +41,7 @@ class Device(Station):
         self.city: CityMap | None = None
         """Its own copy of the map, if that differs from the network's."""
         self.memory = b""
-        self.saved_at = 0.0
+        self.saved_at = self.started_at = 0.0
         """When `memory` was saved, on the network's clock."""
         self.hubs = KnownList()
         self.wire_disk = WireDisk()

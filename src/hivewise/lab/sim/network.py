@@ -124,7 +124,7 @@ class Network(Medium):
 
             def join() -> None:
                 if device.starts == life and device.state == "running" and not device.leaving:
-                    self.start(device)
+                    self.start(device, reloading=True)
 
             self.at(self.now + GOODBYE_S, join)
 
@@ -135,10 +135,13 @@ class Network(Medium):
         """Change its address. A running node is not told, and a restarted one advertises it."""
         self.attach(device, device.nat is None, address)
 
-    def start(self, device: Device, router: RouterFactory | None = None) -> None:
+    def start(
+        self, device: Device, router: RouterFactory | None = None, reloading: bool = False
+    ) -> None:
         """Start its node, with `device.model` and `device.memory`. A running one is killed."""
         self.kill(device)
         device.starts += 1
+        device.started_at = device.started_at if reloading else self.now
         seed = f"{self.seed}/{device.name}/{device.starts}"
         random = Random(seed)
         device.reseed(seed + "/links")
@@ -173,6 +176,7 @@ class Network(Medium):
             partial(self._remember, device),
             device.hubs,
             self.now - device.saved_at if device.memory else 0.0,
+            self.now - device.started_at,
         )
         if device.processor is not None:
             device.processor.begin(self.now)

@@ -169,7 +169,7 @@ class Schedule:
         return run
 
     def has_mute_island(self, at_s: float) -> bool:
-        """Whether phones share a side on which nobody can be dialled.
+        """Whether phones share a side on which nobody can be dialled, or only unheard-of boxes.
 
         The checker counts them as in reach of each other, though no packet can pass. So such a
         time is not judged as stable. Labels, replies and loops are judged as ever.
@@ -177,11 +177,31 @@ class Schedule:
         faults = [fault for fault in self.happening if fault.span_s[0] <= at_s < fault.span_s[1]]
         cuts = [fault.names for fault in faults if fault.kind == "partition"]
         stopped = {name for fault in faults if fault.stops for name in fault.names}
-        sides: defaultdict[tuple[bool, ...], list[bool]] = defaultdict(list)
+        sides: defaultdict[tuple[bool, ...], list[Device]] = defaultdict(list)
         for device in self.devices:
             if device.name not in stopped:
-                sides[tuple(device.name in cut for cut in cuts)].append(device.dialable)
-        return any(len(side) > 1 and not any(side) for side in sides.values())
+                sides[tuple(device.name in cut for cut in cuts)].append(device)
+        return any(
+            all(self._unheard_of(hub.name, phone.name, at_s) for hub in side if hub.dialable)
+            for side in sides.values()
+            for phone in side
+            if len(side) > 1 and not phone.dialable
+        )
+
+    def _unheard_of(self, box: str, phone: str, at_s: float) -> bool:
+        """Whether the box was added, and the phone has since reached no earlier hub to hear so."""
+        added = {name: f.end_s for f in self.happening if f.kind == "add" for name in f.names}
+        if box not in added:
+            return False
+        for hub in self.devices:
+            if hub.dialable and added.get(hub.name, -inf) < added[box]:
+                reached_s = added[box]
+                cuts = sorted(f.span_s for f in self.happening if f.separates(phone, hub.name))
+                for cut_s, healed_s in [*cuts, (at_s, at_s)]:
+                    if min(cut_s, at_s) > reached_s:
+                        return False
+                    reached_s = max(reached_s, healed_s)
+        return True
 
     def judge(self, run: Path) -> list[str]:
         """All that is wrong with the run: broken promises, and failures to join or recover."""

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 from random import Random
 from typing import Final
 
@@ -68,7 +69,7 @@ class Peering:
         self._make_router, self._hooks = make_router, hooks
         self._names = Names(config, sock)
         self._credentials_stamp = self._stamp_credentials()
-        self._newcomer = False
+        self._newcomer, self._first_joined_at = False, inf
         self._check_paths_at = 0.0
 
         self._memory_file = MemoryFile(config.data / "router-memory")
@@ -204,6 +205,7 @@ class Peering:
         )
         self._newcomer = False
         agenda = Agenda(clock())
+        self._first_joined_at = min(self._first_joined_at, agenda.now)
         wire = self.wire = SecureWire(
             self.credentials,
             agenda,
@@ -226,6 +228,7 @@ class Peering:
             self._remember,
             self._hubs,
             self._memory_file.age_s,
+            agenda.now - self._first_joined_at,
         )
         router = self._desk.router = self._make_router(host)
         self._joined = settings

@@ -117,7 +117,9 @@ class Leases:
     def _transmit(self, fetch: Fetch) -> None:
         agenda, context, starter = self._agenda, fetch.context, fetch.starter
         fetch.tries += 1
-        query = starter.id if fetch.carried and starter is not None else None
+        # Past the deadline it is only a renewal, and nodes have forgotten the query.
+        live = fetch.carried and starter is not None and agenda.now < starter.deadline
+        query = starter.id if live and starter is not None else None
         first = fetch.first = context not in fetch.holding.answers
         ask = Ask(
             fetch.nonce, context >> 8, context & 255, self._layout, query, not fetch.urgent, first

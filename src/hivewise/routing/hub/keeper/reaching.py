@@ -77,6 +77,9 @@ class Reaching:
         route, between = (Route(link, -1), []) if link is not None else (None, list[int]())
         for home in self.homes(expert, tried) if route is None else ():
             for link in self._paths.first_steps(home) if route is None else ():
+                contested = link.seat != home and home < FIRST_LISTED  # two may claim that seat
+                if contested or link.public(call.zone) in call.visited:
+                    continue
                 is_expert = mesh.seat_of(expert.name) == home
                 between = [*dict.fromkeys([link.seat, home])][: -1 if is_expert else None]
                 if len(between) + first <= call.hops_left and self._unvisited(between, call):
@@ -87,9 +90,12 @@ class Reaching:
         for seat in between:
             call.avoid |= 1 << seat
             call.unbroken &= mesh.has_unbroken_contact(seat)
-            hub = mesh.directory.members[seat]  # a volunteer may be known elsewhere as a phone
-            named = public_name(hub.name, hub.alias_key, call.zone) if seat < FIRST_LISTED else ""
-            call.visited.append(named)
+            if seat >= FIRST_LISTED:
+                call.visited.append("")
+            else:  # a volunteer may be known elsewhere as a phone
+                hub = mesh.directory.members[seat]
+                call.visited.append(public_name(hub.name, hub.alias_key, call.zone))
+                call.silent = [*(call.silent or ()), call.visited[-1]]
         if first:
             call.visited.append(name)
             call.silent = [*(call.silent or ()), name]
