@@ -22,7 +22,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.routing.interface import RouterFactory
-from hivewise.routing.params import GRACE_S, TRUST_S
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S, TRUST_S
 from hivewise.routing.peer import Peer
 
 RECOVERED_SHARE: Final = 0.97
@@ -80,7 +80,16 @@ class Schedule:
             calm_s = CALM_S + (TRUST_S if random.random() < 0.1 else 0)
             schedule = cls(seed, devices, faults, random.choice([None, usual]), calm_s)
             if schedule.seconds <= _SHORT_S or boxes * schedule.seconds <= _BOX_SECONDS:
-                return schedule if plain else schedule._furnished(random)
+                return (schedule if plain else schedule._furnished(random))._with_time_to_notice()
+
+    def _with_time_to_notice(self) -> "Schedule":
+        """Among many boxes, an idle phone may lose every home that it has, and no other can reach
+        it. It finds out at its next keep-alive, so the calm is counted from then.
+        """
+        boxes = {device.name for device in self.devices if device.kind == "fog"}
+        struck = any(fault.stops and not boxes.isdisjoint(fault.names) for fault in self.faults)
+        slow = struck and len(boxes) > ENOUGH_HUBS
+        return replace(self, calm_s=self.calm_s + KEEP_ALIVE_S * slow)
 
     def _furnished(self, random: Random) -> "Schedule":
         """With the boxes that its plots add, its processors, and how it starts."""

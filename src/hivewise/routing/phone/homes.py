@@ -327,10 +327,12 @@ class Homes:
             self._ease_until = now + spread_s * self._host.random.random()
         self.search.alone_at = inf
         lacking = self._follow_advice(live, apart)
-        if not self.joined and now > self._met_at + PATIENCE_S / 2:
-            lacking = True  # its home knows too few hubs, and another seed may know more
+        lacking = lacking or not self.joined
+        if not self.joined and self.search.roster and not self._unanswered:
+            # Its home knows too few hubs. It may soon know more, and so may another seed.
             self.search.call_a_seed()
-            self.want_advice()
+            self._advice_s = 0.0 if now < self._met_at + SEARCH_S else self._advice_s
+            self._advice_at = min(self._advice_at, now + max(self._advice_s, PATIENCE_S / 2))
         lasting = apart if now > self._split_at + PATIENCE_S else []
         # Each change of agent or homes is posted to every keeper, so the first waits for advice.
         self._met_at = min(self._met_at, now)
@@ -390,7 +392,7 @@ class Homes:
             ):
                 self._fail(name)
         advised = set(self._advised_names())
-        if len(names & advised) >= max(min(len(wanted), 2), 1):
+        if self.joined and len(names & advised) >= max(min(len(wanted), 2), 1):
             self._leave_others(advised, apart)
         return bool(lacking)
 
@@ -426,6 +428,7 @@ class Homes:
         adviser.link.send(m.Advise(summary.weights(), names, failed, self.search.checksum))
         summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
         often = self.watch.active and self._questions > 1
-        self._advice_s = min(2 * self._advice_s, _ADVICE_ASKING_S if often else _ADVICE_IDLE_S)
+        longest_s = _ADVICE_ASKING_S if often else _ADVICE_IDLE_S
+        self._advice_s = min(2 * self._advice_s or _ADVICE_S, longest_s)
         self._advice_s *= 1 - self._host.random.random() / 2  # or a loss would keep phones in step
         self._advice_at, self._unanswered = now + self._advice_s, True

@@ -77,6 +77,8 @@ class Reaching:
         route, between = (Route(link, -1), []) if link is not None else (None, list[int]())
         for home in self.homes(expert, tried) if route is None else ():
             for link in self._paths.first_steps(home) if route is None else ():
+                if link.seat != home and not link.may_reach(home) and not mesh.is_late(home):
+                    mesh.linking.want_shortcut(home)
                 contested = link.seat != home and home < FIRST_LISTED  # two may claim that seat
                 if contested or link.public(call.zone) in call.visited:
                     continue

@@ -2,6 +2,7 @@
 
 A neighbour that is present is dialled. Any other hub is dialled only after it has answered a ping,
 and if it is no neighbour the link is a *bridge*, kept only until the neighbours do the same job.
+A *shortcut* joins two hubs that questions need to pass between, and no live neighbour links.
 Dials and pings have fixed budgets, however many hubs are missing.
 """
 
@@ -22,6 +23,9 @@ DIALS: Final = 4
 """Under way at once. More would form a network sooner only where processors are idle."""
 PINGS_A_SECOND: Final = 24
 _BRIDGES: Final = 3
+_SHORTCUTS: Final = 32
+_SHORTCUT_S: Final = 300.0
+"""A shortcut is then closed like a bridge, and dialled again if it is still needed."""
 
 
 class Linking:
@@ -36,6 +40,8 @@ class Linking:
         self._strangers = strangers
         """Where a phone that has become a hub on its own knew hubs to be."""
         self._bridges: list[Neighbour] = []
+        self._shortcuts: dict[int, float] = {}
+        """Until when the link to each seat is kept."""
         self._dials: dict[Address, Backoff] = {}
         self._answered: dict[Address, float] = {}
         self._pings: deque[Address] = deque()
@@ -76,6 +82,13 @@ class Linking:
     def answered(self, address: Address) -> None:
         self._answered[address] = self._agenda.now
 
+    def want_shortcut(self, seat: int) -> None:
+        member = self._directory.members.get(seat)
+        room = len(self._shortcuts) < _SHORTCUTS and not self._agenda.behind and self._has_room()
+        if room and member is not None and not (self.wanted | self._linked) >> seat & 1:
+            self._shortcuts[seat] = self._agenda.now + _SHORTCUT_S
+            self._dial(member.address, brief=True)
+
     @property
     def complete(self) -> bool:
         """Whether it has a link to every neighbour that is present."""
@@ -91,7 +104,9 @@ class Linking:
         if now >= self._listed_at + HEARTBEAT_S:
             self._listed_at = now
             self._list_dials()
-            for link in list(self._bridges) if supermajority else ():
+            if self._shortcuts:
+                self._shortcuts = {seat: at for seat, at in self._shortcuts.items() if at > now}
+            for link in self._true_bridges() if supermajority else ():
                 if now > link.opened_at + GRACE_S / 2 and self.spares_bridges and link.spares:
                     self._links.close(link)
         self._dial_answered()
@@ -103,6 +118,9 @@ class Linking:
         for _ in range(min(due, len(self._pings))):
             self._pinged_at = now
             self._links.ping(self._pings.popleft())
+
+    def _true_bridges(self) -> list[Neighbour]:
+        return [link for link in self._bridges if link.seat not in self._shortcuts]
 
     def _list_dials(self) -> None:
         """Each pair has one end that calls first, or their calls would cross."""
@@ -138,7 +156,7 @@ class Linking:
         self._random.shuffle(ripe)
         for address in ripe:
             del self._answered[address]
-            bridging = len(self._bridges) >= _BRIDGES or self._links.endpoint.dialling - near
+            bridging = len(self._true_bridges()) >= _BRIDGES or self._links.endpoint.dialling - near
             if address not in heard and self._has_room() and (address in near or not bridging):
                 self._dial(address, brief=False)
 
