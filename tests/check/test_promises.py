@@ -401,10 +401,12 @@ def test_a_power_cut_excuses_no_loss_unless_the_machine_never_returns(run):
     assert "acknowledged by b" in render(report)
 
 
-@pytest.mark.parametrize(("experts", "low_s", "false"), [(4, 45, 0), (3, 45, 1), (4, 55, 1)])
+@pytest.mark.parametrize(
+    ("experts", "low_s", "false"), [(4, 45, 0), (3, 45, 1), (4, 55, 1), (4, 40, 1)]
+)
 def test_only_four_pooled_experts_may_widen_an_answers_interval(run, experts, low_s, false):
     answer = run.offer("b", 0.8)
     run.ask(1, replace(answer, estimate=replace(answer.estimate, low_s=low_s)))
     world, file = run.finish(), run.folder / "replies.csv"
-    pl.read_csv(file).with_columns(consensus_experts=experts).write_csv(file)
+    pl.read_csv(file).with_columns(consensus_experts=experts, consensus_low_s=45).write_csv(file)
     assert check_run(run.folder, world)["violations"]["one_reply"] == false

@@ -13,8 +13,9 @@ from hivewise.lab.check.run import CLOCK_ERROR_S, CONTEXT_COLUMNS, DEADLINE_S, R
 from hivewise.lab.world import Floats, Ints
 
 FIGURES: Final = ("confidence", "seconds", "low_s", "high_s")
-_WIDER: Final = {"low_s": np.less, "high_s": np.greater}
-"""Where four experts were pooled, a reply's interval may be wider than its node's."""
+_MARGIN: Final = 0.04
+"""Where four experts were pooled, a reply's interval may span its node's and theirs, with this
+share of its width in logarithms added at each end."""
 _SPREADS: Final = ("variance", "entropy")
 _LONG_AGO_S: Final = -1e9
 
@@ -190,11 +191,17 @@ class Offers:
         newest[early] = self._models.latest(models[early], np.full(len(early), inf))
         holdings = self._run.holdings(devices, contexts, take(self.at_s, newest, inf))
         rows = self._by_turn.latest(holdings, take(self._turn, newest, -1))
+        low, high = (take(self.figures[name], rows, np.nan) for name in ("low_s", "high_s"))
+        lowest = np.fmin(low, said["consensus_low_s"].to_numpy())
+        highest = np.fmax(high, said["consensus_high_s"].to_numpy())
+        with np.errstate(all="ignore"):
+            more = (highest / lowest) ** _MARGIN
+            spans = {"low_s": (lowest / more - 0.01, low), "high_s": (high, highest * more + 0.01)}
         crowd = said["consensus_experts"].to_numpy() >= 4
         for name in FIGURES:
-            offered = take(self.figures[name], rows, np.nan)
-            same = np.isclose(offered, said[name].to_numpy()) | np.isnan(offered)
-            if wider := _WIDER.get(name):
-                same |= wider(said[name].to_numpy(), offered) & crowd
+            offered, given = take(self.figures[name], rows, np.nan), said[name].to_numpy()
+            same = np.isclose(offered, given) | np.isnan(offered)
+            if name in spans:
+                same |= crowd & (spans[name][0] <= given) & (given <= spans[name][1])
             rows = np.where(same, rows, -1)
         return np.where(take(self.confidence, rows, 0) > 0, rows, -1)
