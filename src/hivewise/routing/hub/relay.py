@@ -28,6 +28,8 @@ from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way, choose, score
 from hivewise.routing.pressure import NEW, PASSED_ON, RELAYED
 from hivewise.routing.recent import Recent
 
+_FELLOW_RTTS: Final = 3.5
+"""Round trips that a query may take from here by a fellow keeper and a home, with some to spare."""
 STALE_S: Final = 0.45
 """What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
 _DEGRADED_LEASE: Final = 0.25
@@ -175,6 +177,8 @@ class Serving:
         elif not self._keeper.sure(zone) and (mesh.trust.steady or not zone.is_filled(now)):
             own -= UNTRUSTED if zone.is_filled(now) else 2 * UNTRUSTED
             ways = [way for way in self._paths.toward(number) if way.first > RELAYS]
+            if zone.is_filled(now):  # a labelled answer is better than a late one
+                ways = [way for way in ways if _FELLOW_RTTS * way.link.rtt_s < query.deadline - now]
         elif (expert := self._consulting.out_of_reach(query)) is not None:
             own -= UNTRUSTED - 2 * HOP
             ways = [way for way in self._paths.toward(number) if way.link.name in expert.homes]
@@ -225,6 +229,8 @@ class Serving:
         self.finish(query, reply)
 
     def _consult(self, query: Served, last: bool = False) -> None:
+        if self._agenda.now > query.deadline + STALE_S:  # this hub was paused, and nobody waits
+            query.may_ask, query.shortfall = False, "timeout"
         reply = self._consulting.consult(query, last)
         if reply is not None:
             self._end_here(query, reply)

@@ -328,7 +328,7 @@ class Homes:
         self.search.alone_at = inf
         lacking = self._follow_advice(live, apart)
         lacking = lacking or not self.joined
-        if not self.joined and self.search.roster and not self._unanswered:
+        if not self.joined and self.search.roster:
             # Its home knows too few hubs. It may soon know more, and so may another seed.
             self.search.call_a_seed()
             self._advice_s = 0.0 if now < self._met_at + SEARCH_S else self._advice_s

@@ -297,6 +297,7 @@ class Consulting:
         expert, leases = holding.expert, self._leases
         age_s = self._agenda.now - holding.asked_at
         due = 0 < _RENEW_FROM * self._lease_s < age_s and query.referred is None
+        due = due and self._agenda.now < query.deadline + _SPARE_S  # else this hub was paused
         due = due and leases.pending(holding, query.target) is None
         if due and not self._reaching.fellow_is_nearer(expert, query.zone):
             leases.fetch(holding, query.target, query.zone, None)
