@@ -12,6 +12,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | **Routing** | | |
 | [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
 | [repair](repair.md) | Pressure, and repair that is bounded | |
+| [deputies](deputies.md) | Strong phones that stand in for a full hub | |
 | [labels](labels.md) | When to vouch for an answer, and how that is checked | |
 | [leases](leases.md) | A lease of one second, for a zone at a time | |
 | [learning](learning.md) | What each way of learning is for | In part, by repair |

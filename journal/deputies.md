@@ -55,6 +55,9 @@ The three changes in the last row were measured together.
 Loans between fellows were not measured by themselves: they came together with giving up opinions
 while the hub is full.
 
+On ten machines, the whole 90 s of one world were 28.9% good without deputies and 94.9% with them, in
+one run each. The first five seconds were 17, 26, 40, 54 and 58% good. The busiest box used 0.44 of a core.
+
 ## Wrong guesses
 
 - Early renewals looked free, but each deputy of each keeper asked for the same one.

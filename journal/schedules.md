@@ -116,6 +116,13 @@ the orders of faults that chance seldom draws.
 | Fuzzing | A phone could crash a keeper, or fill its home's memory | Offers were not checked against their zone, nor zones against the map. |
 | Fuzzing | A hub could make another send what nobody could decode, or remember an offer for ever | A card's version and a report's lifetime had no bounds. |
 
+[The list](list.md#what-the-random-schedules-found) has what they found in its routing. With cities of
+hundreds of boxes came three excuses, none of which touches replies, loops or labels:
+
+- A phone whose seed was wiped on a side with no quorum may take over 5 s to be ready.
+- A side is not judged as stable if a phone there cannot have heard of any of its boxes.
+- `alias_links_zones` is not judged where any device has another map. It should spare only that device.
+
 ## Wrong guesses
 
 - Mutations showed that about ten stories did not fail as first written or paired. The frozen machine's story
