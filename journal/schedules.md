@@ -123,6 +123,8 @@ hundreds of boxes came three excuses, none of which touches replies, loops or la
 - A side is not judged as stable if a phone there cannot have heard of any of its boxes.
 - `alias_links_zones` is not judged where any device has another map. It should spare only that device.
 
+The warning `unexplained_ask` also allows for a query that a radio or a pause has held up for 0.6 s.
+
 ## Wrong guesses
 
 - Mutations showed that about ten stories did not fail as first written or paired. The frozen machine's story

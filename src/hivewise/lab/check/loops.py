@@ -22,6 +22,9 @@ from hivewise.model.aliases import ALIAS_MARK
 _DRAINING_S: Final = 1.0
 """A link that has been closed may still deliver for a moment."""
 
+_HELD_UP_S: Final = 0.6
+"""A query can reach a keeper this long after its deadline, if a radio or a pause held it up."""
+
 
 class Journeys:
     """Where each query went. Ids are compared by their 64-bit hashes, which is far faster."""
@@ -141,7 +144,7 @@ class Journeys:
         (due_s, _, contexts), rows = scores.asked, np.flatnonzero(unexplained)
         zones = self._run.zones(contexts)
         questions, age_s = History(zones, due_s), scores.age_s[rows]
-        from_s = due_s[rows] - age_s - DEADLINE_S - CLOCK_ERROR_S
+        from_s = due_s[rows] - age_s - DEADLINE_S - _HELD_UP_S - CLOCK_ERROR_S
         to_s = scores.column("replied_s")[rows] - age_s + CLOCK_ERROR_S
         others = questions.count(zones[rows], to_s) - questions.count(zones[rows], from_s) - 1
         unexplained[rows] = others == 0
