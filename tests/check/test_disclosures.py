@@ -28,6 +28,7 @@ REPORTED = {
     "Check.offers": m.Check(1, [(0, 1, HELD)]),
     "CutOffs.cut_offs": m.CutOffs(1, [(0, 1, HELD)]),
     "Reopen.cut_offs": m.Reopen(0, HELD),
+    "Loan.answers": m.Loan(1, "ann", 0, 1, 0, [(7, 32, 1, ANSWER.estimate)], 0, -1, False),
     "Routed.body": m.Routed(32, 33, 1, m.AskReply(1, 0, ANSWER)),
 }
 CARRIED = {
@@ -63,6 +64,12 @@ PLAIN = {
     "Heartbeat": "heard_ms load phones steady digest epochs network_age_ms at_least linked "
     "spares_bridges",
     "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps",
+    "Appoint": "on_duty",
+    "Duty": "clock_ms load may_vouch",
+    "Orders": "clock_ms zones unsure steady unbroken load",
+    "Loan": "expert name zone stamp asked_ms told_ms agent spared",
+    "Refer": "name address",
+    "Acting": "hub",
     "Members": "members signed_list",
     "Sync": "list_number known digests",
     "CatchUp": "zones",
