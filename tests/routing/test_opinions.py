@@ -69,7 +69,9 @@ def test_a_liar_cannot_hold_its_rivals_back_by_posing_as_several_runs_of_itself(
             story.network.call(liar, lambda router, to=address: router.links.dial(to))
             story.run(1)
         tell(story, "liar", hub, Summary(int(hub[1:]), 1, [hub], zones))
-    story.run(45)
+    for _ in range(3):  # hubs drop a phone that sends no keep-alives
+        story.run(15)
+        story.network.call(liar, lambda router: [one.probe() for one in router.links.all.values()])
     assert (
         len(story.devices[keepers(story, ROAD)[0]].router.hub.keeper.table.rows[ROAD].entries)
         > EXPERTS

@@ -307,7 +307,11 @@ class Network(Medium):
                     if device.processor is not None:
                         self._take_turn(device, device.processor)
                         continue
-                    device.agenda.run(now + device.clock_s)
+                    try:
+                        device.agenda.run(now + device.clock_s)
+                    except Exception:
+                        self._set_alarm(device)  # a real node's loop goes on too
+                        raise
                 elif device.state == "down" or not admits(devices[entry[2]], device, entry):
                     continue
                 elif device.processor is not None:

@@ -110,7 +110,8 @@ class Consulting:
             else:
                 tries = 0 if last else self._ask(query, holding, offered)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
-                if tries < 0 and not hope and not near(have, offered):
+                refers = tries < 0 and not hope and not near(have, offered)
+                if refers and not self._runner_up_has_answered(query, row):
                     return self._refer(query, row, answer, source, best)
                 if tries == 1 or (tries > 0 and query.target != query.context):
                     break
@@ -125,6 +126,16 @@ class Consulting:
         if answer is None or alone:
             return self._reply(query, answer, source, best, None)
         return self._weigh(query, row, answer, source, best, last)
+
+    def _runner_up_has_answered(self, query: Consultation, row: Row) -> bool:
+        """A referral would lose that answer, and nobody could ask for it again."""
+        return any(
+            query.target in holding.answers
+            and self._fresh(holding, query)
+            and public_name(holding.expert.name, holding.expert.alias_key, query.zone)
+            in query.visited[query.handed :]
+            for _, _, holding in row.entries
+        )
 
     def _is_known(self, expert: Expert, query: Consultation) -> bool:
         known = query.known
