@@ -26,6 +26,9 @@ class Idle:
     def init(self):
         pass
 
+    def leave(self):
+        pass
+
 
 def host(story, name):
     return story.devices[name].router.host
@@ -101,6 +104,7 @@ def test_restored_files_bring_back_their_list_and_their_age(story):
 def test_a_node_reloads_with_another_map_and_its_memory(story):
     other = grid_city(17)
     story.remap("p", other)
+    story.run(1)  # it says goodbye first
     assert host(story, "p").city is other and host(story, "p").memory == b"at the end"
 
 

@@ -79,7 +79,9 @@ class Reaching:
             for link in self._paths.first_steps(home) if route is None else ():
                 if link.seat != home and not link.may_reach(home) and not mesh.is_late(home):
                     mesh.linking.want_shortcut(home)
-                contested = link.seat != home and home < FIRST_LISTED  # two may claim that seat
+                # After a cut, two volunteers may claim one seat, and the hub between would choose.
+                unsure = home < FIRST_LISTED and not mesh.has_unbroken_contact(home)
+                contested = link.seat != home and unsure
                 if contested or link.public(call.zone) in call.visited:
                     continue
                 is_expert = mesh.seat_of(expert.name) == home
