@@ -37,7 +37,9 @@ Several changes went into most rows, so their gains are known only together.
 | Phones start before `init` | | Collapsed as the phones joined, at 1.4 million packets a second |
 | [A window that narrows as round trips grow](repair.md) | 47 s | 99.93% good. The worst 5 s after the loss were 86%. |
 | With deputies, news delivered first, and phones that call further seeds while they wait | 59 s | 99.905% good, and 63% in the worst 5 s. The phones took half as long again to join. |
+| With shortcuts, and fewer calls to seeds | 50 s | 99.94% good, and 42% in the worst 5 s. The phones took over 5 minutes. |
 
+The slower joining and the deeper dip came with the changes of the last two rows. Which one is not known.
 [The docs](../docs/scale.md) have the present figures.
 
 ## What the random schedules found
@@ -46,7 +48,7 @@ Several changes went into most rows, so their gains are known only together.
 | --- | --- | --- |
 | A live box could not be asked, after half of 148 died | Both hubs that join its row and column to the keeper's were dead | A *shortcut*, dialled on demand. A hub keeps at most 32. |
 | A second visit to an expert | A keeper that woke from a pause resent an ask under a query's id, which the expert had forgotten | No id is carried past the deadline, and an expired query starts no ask |
-| A second visit to a volunteer | An ask was addressed by seat, and two volunteers claimed it | No ask reaches a volunteer through another hub |
+| A second visit to a volunteer | An ask was addressed by seat, and two volunteers claimed it | No ask goes through another hub to a volunteer that was lately out of touch. Barring all such ways cost a quarter of the answers at a dead end. |
 | A new phone was not ready in 5 s | Its seed had been wiped, and knew no quorum | It calls another seed, once it has been given a poor roster |
 | A former volunteer was not ready | As a hub on an island it had saved a roster of that island | The better roster is kept |
 | Timeouts with no fog box | An unsure keeper handed queries to a fellow, and four mobile hops do not fit in 400 ms | It keeps a query that the fellow could not answer in time |

@@ -96,6 +96,11 @@ class Throttle:
     def holds_back(self) -> bool:
         return self._asked > 2 * self._served + _ALWAYS_SENT
 
+    @property
+    def is_modest(self) -> bool:
+        """Whether it asks too little to be part of a surge."""
+        return self._asked < 2 * _ALWAYS_SENT
+
     def failed(self) -> None:
         self._served = max(self._served - 1, 0.0)
 

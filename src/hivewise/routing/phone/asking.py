@@ -139,7 +139,8 @@ class Asking:
         own, name = self._answering.own(question.context), self._name
         # Overload can last, and a stable network must not give poor answers: better a retry.
         overloaded = reply.answer is None and (reply.reason == "busy" or self._throttle.holds_back)
-        if overloaded and not question.ways:  # or its homes may have died, which does not last
+        if overloaded and not question.ways and self._throttle.is_modest:
+            # Its homes may have died instead, which does not last.
             overloaded = all(home.link.usable for home in self._homes.all)
         question.conclude(reply, None if overloaded else own, self._homes.awake)
         knows = own is not None or question.steps is not None
