@@ -13,6 +13,8 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.ring import FIRST_LISTED
 from tests.sim.town import any_seed, named, town
 
+pytestmark = pytest.mark.source  # compiled code refuses stand-ins for its classes
+
 
 def record(n, version=0, port=7000):
     return m.Member(

@@ -12,6 +12,8 @@ from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.ring import seats_in
 from tests.sim.town import any_seed
 
+pytestmark = pytest.mark.source  # compiled code refuses stand-ins for its classes
+
 STEP_S = 0.125
 
 
