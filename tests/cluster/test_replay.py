@@ -66,8 +66,10 @@ def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
 
     at_s, of_the_blocked = world.questions.at_s, world.questions.device == world.index_of["phone-7"]
     blocked = np.flatnonzero(of_the_blocked & (at_s > 5) & (at_s < 6.1))
-    # It may still reach a fog box through a phone that volunteers.
-    assert len(blocked) and not any("phone-7 fog" in replies[row]["path"] for row in blocked)
+    # It may still reach a fog box through a phone that volunteers. Where it is itself the keeper,
+    # the path does not name the hub that carried its ask to the box that answered.
+    paths = [replies[row]["path"].removesuffix(f" {replies[row]['node']}") for row in blocked]
+    assert len(blocked) and not any("phone-7 fog" in path for path in paths)
     assert any("phone" in row["node"] for row in replies.values())
     assert "~" not in (run / "replies.csv").read_text()
     assert {"fog-0", "phone-1"} <= {
