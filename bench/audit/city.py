@@ -13,7 +13,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta
-from math import inf
+from functools import cache
+from math import exp, inf
 from pathlib import Path
 from uuid import uuid4
 
@@ -33,6 +34,11 @@ def hivewise(*arguments: object, check: bool = True) -> str:
 def rows(path: Path) -> Iterator[dict[str, str]]:
     with path.open(newline="", encoding="utf-8") as file:
         yield from csv.DictReader(file)
+
+
+@cache
+def _free_flow_s(roads: Path) -> dict[int, float]:
+    return {int(road["segment"]): float(road["free_flow_s"]) for road in rows(roads)}
 
 
 def waited_s(pid: int) -> float:
@@ -71,6 +77,9 @@ class Device:
     """Those that anyone will ask about, and of which it has ever held an observation."""
     process: subprocess.Popen | None = None
     acknowledged: list[Observation] = field(default_factory=list)
+    spread: float = 0.02
+    """Of the log times of the trips that it makes next."""
+    environment: dict[str, str] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.name, self.pid = self.row["device"], int(self.row["pid"])
@@ -79,6 +88,7 @@ class Device:
         self.settings = tomllib.loads(self.config.read_text())
         self.data = self.config.parent / self.settings["data"]
         self.today = date.fromisoformat(self.settings["today"])
+        self.free_flow_s = _free_flow_s(self.config.parent / self.settings["map"])
         self.record.spells[self.name] = [Spell(-inf)]
         self.record.surveys[self.name] = []
         if self.row["kind"] == "phone":
@@ -100,30 +110,46 @@ class Device:
         raise Unavailable(f"{self.name} will not say what it offers: {reply}")
 
     async def survey(self, from_s: float, sure_s: float) -> None:
+        listed = await self.client.shared()
+        # A restarted phone shifts its trips, which takes some to another hour.
+        self.contexts |= {Context(one.segment, one.hour, one.weather) for one in listed}
         contexts = list(self.contexts)
         replies = await asyncio.gather(*map(self.offer, contexts))
         offers = {c: reply for c, reply in zip(contexts, replies, strict=True) if reply}
         self.record.surveys[self.name].append(Survey(from_s, sure_s, offers))
-        for shared in await self.client.shared():
+        for shared in listed:
             if (owner := self.record.aliases.setdefault(shared.alias, self.name)) != self.name:
                 self.record.expect("aliases: one names one device", False, (owner, self.name))
 
     def trips(self, context: Context, count: int, seconds: float) -> list[Observation]:
-        """Over the last ten weekdays. Trips of one day count less, and today's are held back."""
-        today = datetime.fromisoformat(f"{self.today}T{context.hour:02}:00")
+        """Over the last ten weekdays. Trips of one day count less, and today's are held back.
+
+        `seconds` is for a road of 40 s, and is scaled so that no trip passes for a walk.
+        """
+        today = datetime.fromisoformat(f"{self.today}T{context.hour:02}:30")
         days = [day for n in range(1, 15) if (day := today - timedelta(n)).weekday() < 5]
         segment, weather = context.segment, context.weather
+        scale = self.free_flow_s[segment] / 40
         return [
-            Observation(segment, days[n % 10], weather, seconds + n % 3, id=uuid4().hex)
+            Observation(
+                segment,
+                days[n % 10],
+                weather,
+                seconds * scale * exp(self.spread * (n % 3 - 1)),
+                id=uuid4().hex,
+            )
             for n in range(count)
         ]
 
     async def observe(self, context: Context, count: int, seconds: float) -> None:
-        trips = self.trips(context, count, seconds)
         self.contexts.add(context)
+        await self.send(self.trips(context, count, seconds))
+
+    async def send(self, trips: list[Observation]) -> None:
         await self.client.observe(trips)
         self.acknowledged += trips
-        self.stored += count
+        self.stored += len(trips)
+        self.record.count("acknowledged trips", len(trips))
 
     async def learn(self, context: Context, count: int, seconds: float) -> None:
         """Observes enough to publish, and expects it to be on offer in time."""
@@ -153,30 +179,35 @@ class Device:
             self.record.expect(check + "each acknowledged id is still there", not lost, detail)
 
     def strike(self, number: signal.Signals) -> None:
-        self.record.spells[self.name][-1].to_s = time.monotonic()
         self.record.events_s.append(time.monotonic())
+        self.record.count(number.name)
+        self.record.spells[self.name][-1].to_s = time.monotonic()
         os.kill(self.pid, number)
 
     def resume(self) -> None:
         os.kill(self.pid, signal.SIGCONT)
         self._runs_from_now()
 
-    async def start(self) -> None:
+    async def start(self, unanswered: list[Observation] | None = None) -> None:
         started_s = time.monotonic()
         self.record.events_s.append(started_s)
         with (self.config.parent / "restarts.log").open("a") as log:
             command = [*HIVEWISE, "node", "--config", self.config]
-            self.process = subprocess.Popen(command, stderr=log, start_new_session=True)
+            self.process = subprocess.Popen(
+                command, stderr=log, start_new_session=True, env=os.environ | self.environment
+            )
         self.pid = self.process.pid
-        await self.client.wait_until_ready(60)
+        await self.client.wait_until_ready(90)
         self._runs_from_now()
         took_s, starved_s = time.monotonic() - started_s, waited_s(self.pid)
         self.record.expect(
             "ready: a restarted node is ready in 5 s",
-            took_s <= READY_WITHIN_S,
+            took_s <= READY_WITHIN_S or any(cut.to_s > started_s for cut in self.record.cuts),
             f"{self.name} took {took_s:.2f} s, and waited {starved_s:.2f} s for a processor",
         )
         await self.survey(started_s, started_s)
+        if unanswered:
+            await self.send(unanswered)
         await self.check_disk()
 
     def wipe(self) -> None:
@@ -185,13 +216,22 @@ class Device:
             if path.name != "token":
                 path.unlink()
         self.stored, self.acknowledged = 0, []
+        self.record.count("empty disks")
 
     def back_up(self) -> tuple[Path, int, list[Observation]]:
         copy = shutil.copytree(self.data, self.config.parent / f"backup-{uuid4().hex}")
         return copy, self.stored, list(self.acknowledged)
 
+    async def back_up_frozen(self) -> tuple[Path, int, list[Observation]]:
+        self.strike(signal.SIGSTOP)
+        await asyncio.sleep(0.05)
+        backup = self.back_up()
+        self.resume()
+        return backup
+
     def restore(self, backup: tuple[Path, int, list[Observation]]) -> None:
-        copy, self.stored, self.acknowledged = backup
+        copy, self.stored, self.acknowledged = backup[0], backup[1], list(backup[2])
+        self.record.count("old disks")
         shutil.rmtree(self.data)
         shutil.copytree(copy, self.data)
 

@@ -63,10 +63,7 @@ async def crash_once_acknowledged(device: Device, context: Context) -> None:
 
 async def restore_old_disk(device: Device, context: Context) -> None:
     """The model then takes another course, and no version may name two sets of figures."""
-    device.strike(SIGSTOP)
-    await asyncio.sleep(0.5)
-    backup = device.back_up()
-    device.resume()
+    backup = await device.back_up_frozen()
     await device.learn(context, 120, 80)
     await asyncio.sleep(DOWN_S)
     device.strike(SIGKILL)

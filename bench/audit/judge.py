@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from bench.audit.record import (
     HOP_LIMIT,
+    IDLE_S,
     MEMORY_S,
     NEWS_S,
     WINDOW_S,
@@ -26,6 +27,7 @@ LEASE_MS = 1000
 STALE_MS = 180_000
 REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route"}
 REASONS |= {"expert_lost", "catching_up", "unavailable", "disputed", "stale", "not_admitted"}
+Spans = list[tuple[float, float]]
 
 
 class Offer(NamedTuple):
@@ -35,14 +37,21 @@ class Offer(NamedTuple):
     from_s: float
     to_s: float
     device: str
-    earlier: list[tuple[float, float]]
+    earlier: Spans
     """The device's spells of running up to this one, for as long as it has offered this much."""
 
-    def is_known(self, at_s: float) -> bool:
-        """With no cuts, every witness could reach a running device."""
+    def is_known(self, at_s: float, witnesses: dict[str, Spans], record: Record) -> bool:
+        """With no cuts, it is taken that some witness could reach a running device."""
+        views = [self.earlier]
+        if record.cuts:
+            views = (
+                _both(_both(self.earlier, awake), _together(name, self.device, record))
+                for name, awake in witnesses.items()
+            )
         return any(
             max(from_s + NEWS_S, at_s - MEMORY_S) <= min(to_s, at_s)
-            for from_s, to_s in self.earlier
+            for view in views
+            for from_s, to_s in view
         )
 
 
@@ -63,7 +72,7 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
         verdicts.expect(trial.check, trial.held, trial.detail)
     _versions(record, verdicts)
     offers, events_s = _offers(record), [*sorted(record.events_s), inf]
-    waits_s, seconds = [], defaultdict(Counter)
+    waits_s, seconds, asking = [], defaultdict(Counter), _asking(record)
     zero_s = min(question.due_s for question in record.questions)
     for question in record.questions:
         from_s, to_s = question.due_s, question.due_s + WINDOW_S
@@ -76,13 +85,14 @@ def judge(record: Record) -> tuple[Verdicts, dict[str, float]]:
             _timely(question, replied_s, zero_s, verdicts)
             _well_formed(question, reply, verdicts)
             _names(question, reply, record, verdicts)
+            _bans(question, reply, record, verdicts)
             if reply.outcome == "answer":
                 _true_tags(question, replied_s, reply, record, verdicts)
             waits_s.append(replied_s - from_s)
         if running and (question.deadline_ms, question.hop_limit) == (400, HOP_LIMIT):
             stable = events_s[bisect_left(events_s, from_s - STABLE_AFTER_S)] > to_s
             second = seconds[int(from_s - zero_s)]
-            _quality(question, offers[question.context], record, stable, verdicts, second)
+            _quality(question, offers[question.context], record, stable, verdicts, second, asking)
     counts = sum(seconds.values(), Counter())
     near_best = counts["stable_near_best"] / max(1, counts["stable_answers"])
     verdicts.expect("quality: 90% of stable answers are near the best", near_best >= 0.9, counts)
@@ -166,8 +176,34 @@ def _names(question: Question, reply: Reply, record: Record, verdicts: Verdicts)
     verdicts.expect("aliases: no other rider's phone is named", not named, question)
 
 
+def _bans(question: Question, reply: Reply, record: Record, verdicts: Verdicts) -> None:
+    """A phone's own app may be told what it withholds from others."""
+    shown = {reply.node, reply.nearby and reply.nearby.node} - {None}
+    heard = {record.aliases.get(name, name) for name in shown - {question.device}}
+    for ban in record.bans:
+        if ban.from_s > question.due_s:
+            continue
+        if ban.segment is None:
+            out = ban.device not in heard and not (question.device == ban.device and heard)
+            verdicts.expect("revocation: the device is neither heard nor told", out, question)
+        elif ban.segment == question.context.segment:
+            verdicts.expect("privacy: a withdrawn road stays so", ban.device not in heard, question)
+
+
 def _figures(reply: Reply) -> tuple:
     return reply.model_version, reply.confidence, reply.seconds, reply.low_s, reply.high_s
+
+
+def _repeats(offer: Reply, reply: Reply) -> bool:
+    """Where four were pooled, the interval may span the consensus's too, and be 8% wider still."""
+    pooled = reply.consensus
+    if pooled is None or pooled.experts < 4:
+        return _figures(offer) == _figures(reply)
+    low_s, high_s = min(offer.low_s, pooled.low_s), max(offer.high_s, pooled.high_s)
+    more = (high_s / low_s) ** 0.04
+    low = low_s / more - 0.01 <= reply.low_s <= offer.low_s
+    high = offer.high_s <= reply.high_s <= high_s * more + 0.01
+    return _figures(offer)[:3] == _figures(reply)[:3] and low and high
 
 
 def _true_tags(
@@ -176,11 +212,12 @@ def _true_tags(
     history, ends_s = record.surveys.get(record.aliases.get(reply.node, reply.node), []), []
     for n, survey in enumerate(history):
         offer = survey.offers.get(question.context)
-        if offer and _figures(offer) == _figures(reply) and survey.from_s <= replied_s:
+        if offer and _repeats(offer, reply) and survey.from_s <= replied_s:
             ends_s.append(history[n + 1].sure_s if n + 1 < len(history) else inf)
     verdicts.expect("one reply: that node and version offered that", bool(ends_s), question)
     if ends_s:
-        fresh = question.due_s - reply.age_ms / 1000 <= max(ends_s)
+        own = reply.node == question.device  # its app is told what it has since withheld
+        fresh = own or question.due_s - reply.age_ms / 1000 <= max(ends_s)
         verdicts.expect("leases: an answer is no older than it says", fresh, question)
 
 
@@ -228,6 +265,43 @@ def _spans_at_least(level: float, levels: list[float], surveys: list[Survey]) ->
     return spans
 
 
+def _both(these: Spans, those: Spans) -> Spans:
+    pairs = ((max(a, c), min(b, d)) for a, b in these for c, d in those)
+    return [(from_s, to_s) for from_s, to_s in pairs if from_s < to_s]
+
+
+def _together(one: str, other: str, record: Record) -> Spans:
+    spans = [(-inf, inf)]
+    for cut in record.cuts:
+        if (one in cut.names) != (other in cut.names):
+            spans = _both(spans, [(-inf, cut.from_s), (cut.to_s, inf)])
+    return spans
+
+
+def _running(name: str, record: Record) -> Spans:
+    return [(spell.from_s, spell.to_s) for spell in record.spells.get(name, [])]
+
+
+def _asking(record: Record) -> dict[str, Spans]:
+    """When each device was running, and had asked in the last 30 s."""
+    spans = defaultdict(list)
+    for question in sorted(record.questions, key=lambda question: question.due_s):
+        own, from_s = spans[question.device], question.due_s
+        if own and own[-1][1] >= from_s:
+            from_s = own.pop()[0]
+        own.append((from_s, question.due_s + IDLE_S))
+    return {name: _both(own, _running(name, record)) for name, own in spans.items()}
+
+
+def _witnesses(
+    question: Question, answer: Reply, record: Record, asking: dict[str, Spans]
+) -> dict[str, Spans]:
+    """Those that relayed the query or vouched, and the asker while it was not idle."""
+    relays = [name for name in answer.path[1:] if name != answer.node]
+    names = [record.aliases.get(name, name) for name in (*relays, answer.vouched_by)]
+    return {question.device: asking[question.device]} | {n: _running(n, record) for n in names}
+
+
 def _best(offers: Iterable[Offer], from_s: float, to_s: float) -> Offer | None:
     for offer in offers:
         if offer.from_s <= from_s and to_s <= offer.to_s:
@@ -242,9 +316,22 @@ def _quality(
     stable: bool,
     verdicts: Verdicts,
     counts: Counter,
+    asking: dict[str, Spans],
 ) -> None:
+    def in_reach(offer: Offer) -> bool:
+        spans = _together(question.device, offer.device, record)
+        return any(a <= from_s and to_s <= b for a, b in spans)
+
     from_s, to_s = question.due_s, question.due_s + WINDOW_S
-    if (best := _best(offers, from_s, to_s)) is None:
+    for _, answer in question.replies[:1]:
+        if answer.outcome == "answer" and not answer.degraded:
+            witnesses = _witnesses(question, answer, record, asking)
+            better = (offer for offer in offers if answer.confidence < 0.9 * offer.confidence)
+            known = (offer for offer in better if offer.is_known(from_s, witnesses, record))
+            missed = _best(known, from_s, to_s)
+            counts["unlabelled"] += 1
+            verdicts.expect("quality: a worse answer is labelled", not missed, (question, missed))
+    if (best := _best(filter(in_reach, offers), from_s, to_s)) is None:
         return
     counts["answerable"] += 1
     counts["stable_answerable"] += stable
@@ -263,9 +350,4 @@ def _quality(
     counts["stable_good"] += stable and good
     counts["stable_answers"] += stable
     counts["stable_near_best"] += stable and near_best
-    if not answer.degraded:
-        counts["missing_without_grace"] += not near_best
-        counts["unlabelled"] += 1
-        known = _best((offer for offer in offers if offer.is_known(from_s)), from_s, to_s)
-        held = known is None or answer.confidence >= 0.9 * known.confidence
-        verdicts.expect("quality: a worse answer is labelled", held, (question, known))
+    counts["missing_without_grace"] += not (near_best or answer.degraded)

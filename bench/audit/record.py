@@ -13,6 +13,7 @@ HOP_LIMIT = 8
 NEWS_S = 10.0
 """An offer calls for a label once it has stood this long, at some time in `MEMORY_S`."""
 MEMORY_S = 120.0
+IDLE_S = 30.0
 
 
 class Context(NamedTuple):
@@ -51,6 +52,22 @@ class Spell(msgspec.Struct):
     to_s: float = inf
 
 
+class Cut(msgspec.Struct):
+    """These devices were cut off from the rest."""
+
+    names: set[str]
+    from_s: float
+    to_s: float = inf
+
+
+class Ban(msgspec.Struct):
+    """From then on nobody may hear the device on this road. With no road, it is revoked."""
+
+    device: str
+    segment: int | None
+    from_s: float
+
+
 class Trial(msgspec.Struct):
     """One expectation that was tried on the spot."""
 
@@ -69,6 +86,12 @@ class Record(msgspec.Struct):
     phones: set[str] = set()
     aliases: dict[str, str] = {}
     """The device that lists each one in `/v1/shared`."""
+    cuts: list[Cut] = []
+    bans: list[Ban] = []
+    tally: dict[str, int] = {}
+
+    def count(self, what: str, more: int = 1) -> None:
+        self.tally[what] = self.tally.get(what, 0) + more
 
     def expect(self, check: str, held: bool, detail: object) -> None:
         self.trials.append(Trial(check, held, str(detail)))
