@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from bench.audit.judge import Late, judge, late_replies
 from bench.audit.machines import note_old_disks
-from bench.audit.record import Context, Question, Record, Spell, Survey
-from hivewise import Reply
+from bench.audit.record import Ban, Context, Cut, Question, Record, Spell, Survey
+from hivewise import Consensus, Reply
 from hivewise.lab.check import check_run
 from tests.check.runs import Script, faults
 
@@ -56,6 +56,9 @@ PLANTED = {
         city(routed(model_version=2)),
         city(routed(confidence=0.81)),
         city(routed("stranger")),
+        city(routed(high_s=73, consensus=Consensus(60, 48, 72, 3))),
+        city(routed(high_s=74, consensus=Consensus(60, 48, 72, 4))),
+        city(routed(high_s=69, consensus=Consensus(60, 48, 72, 4))),
     ],
     "loops: no node twice": [
         city(routed(path=["asker", "hub", name, "~expert"])) for name in ("hub", "~asker")
@@ -119,6 +122,43 @@ def test_a_running_expert_calls_for_a_label_if_it_ran_10_s_in_2_minutes(left_s, 
     assert bool(broken(record)) == missing
 
 
+@pytest.mark.parametrize(
+    ("apart", "from_s", "missing"),
+    [
+        ({"expert"}, -59, True),
+        ({"expert"}, -71, False),
+        ({"expert", "hub"}, -71, True),
+        ({"expert", "asker"}, -71, True),
+    ],
+)
+def test_an_expert_behind_a_cut_calls_for_a_label_if_a_witness_could_reach_it(
+    apart, from_s, missing
+):
+    record = city(routed("novice", 0.4))
+    record.spells["hub"], record.cuts = [Spell(-inf)], [Cut(apart, from_s)]
+    assert broken(record) == ["quality: a worse answer is labelled"] * missing
+
+
+@pytest.mark.parametrize(
+    ("ban", "failures"),
+    [
+        (Ban("expert", ROAD.segment, 49), ["privacy: a withdrawn road stays so"]),
+        (Ban("expert", None, 49), ["revocation: the device is neither heard nor told"]),
+        (Ban("asker", None, 49), ["revocation: the device is neither heard nor told"]),
+        (Ban("expert", 1, 49), []),
+        (Ban("expert", None, 51), []),
+    ],
+)
+def test_an_answer_after_a_withdrawal_or_a_revocation_is_found(ban, failures):
+    record = city(routed())
+    record.bans = [ban]
+    assert broken(record) == failures
+
+
+def test_four_pooled_experts_may_widen_an_interval():
+    assert broken(city(routed(low_s=47.3, high_s=73, consensus=Consensus(60, 48, 72, 4)))) == []
+
+
 def test_a_replaced_model_answers_only_under_a_lease():
     for age_ms, failures in [(0, ["leases: an answer is no older than it says"]), (600, [])]:
         record = city(routed(age_ms=age_ms))
@@ -159,7 +199,7 @@ def test_old_disks_excuse_only_what_came_after_the_copy(tmp_path):
 
 
 def test_the_audit_loads_nothing_of_the_lab(pytestconfig):
-    code = "import sys, bench.audit.__main__, bench.audit.machines; print(*sys.modules)"
+    code = "import sys, bench.audit.drill, bench.audit.machines; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code], cwd=pytestconfig.rootpath)
     assert b"hivewise.client" in loaded
     assert b"hivewise.lab" not in loaded
