@@ -7,6 +7,7 @@ each kind of fault in its records and expects it to be found.
 | Command | Its ground truth | Its faults |
 | --- | --- | --- |
 | `python -m bench.audit` | Each device's own answers under `hop_limit=0`, and its aliases from `/v1/shared` | Signals and folders: 60% of the fog boxes killed at once, pauses, wipes, old disks, a kill straight after an acknowledgement |
+| `python -m bench.audit.drill FOLDER` | The same, on 7 boxes and 26 phones that the operator's commands set up | Also overlapping cuts, every box killed at once, kills among writes, a late box, a retirement, a revocation, and controls followed by restores |
 | `python -m bench.audit.upgrade OLD` | What each node said before | The changelog's steps, on nodes that the previous release set up |
 
 `bench.audit.awkward` writes a legal world that is unlike the generator's. `bench.audit.machines` adds
@@ -18,9 +19,29 @@ the runs below, and was then removed: it was a third copy of each rule, beside t
 **A starved machine is no excuse.** Any late reply fails the audit. It prints how long the app or the
 node waited for a processor, for diagnosis only.
 
-**Not checked here:** the contents of packets, encryption, NAT, wrong clocks, full or damaged disks,
+**Not checked here:** the contents of packets, encryption, NAT, one-way cuts, clocks that are ahead, full or damaged disks,
 trips, the public listener, and what an observer can infer from timing. The audit sees only the
 visits that a path shows, and can resolve an alias only where its phone offers something.
+
+## Before 0.5.0, on one machine
+
+Three drills of 600 s ran on `0371ac8`, at 300 questions a second on city links, with seeds 88111 to
+88113. They came before deputies and the last changes to routing, and were not repeated after them.
+
+| In 540,000 questions | |
+| --- | --- |
+| Faults | 40 kills, 51 pauses (27 of them to copy a folder), 7 cuts, 5 empty and 14 old disks, 3 late boxes, 2 retirements, 3 revocations |
+| Late or missing replies, loops, false tags, undone controls or revocations | 0 |
+| Lost trips, of 55,417 acknowledged | 0 |
+| Missing labels, of 196,091 unlabelled answers | 0, and 143 with no grace |
+| Good share | 98.8 to 99.7%; 55% in the worst 5 s |
+| Good answers with a needless label | 33 to 76% |
+
+Trial runs raised alarms that we put down to the audit itself. Its trips were slow enough to pass for walks,
+it missed offers that a phone had shifted to another hour, and it did not know that four pooled
+experts widen an interval. A restored box shared nothing until `control --share`, as the guide says.
+Two phones whose clocks libfaketime had set ahead could not ask. The likely cause is that the kernel's
+stamps on packets are not faked, so only clocks that are behind are tried.
 
 ## Earlier releases
 
