@@ -6,8 +6,8 @@ from random import Random
 import msgspec
 import pytest
 
-from hivewise.links import link as link_module
-from hivewise.links.link import MAX_MESSAGE_BYTES
+from hivewise.links import stream
+from hivewise.links.stream import MAX_MESSAGE_BYTES
 from hivewise.links.wire import MAX_PAYLOAD
 from tests.links.pair import Note, Pair
 
@@ -59,7 +59,7 @@ def test_a_message_over_the_limit_ends_the_link_before_it_is_buffered():
 
 
 def test_a_backlog_over_the_limit_ends_the_link_at_once_and_leaves_no_gap(monkeypatch):
-    monkeypatch.setattr(link_module, "MAX_BACKLOG_BYTES", 20_000)
+    monkeypatch.setattr(stream, "MAX_BACKLOG_BYTES", 20_000)
     pair, notes = Pair(), [Note(number, bytes(1000)) for number in range(30)]
     pair.stream("ann", notes)
     pair.run(0.001)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from bench.network.churn import bytes_held
 from hivewise.lab.sim.story import Story
-from hivewise.links.link import MAX_MESSAGE_BYTES
+from hivewise.links.stream import MAX_MESSAGE_BYTES
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Observer
 from hivewise.routing.params import UNAIDED_S

@@ -9,7 +9,8 @@ from typing import Any, Final, Generic, TypeVar
 import msgspec
 
 from hivewise.links.agenda import Agenda
-from hivewise.links.link import Link, Owner, Shared
+from hivewise.links.link import Link
+from hivewise.links.shared import Owner, Shared
 from hivewise.links.wire import DIAL_TIMEOUT_S, Address, Session, Wire
 
 L = TypeVar("L", bound=Link)

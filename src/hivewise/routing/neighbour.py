@@ -3,7 +3,8 @@
 from math import inf
 from typing import Final
 
-from hivewise.links.link import Link, Shared
+from hivewise.links.link import Link
+from hivewise.links.shared import Shared
 from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
 from hivewise.routing.messages import Hello, Member

@@ -1,0 +1,45 @@
+"""What all the links of one node have in common, and what they tell their owner."""
+
+from collections.abc import Callable
+from math import inf
+from typing import TYPE_CHECKING, Any, Protocol
+
+import msgspec
+
+from hivewise.links.agenda import Agenda
+
+if TYPE_CHECKING:
+    from hivewise.links.casts import Casts
+
+
+class Owner(Protocol):
+    def linked(self, link: Any) -> None: ...
+
+    def unlinked(self, link: Any) -> None:
+        """The link ended other than by `Endpoint.close`."""
+
+    def suspected(self, link: Any) -> None: ...
+
+    def recovered(self, link: Any) -> None: ...
+
+
+class Shared:
+    """The part of an `Endpoint` that its links use."""
+
+    decode: Callable[[Any], Any]
+    decode_many: Callable[[Any], Any]
+
+    def __init__(
+        self, agenda: Agenda, owner: Owner, tap: Callable[[str, msgspec.Struct], None] | None
+    ) -> None:
+        self.agenda, self.owner, self.tap = agenda, owner, tap
+        self.corked = False
+        self.holding: list[Casts] = []
+        """The links that have casts waiting for `uncork`."""
+        self.handlers: dict[type, Callable[[Any, Any], None]] = {}
+        self.malformed = 0
+        self.last_sample = 0.0, -inf
+        """The latest round trip on any link, and when. A new link goes by it."""
+
+    def drop(self, link: Any) -> None:
+        raise NotImplementedError
