@@ -30,6 +30,11 @@ MB against 372. A context of 8 trips takes 553 bytes against 441. A start takes 
   all zones at once. So it is brought up to date on the night when every device's figures age anyway. The
   evidence no longer uses it: the knee now comes from the context's own trips.
 
+Both can be seen. Sent one at a time, 14 trips gave a time up to 13% from that of one batch, and two waiting
+trips can decide whether a road has stops at all. The prior leaves the time alone, but for the median of a road
+with stops. When 60 roads were learned one by one, it moved confidence by over 0.05 on up to 29% of roads with 3
+trips (by 0.49 at most), 13% with 12 (0.16) and 7% with 24 (0.11).
+
 Three ways to place that knee were tried. The median distance, drawn toward the usual spread with a weight of
 20, cut too much from wild roads, whose coverage fell from 75.6 to 73.9%. A weight of 6 gave 75.1%, and still
 never cut on steady roads. The mean distance with its largest values capped, where the usual spread gives way
@@ -52,8 +57,17 @@ A false alarm drops early trips, so it costs confidence. A change of 67% still s
 
 ## What it did to the rest
 
-Against 0.4.0 on seed 52, the routed error is 9.2% against 9.3% on `rush-hour`. On Aarhus it is 7.5% against
-7.5% with one device a road, and 8.7% against 8.6% with eight. A reader who guesses one more trip
+Against 0.4.0 on seed 52, the routed error is 9.2% against 9.3% on `rush-hour`. On Aarhus it is 7.47% against
+7.52% with one device a road. With eight, one seed's error moves by 0.1 with the dealing, so the two were run on
+the same seeds. Seeds 701 to 712 suggested a loss of 0.04 points (standard error 0.02). Seeds 720 to 755 did not
+confirm it: 8.559% against 8.567%, a difference of -0.007 (0.012), with intervals that cover 81.1% against 81.4%.
+A knee nearer the usual spread, and the earlier weight of the skew, each changed the error by 0.01 or less.
+
+A run's lowest band of confidence is noisy, since the band from 0.6 has about the 200 contexts that it needs to
+count. It averages -0.05 against -0.04, and the highest 0.08 against 0.09. Pooled over seeds 701 to 712, that band
+is -0.03 against -0.07, and the mean gap of all bands is 0.027 against 0.040.
+
+A reader who guesses one more trip
 (`bench/privacy/recovery.py`) does as well as before, to within 2 points.
 
 `rush-hour` became a little harder. Exactly one device is good for 63, 58 and 62% of questions on seeds 52 to

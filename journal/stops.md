@@ -41,6 +41,38 @@ With three riders of 40 trips, every row covers 75 to 84%.
 One slow trip is never published as a stop, since that would be its time. So a rider with 12 trips over a crossing
 that closes once in ten gives a route 12% too quick.
 
+## Riders with few trips
+
+With 12 trips a rider, a 20-leg route's interval covered as few as 59% of trips. There are two causes, and both
+make every leg too quick, so they add up along a route while the stops themselves cancel.
+
+- A lone slow trip is hidden. On a crossing that closes once in ten, that is three stops in ten.
+- Riders who met fewer stops become the experts. Among 30 riders at a light that stops a third of trips, the
+  four experts' share was 0.27. The rule for even odds, which demotes 5 to 7 stops in 12, would explain that.
+
+The options were tried in a script that scores the same replies in each way, over 20 legs, on seeds 802 and 803:
+
+| The route | Any wait, 30 riders | Crossing, one rider | What else happens |
+| --- | --- | --- | --- |
+| As it was | 59 to 61% | 67 to 68% | |
+| Widens both ways, by up to 1.5 stops a rider | 68% | 72% | A crossing with 30 riders covers 98%. |
+| Adds up to 0.75 stops a rider, and widens as much | 73% | 71% | Moves times that were right. |
+| Raises both ends | 79% | 72% | Five crossings cover 63%, since most trips meet no stop. |
+| Raises the high end by 0.4 standard errors a leg | 76% | 73% | Over 60 legs, routes with no bias pass 90%. |
+
+The last was chosen, but only where a cause is present. Four experts add 0.45 standard errors. Under three
+expected stops a rider add one stop, or two for a sole expert, whose other roads show none. The two cases then
+cover 72 to 75% and 79 to 80% (`python -m bench.model.trip coverage --seeds 831 832`). The time itself is not
+corrected, and over 60 legs a crowd's bias can still outgrow the allowance.
+
+A wait of over 10 minutes needed three trips like it, which a rider with 6 or 8 seldom has. Twenty ferries with
+four riders of 8 trips covered 53 to 66%. Two now suffice among 5 to 12 trips, which gives 76 to 78%. The price is
+that two timers left running for about as long read as a ferry there. And with 30 riders of 12 trips the ferries'
+time is 20% too low where it was 14%.
+
+Six trips are still too few where most of them stop: fewer than three keep moving, so no stops are published,
+and a route covers under 50%.
+
 ## Walkers
 
 Three steady walkers agree with each other and beat any number of cars, so no vote can catch them. The device

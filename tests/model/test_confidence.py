@@ -90,6 +90,12 @@ def test_an_absurd_observation_changes_nothing(count, absurd_s):
     assert estimate_of([*trips(count), absurd_s]) == estimate_of(trips(count))
 
 
+def test_two_long_waits_are_a_ferry_among_few_trips_and_faults_among_many():
+    assert estimate_of([*trips(6), 1200, 1500]).stops.wait_s == pytest.approx(1300, rel=0.3)
+    assert estimate_of([*trips(20), 1200, 1500]) == estimate_of(trips(20))
+    assert not Model.from_history(daily([60, 62, 6000, 7000]), TODAY).estimates
+
+
 def test_an_incident_moves_the_typical_time_less_than_it_would_a_mean():
     assert estimate_of([*trips(9), 270]).seconds < 0.96 * 60 * (270 / 60) ** 0.1
 

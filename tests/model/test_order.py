@@ -9,8 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hivewise.model.history import MOST_TRIPS, trips_of
-from hivewise.model.publishing import Model
+from hivewise.model.history import MOST_TRIPS, as_held, extended, trips_of
+from hivewise.model.posterior import evidence_of
+from hivewise.model.publishing import Cell, Model
 from hivewise.model.rounding import PERIOD_DAYS
 from tests.model.test_confidence import DAY, TODAY
 
@@ -57,6 +58,23 @@ def test_the_same_trips_give_the_same_model_in_any_order_and_any_batches(samples
         assert (model.cells, model.estimates) == (expected.cells, expected.estimates)
 
 
+@settings(derandomize=True, database=None, deadline=None, max_examples=40)
+@given(roads(), st.integers())
+def test_at_any_moment_the_evidence_is_that_of_all_trips_but_the_few_that_wait(samples, seed):
+    random, model, arrived = Random(seed), Model(TODAY), []
+    for batch in cut(random.sample(samples, len(samples)), random):
+        model.apply(model.learn(batch, 1))
+        arrived += batch
+        for context, cell in model.cells.items():
+            own = [sample for sample in arrived if sample[0] == context]
+            learned = Model.from_history(own[: len(own) - len(cell.waiting)], TODAY)
+            whole = learned.cells.get(context, Cell())
+            assert (cell.evidence, cell.history) == (whole.evidence, whole.history)
+            if len(cell.waiting) > 2:
+                evidence, absurd = evidence_of(trips_of(extended(cell.history, cell.waiting)))
+                assert min(evidence.count, sum(as_held(t) not in absurd for t in cell.waiting)) < 3
+
+
 def test_the_order_of_roads_leaves_no_trace_once_a_period_begins():
     random = Random(1)
     steady, wild = (
@@ -65,6 +83,11 @@ def test_the_order_of_roads_leaves_no_trace_once_a_period_begins():
     )
     one, other = taught([steady, wild]), taught([wild, steady])
     assert all(c.evidence == other.cells[road].evidence for road, c in one.cells.items())
+    for road, said in one.estimates.items():
+        also = other.estimates[road]
+        # The prior shapes the spread, and through it only the median of a mixture.
+        assert said.count == also.count
+        assert len({e.stops.moving_s if e.stops else e.seconds for e in (said, also)}) == 1
     assert one.estimates != other.estimates
     for model in (one, other):
         model.apply(model.review(TODAY + timedelta(PERIOD_DAYS), 9))

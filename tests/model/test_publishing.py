@@ -1,13 +1,16 @@
 """Nothing that is published gives away one observation."""
 
+from collections import Counter
 from datetime import date, timedelta
 from math import exp, log
 from statistics import NormalDist
+from unittest.mock import patch
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
+from hivewise.model import posterior
 from hivewise.model.context import context_of
 from hivewise.model.history import trips_of
 from hivewise.model.posterior import evidence_of
@@ -53,7 +56,8 @@ def test_an_absurd_observation_does_not_make_up_the_numbers():
     model = model_of(60, 62, 6000)
     assert not model.estimates
     assert learn(model, 58)[ROAD].count == 3
-    assert not learn(model, 61, 1, 7000)
+    assert not learn(model, 61, 1, 80_000)
+    assert not learn(model, 59)
 
 
 def test_a_fresh_trip_does_not_stand_out_among_old_ones():
@@ -157,7 +161,10 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
             if new != old:  # the step's trips are those that no longer wait
                 was, held = cells.get(context, Cell()), trips_of(model.cells[context].history)
                 arrived = len(was.waiting) + sum(sample[0] == context for sample in batch)
-                assert 3 <= len(held) - len(trips_of(was.history)) <= arrived
+                added, (_, absurd) = Counter(held), evidence_of(held)
+                added -= Counter(trips_of(was.history))
+                assert sum(n for trip, n in added.items() if trip not in absurd) >= 3
+                assert added.total() <= arrived and model.cells[context].evidence.count >= 3
                 assert not model.cells[context].waiting
             assert new.count in COUNTS
             if old:
@@ -168,21 +175,47 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
     assert Model(TODAY, model.version, dict(model.cells)).estimates == model.estimates
 
 
-@seeded
-@given(st.lists(st.floats(40, 160), min_size=3, max_size=5), st.integers(0, 300))
-def test_each_observation_in_a_step_really_counts(seconds, age):
-    """Moving any one of them changes the evidence, and none has a third of the say in the mean."""
+steps = given(st.lists(st.floats(40, 160), min_size=3, max_size=5), st.integers(0, 300))
+
+
+def nudged(seconds, age):
+    """The evidence after a step of these trips, and then with each in turn 0.1% slower."""
 
     def evidence(values):
         trips = [(DAY, log(v)) for v in [58, 60, 62] * 3] + [(DAY - age, log(v)) for v in values]
         return evidence_of(sorted(trips))[0]
 
-    before = evidence(seconds)
-    for i, value in enumerate(seconds):
-        after = evidence([*seconds[:i], value * 1.001, *seconds[i + 1 :]])
-        assert after != before
-        if after.count == before.count:  # or the move has made stops of some, or undone them
-            assert abs(after.mean - before.mean) < log(1.001) / 3
+    others = [[*seconds[:i], s * 1.001, *seconds[i + 1 :]] for i, s in enumerate(seconds)]
+    before, after = evidence(seconds), [*map(evidence, others)]
+    assume(all(one.count == before.count for one in after))  # no stop is made or undone
+    return before, after
+
+
+@seeded
+@steps
+def test_no_observation_has_a_third_of_the_say_or_none(seconds, age):
+    before, after = nudged(seconds, age)
+    assert before not in after
+    assert max(abs(one.mean - before.mean) for one in after) < log(1.001) / 3
+
+
+@seeded
+@steps
+def test_each_observation_in_a_step_really_counts(seconds, age):
+    """Each moves its group's mean nearly 0.3 times as far as any other, so none is pinned down.
+
+    A trip also moves the knee, and the middle one moves the centre. Either changes the pull of
+    the other trips, so the knee is held still here and a middle trip sets no bar.
+    """
+    with patch.object(posterior, "_deviation", lambda _: 0.15):
+        before, after = nudged(seconds, age)
+    slowest = sorted([58, 60, 62] * 3 + seconds)[before.count - 1]
+    both = list(zip(seconds, after, strict=True))
+    moving = [(s, one.mean - before.mean) for s, one in both if s <= slowest]
+    most = max((shift for s, shift in moving if not 57 < s < 63), default=0)
+    assert all(shift > 0.29 * most for _, shift in moving)
+    stopped = [(one.waits.mean_s - before.waits.mean_s) / s for s, one in both if s > slowest]
+    assert all(shift > 0.99 * max(stopped) > 0 for shift in stopped)
 
 
 @pytest.mark.parametrize("others", [3, 5, 12, 30])

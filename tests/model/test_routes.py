@@ -1,6 +1,7 @@
 """Whole routes, from riders' trips through the model and the consensus to what an app reads."""
 
 import datetime as dt
+from collections import defaultdict
 from itertools import pairwise
 from random import Random
 from statistics import fmean, median
@@ -53,6 +54,35 @@ async def test_recurring_stops_are_part_of_a_road_and_of_a_route(name):
         assert 0.7 < fmean(t.low_s <= s <= t.high_s for t in trips for s in real) < 0.9
     if legs == 20:
         assert trips[0].seconds == pytest.approx(median(real), rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("name", "riders", "days", "roads"),
+    [
+        ("a crossing", 1, 12, 400),
+        ("a crossing", 2, 12, 200),
+        ("a light, any wait", 30, 12, 60),
+        ("a ferry", 4, 8, 200),
+    ],
+)
+async def test_a_route_allows_for_the_stops_that_riders_of_few_trips_missed(
+    name, riders, days, roads
+):
+    road, random, offered = ROADS_WITH_STOPS[name], Random(name), defaultdict(list)
+    city = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(roads)]
+    contexts = [context_of(leg.segment, slot_of("weekday", 8, "clear")) for leg in city]
+    for _ in range(riders):
+        samples = [(c, DAY - ago, road.drive(random)) for c in contexts for ago in range(days)]
+        for context, estimate in Model.from_history(samples, TODAY).estimates.items():
+            offered[context].append(estimate)
+    ask_all = Oracle(offered).ask_all
+    trips = [
+        await ask_trip(random.sample(city, 20), at(8, 10), "clear", ask_all) for _ in range(60)
+    ]
+    real = [sum(road.drive(random) for _ in range(20)) for _ in range(1000)]
+    assert 0.7 < fmean(t.low_s <= s <= t.high_s for t in trips for s in real) < 0.9
+    one = await ask_trip(city[:1], at(8, 30), "clear", ask_all)
+    assert one.high_s == pytest.approx(one.legs[0].high_s, abs=0.011)
 
 
 @pytest.mark.parametrize("departs", [at(3, day=dt.date(2027, 1, 10)), at(3), at(13), at(21)])

@@ -13,7 +13,8 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NORMAL_90
 from hivewise.model.context import Weather, describe_slot, slot_of, usual_pace
 from hivewise.model.estimate import Stops
-from hivewise.model.stops import mixed, times_with
+from hivewise.model.posterior import STEP
+from hivewise.model.stops import mixed, times_with, unseen_s
 
 SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.3, "fog": 1.1}
 """Rules of thumb, used only where nobody knows a leg in the trip's weather."""
@@ -32,6 +33,8 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     vouched: float = 0.0
     """The share of it that rests on answers with no label."""
     stops: Stops | None = None
+    unseen_s: float = 0.0
+    """The most that its stops are likely to understate the mean delay by."""
 
     @property
     def deviation(self) -> float:
@@ -57,6 +60,10 @@ class Times(msgspec.Struct, frozen=True, gc=False):
 def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
     """`slower` is how much slower than usual the trip's known legs are."""
     if times := _said("answer", reply.consensus or reply):
+        if times.stops:
+            experts = reply.consensus.experts if reply.consensus else 1
+            count = max(reply.count or 0, STEP)
+            times = replace(times, unseen_s=unseen_s(times.stops, count, experts))
         return times if reply.degraded else replace(times, vouched=1.0)
     guess_s = segment.free_flow_s * pace_of(slot)
     if (near := reply.nearby) and (times := _said("nearby", near)):
@@ -87,7 +94,8 @@ def between(own: Times, other: Times, weight: float) -> Times:
     parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
     vouched = (1 - weight) * own.vouched + weight * other.vouched if own.source == "answer" else 0
     stops = mixed(parts, seconds, 0.0) if parts else None
-    return Times(own.source, seconds, low_s, high_s, vouched, stops)
+    more_s = (1 - weight) * own.unseen_s + weight * other.unseen_s
+    return Times(own.source, seconds, low_s, high_s, vouched, stops, more_s)
 
 
 def _moved(seconds: float, source: int, slot: int, guess_s: float) -> float | None:

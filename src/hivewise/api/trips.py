@@ -147,9 +147,11 @@ def _slower(legs: list[_Walked]) -> float:
 def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
     every = [leg.times for leg in walked]
     moving = _moving(every)
-    times_s = moving.seconds, moving.low_s, moving.high_s
+    seconds, low_s, high_s = moving.seconds, moving.low_s, moving.high_s
     if stops := [times.stops for times in every if times.stops]:
-        times_s = times_with(in_a_row(stops, moving.seconds, moving.deviation))
+        seconds, low_s, high_s = times_with(in_a_row(stops, moving.seconds, moving.deviation))
+        # Every leg errs on the quick side, so this error adds up where the stops themselves cancel.
+        high_s += math.sqrt(max(_products([times.unseen_s for times in every]), 0))
     legs = [
         times.leg(segment.segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
         for segment, entry, times in walked
@@ -157,7 +159,7 @@ def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
     sources = [times.source for times in every]
     whole_s = sum(times.with_delay_s for times in every)
     vouched_s = sum(times.with_delay_s * times.vouched for times in every)
-    seconds, low_s, high_s = (round(time_s, 2) for time_s in times_s)
+    seconds, low_s, high_s = (round(time_s, 2) for time_s in (seconds, low_s, high_s))
     return Trip(
         seconds,
         low_s,

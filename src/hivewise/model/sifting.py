@@ -18,6 +18,7 @@ _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
 
 _FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 _ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
+_FEW_TRIPS: Final = range(5, 13)  # among which two long waits are likelier a ferry than faults
 
 LEAST_MOVING: Final = 3
 _LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
@@ -90,12 +91,13 @@ def credible_range(values: Sequence[float]) -> tuple[float, float]:
     low, high = middle - _FAR, middle + _FAR
     if low <= values[0] and values[-1] <= high:
         return low, high
+    least_if_long = 2 if len(values) in _FEW_TRIPS else max(3, len(values) / 20)
     for value in values:
         if middle - _FAR <= value <= middle + _FAR:
             continue
         alike = bisect_right(values, value + _FAR / 2) - bisect_left(values, value - _FAR / 2)
         long = exp(value) - exp(middle) > _ORDINARY_WAIT_S
-        if alike >= (max(3, len(values) / 20) if long else 2):
+        if alike >= (least_if_long if long else 2):
             low, high = min(low, value - _FAR / 2), max(high, value + _FAR / 2)
     return low, high
 

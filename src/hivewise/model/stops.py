@@ -14,6 +14,9 @@ from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 _LEAST_SHARE: Final = 1e-6
 _MOST_SPREAD: Final = 2.0
 _HALVINGS: Final = 20
+_FEW_STOPS: Final = 3  # among one rider's trips. Where so few are expected, some riders see one
+_MOST_EXPERTS: Final = 4  # in a consensus, so that more riders may know the road
+_LUCK: Final = 0.45  # standard errors by which experts picked from many have waited too little
 
 
 def is_sound(stops: Stops) -> bool:
@@ -56,6 +59,19 @@ def in_a_row(legs: Sequence[Stops], moving_s: float, spread: float) -> Stops:
     variance = fsum(_square(leg) - delay_s**2 for leg, delay_s in zip(legs, delays_s, strict=True))
     share = 1 - prod(1 - leg.share for leg in legs)
     return _stops(share, fsum(delays_s), variance + fsum(delays_s) ** 2, moving_s, spread)
+
+
+def unseen_s(stops: Stops, count: int, experts: int) -> float:
+    """How far short a road's mean delay may be, if its experts have `count` trips each.
+
+    A lone slow trip is never published, so for each rare stop that a sole expert shows, another
+    road's is missing altogether. And where experts were picked from more riders, those who met
+    fewer stops are the more confident. journal/stops.md has the measurements.
+    """
+    hidden = 0 if stops.share * count >= _FEW_STOPS else 2 if experts == 1 else 1
+    variance = max(_square(stops) - (stops.share * stops.wait_s) ** 2, 0.0)
+    luck_s = _LUCK * sqrt(variance / count) if experts >= _MOST_EXPERTS else 0.0
+    return max(hidden * stops.wait_s / count, luck_s)
 
 
 def mixed(parts: Sequence[tuple[float, Stops]], moving_s: float, spread: float) -> Stops:
