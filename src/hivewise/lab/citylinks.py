@@ -6,7 +6,7 @@ city links with a carrier's habits: a radio that sleeps, and a NAT with another 
 """
 
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from math import exp, inf
 from statistics import NormalDist
 from typing import Final, Literal, TypeAlias
@@ -76,6 +76,31 @@ class Radio:
         awake = max(now, self._awake_from)
         self._awake_until = max(self._awake_until, awake + self._idle_s)
         return awake
+
+
+class Nat:
+    """A symmetric NAT: a mapping for each peer, which only outgoing packets keep alive."""
+
+    def __init__(self, expiry_s: float) -> None:
+        self.expiry_s = expiry_s
+        self._made = 0
+        self._mappings: dict[Hashable, tuple[int, float]] = {}
+        """Each with its number, and when it is forgotten."""
+
+    def outgoing(self, peer: Hashable, now: float) -> int:
+        """The mapping's number, which is a new one if the last had been forgotten."""
+        number = self.mapping(peer, now)
+        if not number:
+            number = self._made = self._made + 1
+            if number % 64 == 0:
+                self._mappings = {p: m for p, m in self._mappings.items() if m[1] >= now}
+        self._mappings[peer] = number, now + self.expiry_s
+        return number
+
+    def mapping(self, peer: Hashable, now: float) -> int:
+        """0 if the peer's packets are not let in."""
+        number, until = self._mappings.get(peer, (0, now))
+        return number if now <= until else 0
 
 
 def carrier(links: Links, kind: Kind, name: str) -> tuple[Radio | None, float]:

@@ -11,7 +11,7 @@ from ipaddress import IPv4Address
 from random import Random
 from typing import Any, Final, TypeAlias
 
-from hivewise.lab.citylinks import FOG_S, LOST, Links, Radio, carrier, delay_s
+from hivewise.lab.citylinks import FOG_S, LOST, Links, Nat, Radio, carrier, delay_s
 from hivewise.lab.citylinks import NAT_EXPIRY_S as NAT_EXPIRY_S
 from hivewise.lab.sim.processor import Processor
 from hivewise.lab.sim.waits import Waits
@@ -39,33 +39,6 @@ class Conditions:
     straggle_s: float = 0.2
 
 
-class Nat:
-    """A symmetric NAT: a port for each destination, which only outgoing packets keep alive."""
-
-    __slots__ = ("_expiry_s", "_host", "_last_port", "_mappings")
-
-    def __init__(self, host: str, expiry_s: float) -> None:
-        self._host, self._expiry_s = host, expiry_s
-        self._last_port = 0
-        self._mappings: dict[Address, list[Any]] = {}
-        """Destination -> [the address that it sees, expiry]."""
-
-    def outgoing(self, to: Address, now: float) -> Address:
-        mapping = self._mappings.get(to)
-        if mapping is None or mapping[1] < now:
-            self._last_port += 1
-            if self._last_port % 64 == 0:
-                self._mappings = {a: m for a, m in self._mappings.items() if m[1] >= now}
-            mapping = self._mappings[to] = [(self._host, 10_000 + self._last_port % 50_000), now]
-        mapping[1] = now + self._expiry_s
-        public: Address = mapping[0]
-        return public
-
-    def admits(self, source: Address, to: Address, now: float) -> bool:
-        mapping = self._mappings.get(source)
-        return mapping is not None and mapping[0] == to and now <= mapping[1]
-
-
 class Station:
     """A device as the medium sees it."""
 
@@ -89,7 +62,6 @@ class Station:
         "waits",
     )
     address: Address
-    nat: Nat | None
     uniform: Callable[[], float]
 
     def __init__(self, index: int, name: str, kind: Kind) -> None:
@@ -98,6 +70,7 @@ class Station:
         self.alias_key = index.to_bytes(8)
         self.conditions: Conditions | None = None
         self.radio: Radio | None = None
+        self.nat: Nat | None = None
         self.waits: Waits | None = None
         self.processor: Processor | None = None
         """With none, its work takes no time."""
@@ -139,7 +112,9 @@ class Medium:
             address = (str(self._last_host), PORT)
         station.address = address
         station.radio, expiry_s = carrier(self._links, station.kind, station.name)
-        station.nat = None if dialable else Nat(address[0], expiry_s)
+        if station.nat is not None:  # one that moves keeps its carrier
+            expiry_s = station.nat.expiry_s
+        station.nat = None if dialable else Nat(expiry_s)
         self._at_host[address[0]] = station
 
     def partition(self, inside: Iterable[Station]) -> Callable[[], None]:
@@ -177,7 +152,9 @@ class Medium:
         if sender.on_packet is not None:
             sender.on_packet(size)
         now = self.now if sender.processor is None else sender.processor.send(size, self.now)
-        source = sender.address if sender.nat is None else sender.nat.outgoing(to, now)
+        source = sender.address
+        if sender.nat is not None:
+            source = source[0], _port(sender.nat.outgoing(to, now))
         if sender.radio is not None:
             now = sender.radio.awake_at(now)
         if sender.waits is not None:
@@ -216,12 +193,18 @@ class Medium:
         if receiver.nat is None:
             if packet[7] != receiver.address:
                 return False
-        elif not receiver.nat.admits(packet[6], packet[7], self.now):
-            return False
+        else:
+            mapping = receiver.nat.mapping(packet[6], self.now)
+            if not mapping or packet[7] != (receiver.address[0], _port(mapping)):
+                return False
         if receiver.radio is not None and (awake := receiver.radio.hears_at(self.now)) > self.now:
             heappush(self.queue, (awake, *packet[1:]))
             return False
         return True
+
+
+def _port(mapping: int) -> int:
+    return 10_000 + mapping % 50_000
 
 
 def _impair(arrival: float, conditions: Conditions, uniform: Callable[[], float]) -> list[float]:

@@ -23,7 +23,7 @@ from typing import Any
 import msgspec
 
 from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT
-from hivewise.lab.citylinks import Links
+from hivewise.lab.citylinks import Links, Nat
 from hivewise.lab.sim.app import Question, ask
 from hivewise.lab.sim.device import Backup
 from hivewise.lab.sim.medium import Conditions
@@ -163,6 +163,7 @@ class Story:
         *,
         capacity: int | None = None,
         dialable: bool = True,
+        nat_s: float | None = None,
         relay: bool = True,
         lease_s: float = 1.0,
         seeds: Sequence[str] | None = None,
@@ -174,6 +175,7 @@ class Story:
         """By default it joins through the first three dialable nodes; the first founds.
 
         A `late` device is left off the first list, even if the network is still new.
+        With `nat_s` it cannot be dialled, and its NAT forgets a peer after so long.
         """
         if seeds is None:
             seeds = list(islice((d.name for d in self.network.devices if d.nat is None), 3))
@@ -181,6 +183,8 @@ class Story:
         capacity = capacity or DEFAULT_CAPACITY[kind]
         settings = Settings(name, kind, capacity, None, addresses, relay, lease_s)
         device = self.devices[name] = self.network.add(settings, dialable)
+        if nat_s is not None:
+            device.nat = Nat(nat_s)
         device.model = self.models[name] = GivenModel(seconds=seconds)
         self.models[name].publish(knows or {})
         device.observer, device.city = _Witness(self, name), city

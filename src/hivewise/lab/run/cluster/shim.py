@@ -13,7 +13,7 @@ from random import Random
 from typing import Final, NamedTuple
 
 from hivewise.lab import citylinks
-from hivewise.lab.citylinks import LOST, Links
+from hivewise.lab.citylinks import LOST, Links, Nat
 from hivewise.lab.run.cluster.board import Board
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
@@ -74,12 +74,12 @@ class Shim:
         self._stations = stations
         self._board = board
         self._city = links != "none"
-        self._radio, self._nat_expiry_s = citylinks.carrier(links, me.kind, me.name)
+        self._radio, nat_expiry_s = citylinks.carrier(links, me.kind, me.name)
         self._send = send
         self._receive = receive
         self._turn = turn
         self._uniform = Random().random
-        self._nat: dict[AnyAddress, float] | None = None if me.dialable else {}
+        self._nat = None if me.dialable else Nat(nat_expiry_s)
         self._changes = board.changes
         self._changes_seen = -1.0
         self._extra_delay_s = 0.0
@@ -96,7 +96,7 @@ class Shim:
         if (count := self._count) is not None:
             count(len(data))
         if self._nat is not None:
-            self._nat[address] = _wall_clock() + self._nat_expiry_s
+            self._nat.outgoing(address, _wall_clock())
         delay_s, send = self._delay_s(address, True), self._send
         if (radio := self._radio) is not None:
             now = _wall_clock()
@@ -108,7 +108,7 @@ class Shim:
 
     def receive(self, data: bytes, address: AnyAddress, arrived: float) -> None:
         """The delay counts from `arrived`, so a wait in the socket's queue is not paid twice."""
-        if self._nat is not None and arrived > self._nat.get(address, 0.0):
+        if self._nat is not None and not self._nat.mapping(address, arrived):
             return
         delay_s = self._delay_s(address, False)
         due = arrived + delay_s

@@ -17,7 +17,7 @@ from math import inf
 from random import Random
 from typing import Final
 
-from hivewise.lab.citylinks import LOST, Links, carrier, delay_s
+from hivewise.lab.citylinks import LOST, Links, Nat, carrier, delay_s
 from hivewise.links.agenda import Agenda
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
@@ -69,9 +69,8 @@ class Station:
         self.kind: Kind = kind
         self.is_fog = kind == "fog"
         self.mark = _mark_of(address_of(number))
-        self.radio, self.nat_expiry_s = carrier(links, kind, name)
-        self.nat: dict[int, float] | None = None if dialable else {}
-        """Until when each peer's packets are let in."""
+        self.radio, nat_expiry_s = carrier(links, kind, name)
+        self.nat = None if dialable else Nat(nat_expiry_s)
         self.router: Router | None = None
         self.agenda = _IDLE
         self.receive: Callable[[bytes, Address], None] = _ignore
@@ -179,7 +178,7 @@ class Switch:
         mark = self._fog_marks.get(address[0]) or _mark_of(address)
         to, now = _number_at(mark, 0), station.agenda.now
         if (nat := station.nat) is not None:
-            nat[to] = now + station.nat_expiry_s
+            nat.outgoing(to, now)
         datagram, socket = mark + station.mark + data, self._sockets[self._process_of[to]]
         if (radio := station.radio) is not None and (awake := radio.awake_at(now)) > now:
             self.at(awake, partial(self._datagrams.queue, datagram, socket))
@@ -292,7 +291,7 @@ class Switch:
             if event.due != station.wakes_at:
                 return
             station.wakes_at = inf
-        elif (station.nat is not None and station.nat.get(sender, 0.0) < event.due) or (
+        elif (station.nat is not None and not station.nat.mapping(sender, event.due)) or (
             self.is_cut is not None and self.is_cut(sender, station.number)
         ):
             return
