@@ -127,8 +127,9 @@ async def test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing
             gone = before - set((await cluster.status("fog-0")).neighbours)
             assert "fog-1" in before - gone
             assert not gone or pause_s > 3
-            for name in gone:  # it is a plain phone that chose another hub, and is served there
+            for name in gone:  # it is a plain phone that chose another hub
                 assert (await cluster.status(name)).role == "leaf"
+            for name in before:  # each is served, whether it left or stayed
                 asked = [client_of[name].ask(segment, "08:10", "clear") for segment in segments]
                 replies = await asyncio.gather(*asked)
                 refusals = {r.reason for r in replies if r.outcome == "refusal"}

@@ -34,6 +34,10 @@ def plain(request):
     return {"lease_s": 0, "relay": request.param}
 
 
+def carries_most(story, asker, expert, hub):
+    return visit_share(story.load([asker], [road(expert)], 20, 5), hub) > 0.5
+
+
 def favourite_hub(story, asker, context):
     """The hub that its questions go to first."""
     story.load([asker], [context], 20, 5)
@@ -43,18 +47,20 @@ def favourite_hub(story, asker, context):
     return hub
 
 
+def nearest_hub(story, asker, expert):
+    """Among equal hubs an asker has no lasting favourite, so all but one are moved further off."""
+    hub = favourite_hub(story, asker, road(expert))
+    story.impair(*set(story.devices) - {asker, hub, expert}, delay_s=0.03)
+    story.load([asker], [road(expert)], 20, 10)
+    assert carries_most(story, asker, expert, hub)
+    return hub
+
+
 def far_apart(story):
     """An asker and an expert, neither of which keeps the expert's road."""
     phones = [name for name in named(story, "p") if story.devices[name].nat is None]
     expert = next(name for name in phones[3:] if name not in keepers(story, road(name)))
     return next(name for name in phones if name not in keepers(story, road(expert))), expert
-
-
-def is_returned_to(story, asker, expert, hub):
-    """Among equal hubs an asker has no cause to go back, so the others are slowed."""
-    story.impair(*set(story.status(asker).neighbours) - {hub, expert}, delay_s=0.06)
-    story.load([asker], [road(expert)], 20, 10)
-    return visit_share(story.load([asker], [road(expert)], 20, 5), hub) > 0.5
 
 
 @pytest.mark.parametrize("hop", [0, 1, -1], ids=["asker", "hub", "expert"])
@@ -98,20 +104,20 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
 def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back(plain):
     story = town(HOMES, **plain)
     asker, expert = far_apart(story)
-    hub = favourite_hub(story, asker, road(expert))
+    hub = nearest_hub(story, asker, expert)
     story.pause(hub)
     asked = story.load([asker], [road(expert)], 5, 4)
     assert shares(asked[3:])[expert] == 1
     story.resume(hub)
     story.load([asker], [road(expert)], 20, ACTIVE_S + 20)  # for which a failed home is shunned
-    assert is_returned_to(story, asker, expert, hub)
+    assert carries_most(story, asker, expert, hub)
 
 
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.13}, {"loss": 0.3}], ids=["slow", "lossy"])
 def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
     story = town(HOMES, **plain)
     asker, expert = far_apart(story)
-    hub = favourite_hub(story, asker, road(expert))
+    hub = nearest_hub(story, asker, expert)
     story.impair(hub, **trouble)
     story.load([asker], [road(expert)], 20, 5)
     asked = story.load([asker], [road(expert)], 20, 10)
@@ -119,7 +125,7 @@ def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
     assert shares(asked)[expert] >= 0.95
     story.impair(hub)
     story.load([asker], [road(expert)], 20, 30)
-    assert is_returned_to(story, asker, expert, hub)
+    assert carries_most(story, asker, expert, hub)
 
 
 @pytest.mark.parametrize("seed", range(1, 5))
