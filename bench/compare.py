@@ -221,7 +221,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    designs = ["hivewise", "textbook", "kademlia", "opendht", "nats"]
+    designs = ["hivewise", "textbook", "kademlia", "nats"]
     scenarios = ["rush-hour", "weak-hubs", "storm", "stadium"]
     parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=designs)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=scenarios)

@@ -33,7 +33,7 @@ A question needs two wake-ups of a phone, three such interrupts, and 3.6 packets
 | Floor | µs a question | Cores |
 | --- | ---: | ---: |
 | The kernel's part alone: phones 97, fog boxes 55, generators 32 | 184 | 3.7 |
-| The real nodes, apps and records with no routing (`bench.node.roofline`) | 600 | 12.0 |
+| The real nodes, apps and records with no routing (0.4.0's `bench.node.roofline`) | 600 | 12.0 |
 | The whole system, with leases still cold | 725 | 14.5 |
 
 Routing is therefore a sixth of the cost, and half of 0.3.0's is below what the Python around it

@@ -34,7 +34,7 @@ louder. Its callers share one clock here, which is the worst case for the first 
 
 ## TLS, or a handshake of our own
 
-`python -m bench.node.bare_handshake` is SIGMA-I straight on the primitives, with the same certificates.
+0.4.0's `bench.node.bare_handshake` is SIGMA-I straight on the primitives, with the same certificates.
 It cost 418 µs a side against TLS's 653 in the same run, and would need no 55 KiB while it waits. The
 five public-key operations alone are about 250 µs on a quiet core, against about 420 for all of TLS.
 

@@ -82,6 +82,9 @@ same node processes, with the same models, apps and checker.
 
 ### OpenDHT
 
+Its code was last in 0.4.0. It was dropped as the worse of the two DHTs: at 40,000 q/s and the default
+capacity it was 80.4% good, and `kademlia` 96.0% (*First figures*, below).
+
 It replaces only the index of the Kademlia rival, and shares its gateways, cache and merging. It
 runs on the fog boxes alone, since on phones each step of a look-up would cost 45 ms or more.
 

@@ -9,7 +9,6 @@ from functools import partial
 from importlib.util import find_spec
 from typing import Any, Final, NamedTuple, TypeAlias
 
-from bench.rivals.dht.router import with_gateways
 from bench.rivals.textbook.router import Textbook, Tuning
 from hivewise.lab.run.cluster.processes import processors
 
@@ -30,16 +29,10 @@ def _plain(**options: Any) -> Start:
     return partial(nullcontext, Setup(options))
 
 
-def _kademlia(**tuning: Any) -> AbstractContextManager[Setup]:
-    from bench.rivals.dht.kademlia_index import KademliaIndex
+def _kademlia(replicas: int = 20) -> AbstractContextManager[Setup]:
+    from bench.rivals.dht.router import with_gateways
 
-    return _plain(router=partial(with_gateways, partial(KademliaIndex, **tuning)))()
-
-
-def _opendht(**tuning: Any) -> AbstractContextManager[Setup]:
-    from bench.rivals.dht.opendht_index import OpenDhtIndex
-
-    return _plain(router=partial(with_gateways, partial(OpenDhtIndex, **tuning)))()
+    return _plain(router=partial(with_gateways, replicas))()
 
 
 @contextmanager
@@ -61,8 +54,6 @@ SIMULABLE: Final[dict[str, Start]] = {
 DESIGNS: Final[dict[str, Start]] = SIMULABLE | {
     "kademlia": _kademlia,
     "kademlia-k3": partial(_kademlia, replicas=3),
-    "opendht": _opendht,
-    "opendht-get": partial(_opendht, keys=1024, listen=False),
     "nats": _nats,
     "nats-py": partial(_nats, bare=False),
 }
@@ -71,7 +62,7 @@ DESIGNS: Final[dict[str, Start]] = SIMULABLE | {
 def missing(design: str) -> str | None:
     """What must be installed before the design can run."""
     family = design.partition("-")[0]
-    package = {"kademlia": "kademlia", "opendht": "opendht", "nats": "nats-py"}.get(family)
+    package = {"kademlia": "kademlia", "nats": "nats-py"}.get(family)
     if package and find_spec(family) is None:
         return f"the Python package {package}"
     if family == "nats":

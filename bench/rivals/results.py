@@ -1,4 +1,4 @@
-"""One line of JSON for each run of a comparison: enough for its tables and plots, and no more."""
+"""One line of JSON for each run of a comparison: its figures, and how they changed over time."""
 
 from collections.abc import Iterable
 from itertools import takewhile

@@ -6,10 +6,9 @@ from pathlib import Path
 import pytest
 
 from bench.compare import make_world
-from bench.pictures.plots import draw_all
 from bench.rivals.designs import missing
 from bench.rivals.floor import floor_ms
-from bench.rivals.results import RESULTS, Result, highest_rate, read_results, store
+from bench.rivals.results import Result, highest_rate, read_results, store
 from bench.rivals.sweep import RATES, sweep
 
 
@@ -35,7 +34,7 @@ def test_the_floor_is_four_crossings_of_a_phones_link():
     assert 4 * 22 < p50_ms < mean_ms < p99_ms
 
 
-@pytest.mark.parametrize("design", ["kademlia-k3", "opendht", "nats"])
+@pytest.mark.parametrize("design", ["kademlia-k3", "nats"])
 def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
     """With 5 boxes, most questions need another box's entries, and with 3 replicas a look-up."""
     if needed := missing(design):
@@ -72,8 +71,3 @@ def test_a_sweep_finds_the_last_rate_that_holds_in_five_runs(limit):
 def test_a_sweep_says_when_it_ran_out_of_time():
     verdict = sweep([1, 2, 3], {2: 1.0}.get)
     assert verdict == "holds 95% up to 2 q/s, and failed at no rate tried (time ran out first)"
-
-
-def test_the_plots_are_drawn_from_the_stored_results(tmp_path):
-    draw_all(read_results(RESULTS), tmp_path)
-    assert len([png for png in tmp_path.glob("*.png") if png.stat().st_size > 10_000]) == 5

@@ -13,7 +13,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from typing import Any, Final
+from typing import Any, Final, TypeAlias
 
 import msgspec
 from kademlia.crawling import ValueSpiderCrawl
@@ -22,11 +22,15 @@ from kademlia.protocol import KademliaProtocol
 from kademlia.storage import IStorage
 from kademlia.utils import digest
 
-from bench.rivals.dht.index import HOLDERS, Holders, Send
 from bench.rivals.offers import Confidences, OfferTable, in_messages
-from hivewise.links.wire import Address
 from hivewise.model.context import Context, context_of, split
 
+Holders: TypeAlias = list[tuple[int, str]]
+"""Thousandths and the name of a gateway, the most confident first."""
+Send: TypeAlias = Callable[[bytes, str], None]
+"""Carries one of the DHT's datagrams to the fog box of that name."""
+
+HOLDERS: Final = 3
 BUCKET: Final = 20
 PAIRS_PER_CALL: Final = 80
 """As many as fit one packet with the largest segment ids."""
@@ -92,9 +96,8 @@ class KademliaIndex:
     def __init__(
         self,
         name: str,
-        address: Address,
         send: Send,
-        replicas: int = 20,
+        replicas: int,
         alpha: int = 1,
         timeout_s: float = 0.1,
     ) -> None:
@@ -114,7 +117,7 @@ class KademliaIndex:
     def receive(self, data: bytes, name: str) -> None:
         self._protocol.datagram_received(data, (name, 0))
 
-    def join(self, name: str, address: Address) -> None:
+    def join(self, name: str) -> None:
         self._protocol.router.add_contact(_contact(name))
         self._placement.clear()
 
@@ -164,10 +167,12 @@ class KademliaIndex:
             del self._unwritten[name]
 
     def read_here(self, context: Context) -> Holders | None:
+        """None unless this box holds the context's entry."""
         here = self._protocol.source_node in self._replicas_of(context)
         return self.table.ranked(context) if here else None
 
     def read(self, context: Context, then: Callable[[Holders | None], None]) -> None:
+        """Calls `then` later, on the event loop, with None if the look-up failed."""
         self._spawn(self._read(context, then))
 
     async def _read(self, context: Context, then: Callable[[Holders | None], None]) -> None:

@@ -12,7 +12,7 @@ from functools import partial
 from hashlib import sha1
 from typing import Final
 
-from bench.rivals.dht.index import Holders, IndexFactory
+from bench.rivals.dht.kademlia_index import Holders, KademliaIndex
 from bench.rivals.offers import OfferTable, in_messages, own_confidences
 from bench.rivals.relay import Message, Offers, Relay, Reply, Search
 from hivewise.links.agenda import Timer, cancel
@@ -202,10 +202,10 @@ class Phone(_Caching):
 
 
 class Gateway(_Caching):
-    def __init__(self, host: Host, address: Address, make_index: IndexFactory) -> None:
+    def __init__(self, host: Host, address: Address, replicas: int) -> None:
         super().__init__(host, {Offers: self._on_offers, Datagram: self._on_datagram})
         self.boxes[self.name] = address
-        self._index = make_index(self.name, address, self._send)
+        self._index = KademliaIndex(self.name, self._send, replicas)
         self._members = {self.name: address}
         self._place_at: float | None = self.agenda.now + STEADY_S
         self._offers = OfferTable()
@@ -272,7 +272,7 @@ class Gateway(_Caching):
         super().on_boxes(link, message)
         if link.name in message.boxes and link.name not in self._members:
             self._members[link.name] = message.boxes[link.name]
-            self._index.join(link.name, message.boxes[link.name])
+            self._index.join(link.name)
             self._place_at = self.agenda.now + STEADY_S
 
     def linked(self, link: Link) -> None:
@@ -314,9 +314,9 @@ class Gateway(_Caching):
         return {context: self._offers.ranked(context)[0][1] for context in self._offers.by_context}
 
 
-def with_gateways(make_index: IndexFactory, host: Host) -> Phone | Gateway:
+def with_gateways(replicas: int, host: Host) -> Phone | Gateway:
     """It needs a running asyncio loop, so it runs on real processes and not in the simulator."""
     address = host.settings.address
     if host.settings.kind == "fog" and address:
-        return Gateway(host, address, make_index)
+        return Gateway(host, address, replicas)
     return Phone(host)
