@@ -1,10 +1,15 @@
 """One link: its casts, its stream, and here the sense that the peer is there.
 
 The stream's acknowledgements give the round trip, and so when to resend, to suspect and to give up.
+
+A phone's radio goes idle on a quiet link, and the first packet must wake it. That wait is neither
+a loss nor a round trip.
 """
 
 from math import inf
 from typing import Final
+
+import msgspec
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.casts import COPY, Casts
@@ -20,12 +25,18 @@ _UNHEEDED_S: Final = 2.0
 """A peer that acknowledges nothing for this long is suspect until it does, even if it is heard."""
 DEAD_S: Final = 8.0
 _MOST_TRIES: Final = 40
+RADIO_IDLE_S: Final = 9.5
+"""Carriers let a radio go idle after about 10 s with no packet."""
+PAGING_S: Final = 1.5
+"""An idle radio listens every 1.28 s, and then has to connect."""
+_CONNECTING_S: Final = 0.25
+"""The same for the phone's own first packet, which need not wait for a turn."""
 
 
 class Link(Casts):
     __slots__ = (
-        "_heeded_at", "_sample_s", "_sampled_at", "_timer", "_tries", "heard_at", "opened_at",
-        "rtt_s", "suspect_since",
+        "_heeded_at", "_sample_s", "_sampled_at", "_timer", "_tries", "_woken_at", "heard_at",
+        "opened_at", "rtt_s", "suspect_since",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -36,6 +47,8 @@ class Link(Casts):
         """Set while the peer owes a sign of life."""
         self._sample_s = 0.0
         self._sampled_at = self._heeded_at = -inf
+        self._woken_at = -inf
+        """When the latest wait for an idle radio ended, or will have."""
         self._tries = 0
         self._timer: Timer | None = None
 
@@ -53,6 +66,20 @@ class Link(Casts):
         """How long this node has listened in vain since it began to doubt."""
         since = self.suspect_since
         return 0.0 if since is None else self._endpoint.agenda.listened_s(since)
+
+    @property
+    def dozing(self) -> bool:
+        """Whether the peer is a phone whose radio may be idle."""
+        return self._is_quiet() and not self.session.dialled and self.session.role != "fog"
+
+    @property
+    def paging(self) -> bool:
+        """Whether it has been sent something since, and may not have had the time to wake."""
+        return self.dozing and self._endpoint.agenda.now < self._woken_at
+
+    def cast(self, message: msgspec.Struct, twice: bool = False) -> bytes:
+        self._wake_radio()
+        return super().cast(message, twice)
 
     def doubt(self) -> None:
         """Count the peer as silent until it is next heard. That only steers, and costs nothing."""
@@ -87,6 +114,7 @@ class Link(Casts):
             self.suspect_since = None
             endpoint.owner.recovered(self)
         self.heard_at = endpoint.agenda.now
+        self._woken_at = min(self._woken_at, self.heard_at)
         if kind == 0:
             self._on_cast(payload)
         elif kind == 1 and len(payload) >= DATA.size:
@@ -103,7 +131,16 @@ class Link(Casts):
         self._timer = None
         super().release()
 
+    def _is_quiet(self) -> bool:
+        return self._endpoint.agenda.now > self.heard_at + RADIO_IDLE_S
+
+    def _wake_radio(self) -> None:
+        if self._is_quiet() and self._woken_at <= self.heard_at:
+            wait_s = PAGING_S if self.dozing else _CONNECTING_S if self.session.dialled else 0.0
+            self._woken_at = self._endpoint.agenda.now + wait_s
+
     def _launch(self, chunk: bytes) -> None:
+        self._wake_radio()
         if self._flight is None:
             self._heeded_at = self._endpoint.agenda.now
         super()._launch(chunk)
@@ -120,6 +157,10 @@ class Link(Casts):
 
     def _resend(self) -> None:
         agenda = self._endpoint.agenda
+        if agenda.now < self._woken_at and (self._tries > 1 or self.session.dialled):
+            # A page is sent twice, since a lost one would cost another whole turn.
+            self._timer = agenda.at(self._woken_at, self._resend)
+            return
         if (unread_s := self._unread_s()) > 0:
             wait_s = min(max(unread_s, self.resend_s), _SLOW_RESEND_S)  # it may catch up sooner
             self._timer = agenda.at(agenda.now + wait_s, self._resend)
@@ -177,15 +218,17 @@ class Link(Casts):
     def _on_ack(self, payload: bytes) -> None:
         _, number, stamp, following = ACK.unpack(payload)
         rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
-        self._sample_s, self._sampled_at = rtt_s - self._endpoint.agenda.waited_s, self.heard_at
-        self._endpoint.last_sample = self._sample_s, self._sampled_at
+        awake = self.heard_at - rtt_s >= self._woken_at - 0.001  # stamps are whole ms
+        if awake:
+            self._sample_s, self._sampled_at = rtt_s - self._endpoint.agenda.waited_s, self.heard_at
+            self._endpoint.last_sample = self._sample_s, self._sampled_at
         self._heeded_at = self.heard_at
         if not self._flight:
             return
-        if self._acked:
-            self.measured(rtt_s)
-        else:
+        if not self._acked:
             self.rtt_s = min(rtt_s, 0.1)
+        elif awake:
+            self.measured(rtt_s)
         self._acknowledged(number, following)
         self._tries = 1
         if self._flight is None:
