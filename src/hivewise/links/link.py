@@ -229,9 +229,8 @@ class Link(Casts):
             self.rtt_s = min(rtt_s, 0.1)
         elif awake:
             self.measured(rtt_s)
-        self._acknowledged(number, following)
         self._tries = 1
-        if self._flight is None:
+        if self._acknowledged(number, following):
             cancel(self._timer)
             self._timer = None
         self._fill_window()

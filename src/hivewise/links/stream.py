@@ -104,13 +104,15 @@ class Stream:
         self._flight[number] = now, chunk
         self.session.send(DATA.pack(1, number, int(now * 1000) & 0xFFFF) + chunk)
 
-    def _acknowledged(self, number: int, following: int) -> None:
+    def _acknowledged(self, number: int, following: int) -> bool:
+        """Returns whether nothing is left in flight."""
         flight = self._flight or {}
         flight.pop(number, None)
         for earlier in range(self._acked, min(following, self._numbered)):
             flight.pop(earlier, None)
         self._acked = min(flight, default=self._numbered)
         self._flight = flight or None
+        return not flight
 
     def _on_data(self, payload: bytes) -> None:
         _, number, stamp = DATA.unpack_from(payload)
