@@ -3,28 +3,42 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal
 
-.PHONY: demo test test-source test-installs lock
+# Tests start hundreds of processes, and without cached bytecode each would compile the source anew.
+unexport PYTHONDONTWRITEBYTECODE
+
+.PHONY: demo test test-long test-source test-installs lint compiled lock
 
 demo: .venv/run.stamp
 	-$(BIN)/python compile.py
 	$(BIN)/hivewise demo --seconds $(or $(SECONDS),60)
 
-test: .venv/dev.stamp
-	$(BIN)/ruff check .
-	$(BIN)/ruff format --check .
-	$(BIN)/mypy
-	$(BIN)/lint-imports --no-logo
-	$(BIN)/python compile.py
-	$(PYTEST) -m source
-	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source'
+# All but the long tests, so that it takes under 10 minutes on 2 cores. `.ci/run` runs every test.
+test: lint compiled
+	$(PYTEST) -m 'source and not long'
+	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source and not long'
 
-# What `test` runs compiled, as it runs on a machine with no compiler.
+# The rest: large simulations, long stories on real processes, and the other cases of wide sweeps.
+test-long: compiled
+	$(PYTEST) -m 'source and long'
+	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source and long'
+
+# What those two run compiled, as it runs on a machine with no compiler.
 test-source: .venv/dev.stamp
 	$(PYTEST) -m 'not source'
 
 # Installs it in each documented way, on the oldest and the newest Python.
 test-installs: .venv/dev.stamp
-	$(BIN)/pytest -q tests/installs
+	$(BIN)/pytest -q -n 2 tests/installs
+
+lint: .venv/dev.stamp
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports --no-logo
+
+compiled: .venv/dev.stamp
+	$(BIN)/python compile.py
+	$(BIN)/python -m compileall -q src
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

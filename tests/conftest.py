@@ -2,10 +2,15 @@
 
 import inspect
 import os
+from collections import Counter
 
 import pytest
 
-os.environ.setdefault("HIVEWISE_BUILD", "source")  # which the nodes that tests start inherit
+# The nodes that tests start inherit these.
+os.environ.setdefault("HIVEWISE_BUILD", "source")
+# The tests' tables are tiny, and a thread for each core would spend more time waiting than working.
+os.environ.setdefault("POLARS_MAX_THREADS", "2")
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from hivewise import _build
 
@@ -17,10 +22,15 @@ def pytest_report_header():
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
-    """Compiled code calls and reads its own names directly, so a patch would go unnoticed."""
+    cases = Counter()
     for item in items:
+        # Compiled code calls and reads its own names directly, so a patch would go unnoticed.
         if "monkeypatch" in inspect.signature(item.function).parameters:
             item.add_marker("source")
+        if sweep := item.get_closest_marker("sweep"):
+            if cases[item.function] % sweep.kwargs["quick_every"]:
+                item.add_marker("long")
+            cases[item.function] += 1
     if _build.compiled:
         config.hook.pytest_deselected(items=[i for i in items if i.get_closest_marker("source")])
         items[:] = [item for item in items if not item.get_closest_marker("source")]

@@ -79,6 +79,7 @@ def test_each_kind_of_feedback_is_taken_out_by_its_own_variant_alone(out, lesson
     assert (score(way, ann.agenda.now, lambda: 0.5) == before) == (out in (lesson, "feedback"))
 
 
+@pytest.mark.long
 def test_leases_by_expert_need_fewer_asks_than_leases_by_context():
     runs = "[Run('rush-hour', 400, 4, variant, 12) for variant in ('shipped', 'context-leases')]"
     script = f"from bench.ablations import Run, measure_all; measure_all({runs}, 1, 1)"

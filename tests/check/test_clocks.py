@@ -48,6 +48,7 @@ class Machines:
         self.send(name, true_s, messages.Reopen(0, messages.pack([(context(road), 800)])))
 
 
+@pytest.mark.sweep(quick_every=11)
 @pytest.mark.parametrize("ahead_s", SKEWS_S)
 @pytest.mark.parametrize(("owner", "relay"), [("b", "fog"), ("a", "c")])
 @pytest.mark.parametrize("published_s", [-20, 10], ids=["before any query", "among queries"])

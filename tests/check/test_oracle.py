@@ -187,6 +187,7 @@ def found(folder, world):
     return +Counter(counts)
 
 
+@pytest.mark.sweep(quick_every=4)
 @pytest.mark.parametrize("seed", range(8))
 def test_the_checker_agrees_with_a_literal_oracle(run, seed):
     expected, bests = play(run, seed)
@@ -202,6 +203,7 @@ def played(tmp_path_factory):
     return [(play(run, seed)[0], run.folder, run.finish()) for seed, run in enumerate(runs)]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("owner", "name", "wrong"),
     [

@@ -108,6 +108,7 @@ class Second:
         return bool(self.blocks) and not any(self.touches(box, group) for group in large)
 
 
+@pytest.mark.sweep(quick_every=3)
 @pytest.mark.parametrize("seed", range(6))
 def test_the_exception_agrees_with_its_definition_second_by_second(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(small_groups, "MANY_BOXES", 7)

@@ -2,12 +2,15 @@
 
 import time
 
+import pytest
+
 from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import reserve_ports
 from tests.cluster.launch import hivewise, rows, small_world
 
 
+@pytest.mark.long
 def test_a_device_that_is_down_loses_its_disk_with_the_others(tmp_path):
     world, plan, out = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
     small_world(world, seconds=6, events=[(0, "absent", "phone-3")])

@@ -50,6 +50,7 @@ def signal_each(pids, signum):
             os.kill(pid, signum)
 
 
+@pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere loopback has one address")
 def test_a_run_survives_machines_that_restart_freeze_and_are_lost(tmp_path):
     world, plan, run = tmp_path / "world", tmp_path / "plan", tmp_path / "run"

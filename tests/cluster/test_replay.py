@@ -100,6 +100,7 @@ def count_neighbours(router):
     return len(router.status().neighbours)
 
 
+@pytest.mark.long
 def test_a_hundred_nodes_join_at_once_through_one_seed_with_a_small_buffer(tmp_path):
     phones = " ".join(f"phone-{number}" for number in range(100))
     events = [(0, "absent", phones), (0.1, "start", phones)]

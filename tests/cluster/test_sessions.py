@@ -2,12 +2,15 @@
 
 import os
 
+import pytest
+
 from hivewise.lab.run.cluster import cluster, device
 from hivewise.lab.run.cluster.replay import replay
 from hivewise.lab.run.options import Options
 from tests.cluster.launch import small_world
 
 
+@pytest.mark.long
 def test_phones_are_spread_over_more_sessions_on_more_processors(tmp_path, monkeypatch):
     monkeypatch.setattr(device, "CROWD", 2)
     monkeypatch.setattr(cluster, "processors", lambda: 2 * device.CPUS_A_SESSION)

@@ -9,6 +9,8 @@ import subprocess
 from math import ceil
 from urllib.request import Request, urlopen
 
+import pytest
+
 from hivewise.client import Client
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.cluster import Cluster
@@ -103,6 +105,7 @@ def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
             sock.bind(split_address(node["peer"]))
 
 
+@pytest.mark.long
 async def test_a_hub_that_wakes_from_a_pause_strands_nobody_and_forwards_nothing_stale(tmp_path):
     world = small_world(tmp_path / "world", devices=10, fog=2)
     segments = world.questions.segment[:20].tolist()

@@ -81,6 +81,7 @@ def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_pa
     assert [name for name in [*cut_off, "phone-7"] if answered_by_others(name)] == ["phone-7"]
 
 
+@pytest.mark.long
 def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path):
     world, plan, records = tmp_path / "world", tmp_path / "plan", tmp_path / "records"
     write_parts(world, 2, 1, "rush-hour", 24, 100, 4, fog=4, segments=400)

@@ -34,6 +34,7 @@ def test_the_floor_is_four_crossings_of_a_phones_link():
     assert 4 * 22 < p50_ms < mean_ms < p99_ms
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("design", ["kademlia-k3", "nats"])
 def test_a_rival_finds_experts_on_real_processes(tmp_path, design):
     """With 5 boxes, most questions need another box's entries, and with 3 replicas a look-up."""

@@ -51,6 +51,7 @@ def town_with_a_liar(seed, fog, kind):
     return story, garbler, names
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize("kind", ["fog", "volunteer", "phone"])
 @pytest.mark.parametrize("fog", [1, 6])
 @any_seed

@@ -32,6 +32,7 @@ def city():
     return story
 
 
+@pytest.mark.long
 def test_a_city_of_many_hubs(city, monkeypatch):
     """One test, since building the city takes longer than all that is asked of it."""
     every_zone_has_its_keepers_though_no_hub_links_to_all(city)

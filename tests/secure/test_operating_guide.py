@@ -159,6 +159,7 @@ def machines(tmp_path):
         print(f"{name}:\n{machines.log(name)}")
 
 
+@pytest.mark.long
 def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(machines):
     del machines.unread["Install"]
     for heading in ("Enrol the devices", "Configure", "Run under systemd"):

@@ -1,9 +1,12 @@
 """The short form of `bench.network.churn`: 24 minutes, at five times the churn."""
 
+import pytest
+
 from bench.network.churn import GROWTH_ALLOWED, bytes_held, growth, sizes
 from tests.sim.town import town
 
 
+@pytest.mark.long
 def test_a_node_s_state_levels_off_under_churn():
     ratios = growth(list(sizes(minutes=24, phones=12, share_a_minute=0.25, willing=0.25)))
     assert max(ratios.values()) <= GROWTH_ALLOWED

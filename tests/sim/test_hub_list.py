@@ -58,6 +58,7 @@ def test_a_box_that_was_added_while_an_expert_was_off_does_not_vouch_without_it(
     assert "low" not in vouched_for(asked) and any(one.node for one in asked)
 
 
+@pytest.mark.long
 def test_volunteers_give_a_lone_box_no_quorum_however_long_the_cut(seed):
     story = town(seed, boxes=5, phones=10)
     story.publish("ann", {ROAD: 0.9})

@@ -32,6 +32,7 @@ def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved
     assert survey(story, experts=["p5"]) >= 0.98
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     "inside",
     [

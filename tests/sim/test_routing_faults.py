@@ -196,6 +196,7 @@ def test_tables_turn_to_rain_within_2_s():
     assert shares(story.load(named(story, "p"), [wet], 50, 1))["p5"] == 1
 
 
+@pytest.mark.long
 def test_questions_that_nobody_can_answer_teach_the_tables_nothing(plain):
     """Such a load moves phones to other homes, so it is set against one that is answered."""
 

@@ -63,6 +63,7 @@ def test_names_are_shown_as_runs():
     assert brief(["p1", "f10", "f9", "f8", "f3", "depot", "p2"]) == "depot f3 f8-10 p1-2"
 
 
+@pytest.mark.long
 @pytest.mark.source
 def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):
     class Unlabelled(Peer):

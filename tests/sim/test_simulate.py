@@ -44,6 +44,7 @@ def test_the_checker_finds_every_record_and_no_broken_promise(run):
     assert not any(report["violations"].values())
 
 
+@pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("processes", [1, 2])
 def test_a_seed_gives_the_same_run_with_any_hash_seed_and_processes(
     world, run, processes, tmp_path
@@ -72,6 +73,7 @@ def test_an_earlier_run_is_never_overwritten(world, run):
         simulate(world, run)
 
 
+@pytest.mark.long
 def test_records_and_history_may_be_taken_in_slices_of_any_size(world, run, tmp_path, monkeypatch):
     whole = check_run(run)
     monkeypatch.setattr("hivewise.lab.merge.BATCH_BYTES", 50_000)

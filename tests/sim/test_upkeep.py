@@ -14,6 +14,7 @@ TROUBLES = {
 }
 
 
+@pytest.mark.sweep(quick_every=5)
 @pytest.mark.parametrize(
     ("trouble", "count"),
     [("missing", 16), ("missing", 30), ("missing", 32), ("slow", 32), ("starved", 16)],

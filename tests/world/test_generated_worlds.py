@@ -26,6 +26,7 @@ def named(world, action):
     return [name for event in world.events if event.action == action for name in event.devices]
 
 
+@pytest.mark.long
 def test_finding_the_expert_is_hard(rush_hour):
     figures = hardness(rush_hour)
     assert figures["the best is a phone"] >= 0.5
