@@ -10,8 +10,11 @@ from typing import NamedTuple
 from bench.audit.record import (
     HOP_LIMIT,
     IDLE_S,
+    LEASE_MS,
     MEMORY_S,
     NEWS_S,
+    STABLE_AFTER_S,
+    STALE_MS,
     WINDOW_S,
     Context,
     Question,
@@ -21,10 +24,7 @@ from bench.audit.record import (
 )
 from hivewise import Reply
 
-STABLE_AFTER_S = 15.0
 WORST_S = 5
-LEASE_MS = 1000
-STALE_MS = 180_000
 REASONS = {"unknown", "hop_limit", "busy", "timeout", "no_route"}
 REASONS |= {"expert_lost", "catching_up", "unavailable", "disputed", "stale", "not_admitted"}
 Spans = list[tuple[float, float]]

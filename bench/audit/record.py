@@ -14,6 +14,9 @@ NEWS_S = 10.0
 """An offer calls for a label once it has stood this long, at some time in `MEMORY_S`."""
 MEMORY_S = 120.0
 IDLE_S = 30.0
+STABLE_AFTER_S = 15.0
+LEASE_MS = 1000
+STALE_MS = 180_000
 
 
 class Context(NamedTuple):
