@@ -188,7 +188,8 @@ class Device:
         os.kill(self.pid, signal.SIGCONT)
         self._runs_from_now()
 
-    async def start(self, unanswered: list[Observation] | None = None) -> None:
+    async def start(self, unanswered: list[Observation] | None = None, busy_s: float = 0) -> None:
+        """For `busy_s` it runs a quarter of the time. It may take that much longer to start."""
         started_s = time.monotonic()
         self.record.events_s.append(started_s)
         with (self.config.parent / "restarts.log").open("a") as log:
@@ -197,12 +198,17 @@ class Device:
                 command, stderr=log, start_new_session=True, env=os.environ | self.environment
             )
         self.pid = self.process.pid
+        while time.monotonic() < started_s + busy_s:
+            for number, wait_s in (signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.1):
+                os.kill(self.pid, number)
+                await asyncio.sleep(wait_s)
         await self.client.wait_until_ready(90)
         self._runs_from_now()
         took_s, starved_s = time.monotonic() - started_s, waited_s(self.pid)
         self.record.expect(
             "ready: a restarted node is ready in 5 s",
-            took_s <= READY_WITHIN_S or any(cut.to_s > started_s for cut in self.record.cuts),
+            took_s <= busy_s + READY_WITHIN_S
+            or any(cut.to_s > started_s for cut in self.record.cuts),
             f"{self.name} took {took_s:.2f} s, and waited {starved_s:.2f} s for a processor",
         )
         await self.survey(started_s, started_s)

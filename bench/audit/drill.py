@@ -72,7 +72,11 @@ async def drill(network: Network, options: argparse.Namespace) -> Counter:
 
 async def run(options: argparse.Namespace) -> tuple[Record, Counter]:
     network = Network(
-        options.folder.resolve(), options.port, Random(options.seed), options.faketime
+        options.folder.resolve(),
+        options.port,
+        Random(options.seed),
+        options.faketime,
+        options.mobile,
     )
     try:
         return network.record, await drill(network, options)
@@ -87,6 +91,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=300)
     parser.add_argument("--seconds", type=int, default=900)
     parser.add_argument("--port", type=int, default=5000, help="the first of 150 free ones")
+    parser.add_argument("--mobile", action="store_true", help="idle radios, and NATs that forget")
     parser.add_argument("--faketime", help="libfaketime's path: restored nodes get wrong clocks")
     parser.add_argument(
         "--ordeals", nargs="+", help=f"in this order, or seconds of calm: {' '.join(ordeals.ALL)}"

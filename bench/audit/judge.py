@@ -209,7 +209,8 @@ def _repeats(offer: Reply, reply: Reply) -> bool:
 def _true_tags(
     question: Question, replied_s: float, reply: Reply, record: Record, verdicts: Verdicts
 ) -> None:
-    history, ends_s = record.surveys.get(record.aliases.get(reply.node, reply.node), []), []
+    device = record.aliases.get(reply.node, reply.node)
+    history, ends_s = record.surveys.get(device, []), []
     for n, survey in enumerate(history):
         offer = survey.offers.get(question.context)
         if offer and _repeats(offer, reply) and survey.from_s <= replied_s:
@@ -219,6 +220,18 @@ def _true_tags(
         own = reply.node == question.device  # its app is told what it has since withheld
         fresh = own or question.due_s - reply.age_ms / 1000 <= max(ends_s)
         verdicts.expect("leases: an answer is no older than it says", fresh, question)
+        if reply.reason == "stale":
+            known = _was_told(max(ends_s), question.due_s, device, record)
+            verdicts.expect("leases: a change reaches stale answers in 10 s", not known, question)
+
+
+def _was_told(changed_s: float, at_s: float, device: str, record: Record) -> bool:
+    """Whether it ran for the second that telling a hub takes, 10 s before, with no cut since."""
+    return any(
+        from_s + 1 <= min(to_s, at_s - NEWS_S)
+        and not any(from_s < cut.to_s and cut.from_s < at_s for cut in record.cuts)
+        for from_s, to_s in _both(_running(device, record), [(changed_s, inf)])
+    )
 
 
 def _versions(record: Record, verdicts: Verdicts) -> None:

@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager
+from itertools import product
 from math import inf
 from multiprocessing import get_context
 from pathlib import Path
@@ -15,7 +16,7 @@ from random import Random
 
 from bench.audit.city import Device, hivewise
 from bench.audit.record import Context, Cut, Record, Spell
-from bench.audit.switch import HOST, carry
+from bench.audit.switch import HOST, Station, carry
 
 BOXES, LATE_BOXES, PHONES, RELAYS, SEEDS = 7, 2, 26, 3, 3
 ROADS = {n + 1: (250 + 1000 * (n % 6), 250 + 1000 * (n // 6)) for n in range(24)}
@@ -27,7 +28,9 @@ SPREAD = 0.5
 
 
 class Network:
-    def __init__(self, folder: Path, port: int, random: Random, faketime: str | None) -> None:
+    def __init__(
+        self, folder: Path, port: int, random: Random, faketime: str | None, mobile: bool
+    ) -> None:
         self.folder, self.port, self.random, self.faketime = folder, port, random, faketime
         self.record, self.authority = Record(), folder / "ca"
         self.names = [f"fog-{n}" for n in range(BOXES + LATE_BOXES)]
@@ -42,10 +45,13 @@ class Network:
         self.operator = asyncio.Lock()
         self._locks: dict[Device, asyncio.Lock] = defaultdict(asyncio.Lock)
         spawn = get_context("spawn")
-        self._sides = spawn.RawArray("q", len(self.names))
-        ports = [(*self._ports(name)[:2], name.startswith("phone")) for name in self.names]
+        self._cuts = spawn.RawArray("b", len(self.names) ** 2)
+        stations = [Station(*self._ports(name)[:2], "phone" in name) for name in self.names]
+        for n, name in enumerate(self.names):
+            if mobile and self._role(name) == "phone":
+                stations[n] = stations[n]._replace(nat_s=60 if n % 5 else 20)
         self._switch = spawn.Process(
-            target=carry, args=(ports, self._sides, random.getrandbits(32))
+            target=carry, args=(stations, self._cuts, mobile, random.getrandbits(32))
         )
         self._switch.start()
 
@@ -133,17 +139,24 @@ class Network:
                 await stack.enter_async_context(self._locks[device])
             yield
 
-    async def cut(self, devices: Iterable[Device], seconds: float) -> None:
+    async def cut(self, devices: Iterable[Device], seconds: float, ways: str = "in out") -> None:
+        """A cut of one way parts the two sides as surely as one of both."""
         cut = Cut({device.name for device in devices}, time.monotonic())
-        bit = 1 << len(self.record.cuts)
         self.record.cuts.append(cut)
+        rest = set(self.names) - cut.names
+        lost = {"out": product(cut.names, rest), "in": product(rest, cut.names)}
+        await self.block([pair for way in ways.split() for pair in lost[way]], seconds)
+        cut.to_s = time.monotonic()
+
+    async def block(self, pairs: list[tuple[str, str]], seconds: float) -> None:
+        """Loses what the first of each pair sends to the second."""
         self.record.count("cuts")
-        for wait_s in seconds, 0:
-            for name in cut.names:
-                self._sides[self.names.index(name)] ^= bit
+        number = self.names.index
+        for step, wait_s in (1, seconds), (-1, 0):
+            for source, target in pairs:
+                self._cuts[number(source) * len(self.names) + number(target)] += step
             self.record.events_s.append(time.monotonic())
             await asyncio.sleep(wait_s)
-        cut.to_s = time.monotonic()
 
     async def close(self) -> None:
         await asyncio.gather(*(device.close() for device in self.devices))

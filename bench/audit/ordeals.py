@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import time
 from contextlib import suppress
+from itertools import product
 from signal import SIGKILL, SIGSTOP
 
 from bench.audit.city import Device
@@ -51,6 +52,16 @@ async def crashes(network: Network) -> None:
     await _return_all(network, _some(network, 2, 4), "own", down_s=network.random.choice([0.5, 6]))
 
 
+async def busy_starts(network: Network) -> None:
+    async def restart(device: Device) -> None:
+        async with network.holding([device]):
+            device.strike(SIGKILL)
+            await asyncio.sleep(0.5)
+            await device.start(busy_s=12)
+
+    await asyncio.gather(*map(restart, _some(network, 2, 1)))
+
+
 async def pauses(network: Network) -> None:
     async def pause(device: Device, seconds: float) -> None:
         async with network.holding([device]):
@@ -77,6 +88,40 @@ async def blackout(network: Network) -> None:
 async def cut(network: Network) -> None:
     random = network.random
     await network.cut(_some(network, random.randint(0, 3), 9), random.choice([8, 15, 40]))
+
+
+async def one_way_cut(network: Network) -> None:
+    random = network.random
+    apart = _some(network, random.randint(1, 3), 9)
+    await network.cut(apart, random.choice([8, 15, 40]), random.choice(["in", "out"]))
+
+
+async def partial_cut(network: Network) -> None:
+    """Some reach the rest only through two boxes, so that all stay reachable."""
+    boxes = [box.name for box in _some(network, len(network.boxes), 0)][2:]
+    phones = [phone.name for phone in _some(network, 0, 12)]
+    await network.block([*product(phones, boxes), *product(boxes[:2], boxes[2:])], 40)
+
+
+async def short_cuts(network: Network) -> None:
+    random = network.random
+    apart = _some(network, random.randint(0, 2), 9)
+    for _ in range(6):
+        await network.cut(apart, random.uniform(2, 6))
+        await asyncio.sleep(random.uniform(0.3, 3))
+
+
+async def new_map(network: Network) -> None:
+    """New zones move the others along the ring. The devices load the map in any order."""
+    with (network.folder / "segments.csv").open("a") as file:
+        file.writelines(f"{n},{2 * n},{2 * n + 1},{100 * n},750,400,30\n" for n in range(30, 60))
+    for device in _some(network, len(network.boxes), len(network.phones)):
+        async with network.holding([device]):
+            from_s = time.monotonic()
+            network.record.events_s.append(from_s)
+            await device.client.reload()
+            await device.survey(from_s, time.monotonic())
+        await asyncio.sleep(network.random.choice([0, 0, 3]))
 
 
 async def two_cuts(network: Network) -> None:
@@ -202,5 +247,6 @@ ALL = {
     for ordeal in (
         *(crashes, pauses, empty_disks, old_disks, blackout, cut, two_cuts, amnesia),
         *(torn_writes, late_box, retire, revoke, controls),
+        *(busy_starts, one_way_cut, partial_cut, short_cuts, new_map),
     )
 }

@@ -2,36 +2,68 @@
 
 import asyncio
 import socket
-from collections.abc import MutableSequence
+from collections.abc import Sequence
+from math import inf
 from random import Random
+from typing import NamedTuple
 
 HOST = "127.0.0.1"
+IDLE_S, PAGING_S, WAKING_S = 10.0, 1.28, 0.1
 
 
-def carry(ports: list[tuple[int, int, bool]], sides: MutableSequence[int], seed: int) -> None:
-    """Runs for good. A node is (its own port, its port here, whether it is a phone)."""
-    asyncio.run(_carry(ports, sides, Random(seed)))
+class Station(NamedTuple):
+    own_port: int
+    port_here: int
+    phone: bool
+    nat_s: float = inf
+    """It hears only from those that it has sent to this recently."""
+
+
+def carry(stations: list[Station], cuts: Sequence[int], mobile: bool, seed: int) -> None:
+    """Runs for good. `cuts` counts those that stand on each way, in a row for each sender."""
+    asyncio.run(_carry(stations, cuts, mobile, Random(seed)))
 
 
 async def _carry(
-    ports: list[tuple[int, int, bool]], sides: MutableSequence[int], random: Random
+    stations: list[Station], cuts: Sequence[int], mobile: bool, random: Random
 ) -> None:
+    def radio_s(number: int, paged: bool) -> float:
+        """How long a packet waits for a phone's radio."""
+        if not (mobile and stations[number].phone):
+            return 0.0
+        now_s = loop.time()
+        if now_s > used_s[number] + IDLE_S:
+            awake_s[number] = inf
+        if now_s < awake_s[number]:
+            turn_s = paged * (-(now_s + number / 10) % PAGING_S)
+            awake_s[number] = min(awake_s[number], now_s + turn_s + WAKING_S)
+        used_s[number] = now_s
+        return max(0.0, awake_s[number] - now_s)
+
     def arrive(packet: bytes, source: int, target: int) -> None:
-        if sides[source] == sides[target]:
-            fronts[source].sendto(packet, (HOST, ports[target][0]))
+        forgotten = loop.time() - sent_s.get((target, source), -inf) > stations[target].nat_s
+        if not (forgotten or cuts[source * len(stations) + target]):
+            address = HOST, stations[target].own_port
+            if wait_s := radio_s(target, paged=True):
+                loop.call_later(wait_s, fronts[source].sendto, packet, address)
+            else:
+                fronts[source].sendto(packet, address)
 
     def read(target: int) -> None:
         packet, (_, port) = fronts[target].recvfrom(65536)
         if (source := numbers.get(port)) is None:
             return
-        phones = ports[source][2] + ports[target][2]
+        sent_s[source, target] = loop.time()
+        phones = stations[source].phone + stations[target].phone
         delay_s = sum(0.01 + 0.01 * random.lognormvariate(0, 0.6) for _ in range(phones))
+        delay_s += 0.002 * (2 - phones) + radio_s(source, paged=False)
         if random.random() < 0.99**phones:
-            loop.call_later(delay_s + 0.002 * (2 - phones), arrive, packet, source, target)
+            loop.call_later(delay_s, arrive, packet, source, target)
 
-    loop, numbers = asyncio.get_running_loop(), {own: n for n, (own, _, _) in enumerate(ports)}
-    fronts = [socket.socket(type=socket.SOCK_DGRAM) for _ in ports]
+    loop, numbers = asyncio.get_running_loop(), {s.own_port: n for n, s in enumerate(stations)}
+    sent_s, used_s, awake_s = {}, [-inf] * len(stations), [inf] * len(stations)
+    fronts = [socket.socket(type=socket.SOCK_DGRAM) for _ in stations]
     for n, front in enumerate(fronts):
-        front.bind((HOST, ports[n][1]))
+        front.bind((HOST, stations[n].port_here))
         loop.add_reader(front, read, n)
     await asyncio.Event().wait()

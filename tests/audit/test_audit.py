@@ -182,6 +182,16 @@ def test_a_stale_answer_is_never_good_and_counts_at_its_nodes_present_offer(pres
     assert (measures["good_share"], measures["stable_near_best"]) == (20 / 21, near_best)
 
 
+@pytest.mark.parametrize(
+    ("changed_s", "cuts", "told"), [(38, 0, True), (40, 0, False), (38, 1, False)]
+)
+def test_a_stale_answer_that_was_replaced_over_10_s_before_is_found(changed_s, cuts, told):
+    record = city(stale(20_000), wait_s=0.35)
+    record.surveys["expert"].append(Survey(changed_s, changed_s, {ROAD: offer("expert", 0.8, 2)}))
+    record.cuts = [Cut({"expert"}, 30, 45)] * cuts
+    assert broken(record) == ["leases: a change reaches stale answers in 10 s"] * told
+
+
 def test_old_disks_excuse_only_what_came_after_the_copy(tmp_path):
     run = Script(tmp_path)
     for name, at_s in (("b", 1), ("b", 15), ("c", 15), ("b", 25)):
