@@ -27,15 +27,13 @@ from tests.sim.town import (
     visit_share,
 )
 
+HUB_TROUBLES = {"slow": {"delay_s": 0.13}, "lossy": {"loss": 0.3}}
+
 
 @pytest.fixture(params=[True, False], ids=["phones relay", "fog only"])
 def plain(request):
     """No leases, so that every question reaches an expert."""
     return {"lease_s": 0, "relay": request.param}
-
-
-def carries_most(story, asker, expert, hub):
-    return visit_share(story.load([asker], [road(expert)], 20, 5), hub) > 0.5
 
 
 def favourite_hub(story, asker, context):
@@ -44,15 +42,6 @@ def favourite_hub(story, asker, context):
     asked = story.load([asker], [context], 20, 2)
     hub = Counter(one.visits[1] for one in asked).most_common(1)[0][0]
     assert hub != asked[0].node
-    return hub
-
-
-def nearest_hub(story, asker, expert):
-    """Among equal hubs an asker has no lasting favourite, so all but one are moved further off."""
-    hub = favourite_hub(story, asker, road(expert))
-    story.impair(*set(story.devices) - {asker, hub, expert}, delay_s=0.03)
-    story.load([asker], [road(expert)], 20, 10)
-    assert carries_most(story, asker, expert, hub)
     return hub
 
 
@@ -101,31 +90,50 @@ def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbo
     assert all(link.usable for link in links if link.name in asked.visits)
 
 
-def test_a_silent_favourite_loses_its_queries_at_once_and_wins_them_back(plain):
+def test_a_silent_favourite_loses_its_queries_at_once(plain):
     story = town(HOMES, **plain)
     asker, expert = far_apart(story)
-    hub = nearest_hub(story, asker, expert)
-    story.pause(hub)
+    story.pause(favourite_hub(story, asker, road(expert)))
     asked = story.load([asker], [road(expert)], 5, 4)
     assert shares(asked[3:])[expert] == 1
-    story.resume(hub)
-    story.load([asker], [road(expert)], 20, ACTIVE_S + 20)  # for which a failed home is shunned
-    assert carries_most(story, asker, expert, hub)
 
 
-@pytest.mark.parametrize("trouble", [{"delay_s": 0.13}, {"loss": 0.3}], ids=["slow", "lossy"])
-def test_a_slow_or_lossy_hub_is_routed_around_and_returned_to(plain, trouble):
+@pytest.mark.parametrize("trouble", HUB_TROUBLES.values(), ids=HUB_TROUBLES)
+def test_a_slow_or_lossy_hub_is_routed_around(plain, trouble):
     story = town(HOMES, **plain)
     asker, expert = far_apart(story)
-    hub = nearest_hub(story, asker, expert)
+    hub = favourite_hub(story, asker, road(expert))
     story.impair(hub, **trouble)
     story.load([asker], [road(expert)], 20, 5)
     asked = story.load([asker], [road(expert)], 20, 10)
     assert visit_share(asked, hub) < 0.2
     assert shares(asked)[expert] >= 0.95
-    story.impair(hub)
-    story.load([asker], [road(expert)], 20, 30)
-    assert carries_most(story, asker, expert, hub)
+
+
+@pytest.mark.parametrize("trouble", ["silent", *HUB_TROUBLES])
+@any_seed
+def test_the_nearest_hub_is_returned_to_once_it_recovers(seed, plain, trouble):
+    """Among equal hubs an asker has no lasting favourite, so all but one are further off."""
+    story = town(HOMES, seed=seed, **plain)
+    asker, expert = far_apart(story)
+    hub = favourite_hub(story, asker, road(expert))
+
+    def share_after(seconds):
+        story.load([asker], [road(expert)], 20, seconds)
+        return visit_share(story.load([asker], [road(expert)], 20, 10), hub)
+
+    story.impair(*set(story.devices) - {asker, hub, expert}, delay_s=0.045)
+    assert share_after(10) > 0.5
+    if trouble == "silent":
+        story.pause(hub)
+        story.load([asker], [road(expert)], 5, 4)
+        story.resume(hub)
+    else:
+        story.impair(hub, **HUB_TROUBLES[trouble])
+        assert share_after(5) < 0.5
+        story.impair(hub)
+    # A home that failed is shunned for ACTIVE_S.
+    assert share_after(ACTIVE_S + 20 if trouble == "silent" else 30) > 0.5
 
 
 @pytest.mark.parametrize("seed", range(1, 5))
