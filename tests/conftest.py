@@ -34,3 +34,9 @@ def pytest_collection_modifyitems(config, items):
     if _build.compiled:
         config.hook.pytest_deselected(items=[i for i in items if i.get_closest_marker("source")])
         items[:] = [item for item in items if not item.get_closest_marker("source")]
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_xdist_auto_num_workers():
+    """Tests on real processes spend about a third of the suite's time waiting."""
+    return (yield) + 1
