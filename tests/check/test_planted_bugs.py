@@ -17,6 +17,7 @@ from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
 from hivewise.model import publishing
 from hivewise.model.aliases import alias
+from hivewise.model.history import trips_of
 from hivewise.routing import neighbour
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.keeper import consulting
@@ -155,6 +156,7 @@ def test_one_reply_a_stale_answer_that_is_no_last_resort_is_caught(play):
 
 def test_privacy_publishing_after_two_observations_is_caught(play, monkeypatch):
     monkeypatch.setattr(publishing, "STEP", 2)
+    monkeypatch.setattr(publishing, "is_a_step", lambda *_: True)
     report = play()
     assert broken(report) == ["privacy"] and {"too_few", "small_step"} <= set(faults(report))
 
@@ -166,7 +168,8 @@ def test_privacy_an_answer_that_carries_the_latest_trip_is_caught(play, monkeypa
         answer = own_answer(answering, context)
         cell = answering._host.model.cells.get(context)
         if answer and cell and cell.waiting:
-            fresh = msgspec.structs.replace(answer.estimate, seconds=np.e ** cell.waiting[-1][1])
+            seconds = np.e ** trips_of(cell.waiting_history)[-1][1]
+            fresh = msgspec.structs.replace(answer.estimate, seconds=seconds)
             return msgspec.structs.replace(answer, estimate=fresh)
         return answer
 

@@ -1,5 +1,6 @@
 """The model depends on the trips, and not on their order or batching."""
 
+from collections import defaultdict
 from datetime import timedelta
 from math import exp, log
 from random import Random
@@ -9,10 +10,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hivewise.model.history import MOST_TRIPS, as_held, extended, trips_of
-from hivewise.model.posterior import evidence_of
+from hivewise.model.history import MOST_TRIPS, extended, trips_of
+from hivewise.model.posterior import is_a_step
 from hivewise.model.publishing import Cell, Model
-from hivewise.model.rounding import PERIOD_DAYS
+from hivewise.model.sifting import counted
 from tests.model.test_confidence import DAY, TODAY
 
 
@@ -40,49 +41,72 @@ def roads(draw):
             ago = random.uniform(-3, days)
             seconds = 30 * random.lognormvariate(0, spread) * (change if ago < days / 4 else 1)
             seconds += 200 * (random.random() < stops) + 9000 * (random.random() < 0.02)
+            ago += 5 * (ago > 0)  # which leaves a few days free for `last`
             samples.append((context, DAY - ago, round(seconds)))
     return samples
+
+
+def orders(samples, random):
+    oldest_first, by_road = sorted(samples, key=lambda sample: sample[1]), sorted(samples)
+    return oldest_first, oldest_first[::-1], by_road, random.sample(samples, len(samples))
 
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=60)
 @given(roads(), st.integers())
 def test_the_same_trips_give_the_same_model_in_any_order_and_any_batches(samples, seed):
-    """Up to two trips of a context wait for a step, so each way ends with the same full step."""
+    """Some trips may wait for a step, so each road ends with a whole one, in its own call."""
     random, whole = Random(seed), Model.from_history(samples, TODAY)
-    last = [(c, DAY - 1, e.seconds) for c, e in whole.estimates.items()] * 3
+    last = [[(c, DAY - n, e.seconds) for n in range(1, 5)] for c, e in whole.estimates.items()]
     samples = [sample for sample in samples if sample[0] in whole.estimates]
-    expected = Model.from_history(samples + last, TODAY)
-    oldest_first = sorted(samples, key=lambda sample: sample[1])
-    for order in (oldest_first, oldest_first[::-1], random.sample(samples, len(samples))):
-        model = taught([*cut(order, random), last])
+    expected = taught([samples, *last])
+    for order in orders(samples, random):
+        model = taught([*cut(order, random), *random.sample(last, len(last))])
         assert (model.cells, model.estimates) == (expected.cells, expected.estimates)
 
 
-@settings(derandomize=True, database=None, deadline=None, max_examples=40)
-@given(roads(), st.integers())
-def test_at_any_moment_the_evidence_is_that_of_all_trips_but_the_few_that_wait(samples, seed):
-    random, model, arrived = Random(seed), Model(TODAY), []
-    for batch in cut(random.sample(samples, len(samples)), random):
+@settings(derandomize=True, database=None, deadline=None, max_examples=30)
+@given(roads(), st.integers(), st.integers(0, 3))
+def test_at_any_moment_the_model_is_that_of_all_trips_but_the_few_that_wait(samples, seed, order):
+    random, model, arrived = Random(seed), Model(TODAY), defaultdict(list)
+    for batch in cut(orders(samples, random)[order], random):
         model.apply(model.learn(batch, 1))
-        arrived += batch
+        for sample in batch:
+            arrived[sample[0]].append(sample)
+        taken = [s for c, own in arrived.items() for s in own[: len(own) - model.cells[c].waiting]]
+        whole, is_backlog = Model.from_history(taken, TODAY), any(s[1] < DAY for s in batch)
+        assert model.pool.variance == whole.pool.variance
         for context, cell in model.cells.items():
-            own = [sample for sample in arrived if sample[0] == context]
-            learned = Model.from_history(own[: len(own) - len(cell.waiting)], TODAY)
-            whole = learned.cells.get(context, Cell())
-            assert (cell.evidence, cell.history) == (whole.evidence, whole.history)
-            if len(cell.waiting) > 2:
-                evidence, absurd = evidence_of(trips_of(extended(cell.history, cell.waiting)))
-                assert min(evidence.count, sum(as_held(t) not in absurd for t in cell.waiting)) < 3
+            assert cell.evidence == whole.cells.get(context, Cell()).evidence
+            if is_backlog and not cell.waiting:
+                assert model.estimates[context] == whole.estimates[context]
+            if cell.history and cell.waiting > 2:
+                every = extended(cell.history + cell.waiting_history, [])
+                assert not is_a_step(counted(trips_of(cell.history)), counted(trips_of(every)))
 
 
-def test_the_order_of_roads_leaves_no_trace_once_a_period_begins():
+@settings(derandomize=True, database=None, deadline=None, max_examples=40)
+@given(st.integers())
+def test_one_at_a_time_or_all_at_once_ordinary_trips_give_the_same_figures(seed):
+    """Where each road has a multiple of three, none waits."""
+    random = Random(seed)
+    samples = [
+        (road, DAY - ago - 1, 60 * exp(random.uniform(-spread, spread)))
+        for road in range(8)
+        for spread in [random.choice([0.03, 0.7])]
+        for ago in range(3 * random.randint(1, 3))
+    ]
+    expected = Model.from_history(samples, TODAY).estimates
+    for order in orders(samples, random):
+        assert taught([sample] for sample in order).estimates == expected
+
+
+def test_todays_trips_on_other_roads_leave_no_trace_of_their_order_after_midnight():
     random = Random(1)
     steady, wild = (
-        [(road, DAY - n, 60 * random.lognormvariate(0, spread)) for road in own for n in range(9)]
+        [(road, DAY, 60 * random.lognormvariate(0, spread)) for road in own for _ in range(9)]
         for own, spread in ((range(9), 0.03), (range(9, 30), 0.5))
     )
     one, other = taught([steady, wild]), taught([wild, steady])
-    assert all(c.evidence == other.cells[road].evidence for road, c in one.cells.items())
     for road, said in one.estimates.items():
         also = other.estimates[road]
         # The prior shapes the spread, and through it only the median of a mixture.
@@ -90,7 +114,7 @@ def test_the_order_of_roads_leaves_no_trace_once_a_period_begins():
         assert len({e.stops.moving_s if e.stops else e.seconds for e in (said, also)}) == 1
     assert one.estimates != other.estimates
     for model in (one, other):
-        model.apply(model.review(TODAY + timedelta(PERIOD_DAYS), 9))
+        model.apply(model.review(TODAY + timedelta(1), 9))
     assert one.estimates == other.estimates
 
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from datetime import date, timedelta
 from math import exp, log
+from random import Random
 from statistics import NormalDist
 from unittest.mock import patch
 
@@ -12,10 +13,11 @@ from hypothesis import strategies as st
 
 from hivewise.model import posterior
 from hivewise.model.context import context_of
-from hivewise.model.history import trips_of
+from hivewise.model.history import MOST_TRIPS, trips_of
 from hivewise.model.posterior import evidence_of
 from hivewise.model.publishing import Cell, Model
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, rounded
+from hivewise.model.sifting import counted
 
 TODAY = date(2027, 1, 4)
 DAY = TODAY.toordinal()
@@ -56,8 +58,48 @@ def test_an_absurd_observation_does_not_make_up_the_numbers():
     model = model_of(60, 62, 6000)
     assert not model.estimates
     assert learn(model, 58)[ROAD].count == 3
-    assert not learn(model, 61, 1, 80_000)
-    assert not learn(model, 59)
+    before = model.cells[ROAD].evidence
+    assert learn(model, 61, 1, 80_000) == model.estimates and not learn(model, 59)
+    assert model.cells[ROAD].evidence == before
+
+
+def commute(seconds, days, each=1):
+    random = Random(days.start)
+    return [
+        (ROAD, DAY - ago + n / each, seconds * exp(random.uniform(-0.1, 0.1)))
+        for ago in days
+        for n in range(each)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("history", "padding"),
+    [
+        (commute(60, range(1, 97)), commute(60, range(500, 540))),
+        (commute(60, range(1, 13)) + commute(30, range(13, 50)), commute(30, range(50, 52))),
+        (commute(60, range(1, 7)) + commute(60, range(900, 903)), commute(60, range(903, 905))),
+    ],
+    ids=["too old to be held", "from before the road changed", "too old to weigh"],
+)
+def test_trips_that_do_not_count_do_not_make_up_a_step(history, padding):
+    model = Model.from_history(history, TODAY)
+    before = model.cells[ROAD].evidence
+    model.apply(model.learn([*padding, (ROAD, DAY, 64.0)], 2))
+    assert model.cells[ROAD].evidence == before
+    model.apply(model.review(TODAY + timedelta(1), 3))
+    assert learn(model, 58, 61, day=DAY + 1) and not model.cells[ROAD].waiting
+
+
+def test_a_busy_road_steps_only_by_the_trips_that_it_keeps_and_those_that_wait_are_bounded():
+    model, steps = Model.from_history(commute(60, range(1, 41), 9), TODAY), 0
+    for trip in commute(60, range(1), 600):
+        before = model.cells[ROAD]
+        model.apply(model.learn([trip], 2))
+        if (after := model.cells[ROAD]).evidence != before.evidence:
+            steps += 1
+            assert len({*trips_of(before.history)} ^ {*trips_of(after.history)}) >= 3
+        assert len(after.waiting_history) <= 8 * MOST_TRIPS
+    assert steps > 3
 
 
 def test_a_fresh_trip_does_not_stand_out_among_old_ones():
@@ -126,7 +168,7 @@ def test_a_version_tells_only_of_its_own_context_and_only_with_the_secret():
     assert own.version_of(ROAD) == first
 
 
-def test_a_step_moves_no_other_context():
+def test_a_step_of_todays_trips_moves_no_other_context():
     model = model_of(55, 60, 65)
     assert list(learn(model, *[30, 60, 120] * 10, context=OTHER)) == [OTHER]
     assert not model.review(TODAY, 99).estimates
@@ -158,14 +200,18 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
         assert (model.version != before.version) == bool(publication.estimates)
         for context, new in model.estimates.items():
             old = before.estimates.get(context)
-            if new != old:  # the step's trips are those that no longer wait
-                was, held = cells.get(context, Cell()), trips_of(model.cells[context].history)
-                arrived = len(was.waiting) + sum(sample[0] == context for sample in batch)
-                added, (_, absurd) = Counter(held), evidence_of(held)
-                added -= Counter(trips_of(was.history))
-                assert sum(n for trip, n in added.items() if trip not in absurd) >= 3
-                assert added.total() <= arrived and model.cells[context].evidence.count >= 3
-                assert not model.cells[context].waiting
+            was, now = cells.get(context, Cell()), model.cells[context]
+            if now.evidence != was.evidence:
+                earlier, later = (
+                    Counter(counted(trips_of(cell.history)) if cell.history else ())
+                    for cell in (was, now)
+                )
+                assert (later - earlier).total() + (earlier - later).total() >= 3
+                assert was.waiting + sum(sample[0] == context for sample in batch) >= 3
+                assert now.evidence.count >= 3 and not now.waiting
+            elif new != old:
+                assert now.prior != was.prior and min(day for _, day, _ in batch) < DAY
+                assert not now.waiting
             assert new.count in COUNTS
             if old:
                 assert (model.version_of(context) != before.version_of(context)) == (new != old)
@@ -183,7 +229,7 @@ def nudged(seconds, age):
 
     def evidence(values):
         trips = [(DAY, log(v)) for v in [58, 60, 62] * 3] + [(DAY - age, log(v)) for v in values]
-        return evidence_of(sorted(trips))[0]
+        return evidence_of(counted(sorted(trips)))
 
     others = [[*seconds[:i], s * 1.001, *seconds[i + 1 :]] for i, s in enumerate(seconds)]
     before, after = evidence(seconds), [*map(evidence, others)]

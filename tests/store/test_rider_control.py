@@ -6,7 +6,6 @@ import struct
 import time
 from contextlib import closing
 from datetime import datetime, timedelta
-from math import log
 from random import Random
 from zoneinfo import ZoneInfo
 
@@ -65,7 +64,7 @@ def test_erased_observations_leave_every_file(start, data):
     traces = [o.id.rstrip("x").encode() for o in gone] + [
         struct.pack(">d", o.seconds) for o in gone
     ]
-    traces += [struct.pack(">d", log(waiting.seconds))]
+    traces += [store._stored.model.cells[waiting.context].waiting_history]
     before = files_of(data)
     assert all(trace in before for trace in traces)
 

@@ -149,7 +149,7 @@ def test_neither_order_nor_pieces_nor_a_restart_change_what_is_hidden_or_its_hou
     expected = Counter(whole.shifted(leg).context for leg in legs)
     for _ in ("running", "restarted"):
         cells = store._stored.model.cells.items()
-        assert {c: cell.evidence.count + len(cell.waiting) for c, cell in cells} == expected
+        assert {c: cell.evidence.count + cell.waiting for c, cell in cells} == expected
         assert {road.segment for road in store.withheld()} == whole.hidden
         store = phone()
 

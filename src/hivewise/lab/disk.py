@@ -61,7 +61,9 @@ class Disk:
         roads, later = world.city.segments, world.observations[live]
         if not defends:
             model = Model.from_history(history.samples(), today, secret=secret, roads=roads)
-            model.keep_learning({sample[0] for sample in later.samples()})
+            coming = later.samples()
+            if all(day >= today.toordinal() for _, day, _ in coming):
+                model.keep_learning({context for context, _, _ in coming})
             return cls(model)
         by_row = dict(zip(live.tolist(), later.records(), strict=True))
         defences, past = _Defences.blank(world.city, by_row, secret), history.records()

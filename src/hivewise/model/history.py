@@ -30,7 +30,10 @@ Arrival: TypeAlias = tuple[float, float]
 
 
 def extended(history: bytes, arrivals: Iterable[Arrival]) -> bytes:
-    """Each day keeps the trips with the lowest draws. Its share only shrinks as days are added."""
+    """Each day keeps the trips with the lowest draws. Its share only shrinks as days are added.
+
+    Two histories may be given joined end to end, and are then merged.
+    """
     keys = [*_keys(history), *map(_key, arrivals)]
     keys.sort()
     if len(keys) > _ALWAYS_FIT:
@@ -43,11 +46,6 @@ def extended(history: bytes, arrivals: Iterable[Arrival]) -> bytes:
 def trips_of(history: bytes) -> list[Trip]:
     """Oldest first, and within a day the quickest first."""
     return sorted(map(_trip, _keys(history)))
-
-
-def as_held(arrival: Arrival) -> Trip:
-    """As `trips_of` would give it back."""
-    return _trip(_key(arrival))
 
 
 def _trip(key: int) -> Trip:

@@ -1,5 +1,6 @@
 """The evidence about one context: weighted moments of its log times, and of its stops."""
 
+from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
 from math import copysign, exp, sqrt
@@ -8,7 +9,7 @@ from typing import Final
 import msgspec
 
 from hivewise.model.history import Trip
-from hivewise.model.sifting import credible_range, median, since_change, slowest_moving
+from hivewise.model.sifting import median, slowest_moving
 
 STEP: Final = 3
 """Evidence grows by at least this many observations at a time."""
@@ -27,6 +28,7 @@ _SLOPE: Final = 0.3  # of its influence beyond the knee. Above 0, so that it sti
 _TO_DEVIATION: Final = 1.25  # from the mean distance
 _USUAL_WEIGHT: Final = 7  # in trips. It gives way wholly to twice as many
 _MOST_HALVINGS: Final = 30  # so that no weight is ever 0
+_LEAST_STEP_WEIGHT: Final = 2.5  # times its heaviest trip's. Three in a row always weigh alike
 
 
 class Waits(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -81,25 +83,33 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
 NO_EVIDENCE: Final = Evidence()
 
 
-def evidence_of(trips: list[Trip]) -> tuple[Evidence, set[Trip]]:
-    """Of sorted trips. Also returns those that it leaves out as absurd."""
-    trips = since_change(trips)
-    ordered = sorted([value for _, value in trips])
-    low, high = credible_range(ordered)
-    absurd: set[Trip] = set()
-    if ordered[0] < low or high < ordered[-1]:
-        absurd = {trip for trip in trips if not low <= trip[1] <= high}
-        trips = [trip for trip in trips if trip not in absurd]
-        ordered = [value for value in ordered if low <= value <= high]
+def evidence_of(trips: list[Trip]) -> Evidence:
+    """Of sorted trips, all of which count."""
     if len(trips) < 2:
-        return NO_EVIDENCE, absurd
+        return NO_EVIDENCE
+    ordered = sorted([value for _, value in trips])
     today, slowest = trips[-1][0], slowest_moving(ordered)
     if slowest == ordered[-1]:
-        return _moments(trips, ordered, today), absurd
+        return _moments(trips, ordered, today)
     moving = [trip for trip in trips if trip[1] <= slowest]
     evidence = _moments(moving, ordered[: len(moving)], today)
     waits = _waits([trip for trip in trips if trip[1] > slowest], evidence)
-    return msgspec.structs.replace(evidence, waits=waits), absurd
+    return msgspec.structs.replace(evidence, waits=waits)
+
+
+def is_a_step(before: list[Trip], after: list[Trip]) -> bool:
+    """Whether evidence from these two sorted lists differs by enough trips to hide each of them.
+
+    A trip hides another only as far as it weighs, so a few from years ago do not hide today's.
+    """
+    weights = _only_in(after, before) + _only_in(before, after)
+    return len(weights) >= STEP and sum(weights) >= _LEAST_STEP_WEIGHT * max(weights)
+
+
+def _only_in(trips: list[Trip], others: list[Trip]) -> list[float]:
+    """The weights of the trips that the others lack."""
+    weights = dict(zip(trips, _weights(trips, trips[-1][0]), strict=True))
+    return [weights[trip] for trip in (Counter(trips) - Counter(others)).elements()]
 
 
 def _moments(trips: Sequence[Trip], ordered: Sequence[float], today: int) -> Evidence:

@@ -2,7 +2,7 @@
 
 A context is published from 3 observations on, and moves only by 3 or more that count. Until then
 they wait, and affect nothing. Its evidence is worked out anew from its history at every step, so it
-depends on the trips and not on how they arrived.
+depends on the trips and not on how they arrived. journal/history.md shows why some must wait.
 
 No method but `apply` changes a model: the others return a
 `Publication`, which the caller stores first, so that a restart cannot publish a smaller step.
@@ -22,10 +22,18 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import estimate
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
-from hivewise.model.history import Arrival, as_held, extended, trips_of
+from hivewise.model.history import Arrival, extended, trips_of
 from hivewise.model.plausibility import driven
-from hivewise.model.posterior import NO_EVIDENCE, STEP, USUAL_SPREAD, Evidence, evidence_of
-from hivewise.model.rounding import PERIOD_DAYS, rounded, rounded_prior
+from hivewise.model.posterior import (
+    NO_EVIDENCE,
+    STEP,
+    USUAL_SPREAD,
+    Evidence,
+    evidence_of,
+    is_a_step,
+)
+from hivewise.model.rounding import rounded, rounded_prior
+from hivewise.model.sifting import counted
 
 _USUAL_WEIGHT: Final = 12  # in observations. It gives way wholly to twice as many of the device's
 _MOST_SAY: Final = 30  # observations' worth that one context has in its device's prior
@@ -41,12 +49,15 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     evidence: Evidence = NO_EVIDENCE
     prior: float = 0.0
-    """The device's usual variance at the last step, or at the start of the period if later.
+    """The device's usual variance, as of the last step, backlog, control or midnight.
 
-    It is fixed in between, so that a trip in another context cannot move this one.
+    A fresh trip elsewhere leaves it alone, or that would move figures in all zones at one moment.
+    While trips wait only midnight changes it, so that nothing ever moves on their arrival.
     """
-    waiting: tuple[Arrival, ...] = ()
     history: bytes = b""
+    waiting: int = 0
+    """How many trips have arrived since the last step."""
+    waiting_history: bytes = b""
 
 
 class Pool(msgspec.Struct, frozen=True, gc=False):
@@ -78,7 +89,7 @@ class Publication(msgspec.Struct, frozen=True):
     version: int
     """The same as before if `estimates` is empty."""
     estimates: dict[Context, Estimate | None]
-    """The contexts that changed or took a step, which rounding may hide. None withdraws one."""
+    """The contexts that changed or had three more trips, which may not show. None withdraws one."""
     cells: dict[Context, Cell | None]
     today: date
     pool: Pool
@@ -152,19 +163,25 @@ class Model(Snapshot):
     def learn(self, samples: Iterable[Timed], version: int) -> Publication:
         today = self.today.toordinal()
         arrived: defaultdict[Context, list[Arrival]] = defaultdict(list)
+        is_backlog = False
         for context, day, seconds in samples:
             # A wrong date far ahead must not make every real trip look old.
             arrived[context].append((day if day < today + 1 else today + day % 1, log(seconds)))
+            is_backlog = is_backlog or day < today
 
         cells: dict[Context, Cell | None] = {}
         steps: dict[Context, tuple[Evidence, bytes]] = {}
+        estimates: dict[Context, Estimate | None] = {}
         for context, trips in arrived.items():
             cell = self.cells.get(context, _EMPTY)
-            trips += cell.waiting
-            if step := _step(cell.history, trips):
+            if step := _step(cell, trips):
                 steps[context] = step
             else:
-                cells[context] = Cell(cell.evidence, cell.prior, tuple(trips), cell.history)
+                waiting = cell.waiting + len(trips), extended(cell.waiting_history, trips)
+                cells[context] = Cell(cell.evidence, cell.prior, cell.history, *waiting)
+                # Every third trip is answered for, so that a record shows that none was overlooked.
+                if waiting[0] // STEP > cell.waiting // STEP and context in self.estimates:
+                    estimates[context] = self.estimates[context]
 
         shown = {
             context: evidence
@@ -173,9 +190,14 @@ class Model(Snapshot):
         }
         pool = self.pool_without(steps).plus(shown.values())
         prior = pool.variance
-        cells.update((c, Cell(exact, prior, (), history)) for c, (exact, history) in steps.items())
-        estimates: dict[Context, Estimate | None] = {c: None for c in steps if c in self.estimates}
+        cells.update((c, Cell(exact, prior, history)) for c, (exact, history) in steps.items())
+        estimates.update((c, None) for c in steps if c in self.estimates)
         estimates.update((c, estimate(evidence, prior, today)) for c, evidence in shown.items())
+        for context in _with_other_prior(self.cells, prior) if is_backlog else ():
+            if context not in arrived and not (cell := self.cells[context]).waiting:
+                cells[context] = msgspec.structs.replace(cell, prior=prior)
+                if context in self.estimates and (evidence := self._shown(context, cell.evidence)):
+                    estimates[context] = estimate(evidence, prior, today)
         version = version if estimates else self.version
         return Publication(version, estimates, cells, self.today, pool, self.private)
 
@@ -192,8 +214,12 @@ class Model(Snapshot):
         *,
         private: Callable[[int], bool] | None = None,
         replace: Mapping[Context, Cell | None] | None = None,
+        renew_priors: bool = False,
     ) -> Publication:
-        """Goes over every context: for a new day or map, other private segments or erasures."""
+        """Goes over every context: for a new day or map, other private segments or erasures.
+
+        A new day renews the priors too. A restart must not, as it would move published figures.
+        """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
         cells = {context: cell for context, cell in {**self.cells, **changed}.items() if cell}
         shared = {
@@ -202,12 +228,10 @@ class Model(Snapshot):
             if not private(split(context)[0]) and (evidence := self._shown(context, cell.evidence))
         }
         pool = Pool().plus(shared.values())
-        if day // PERIOD_DAYS != self.today.toordinal() // PERIOD_DAYS:
-            # Every device's figures age on this night, so a change of prior singles nobody out.
-            prior = pool.variance
-            for context, cell in cells.items():
-                if cell.evidence.count and cell.prior != prior:
-                    changed[context] = cells[context] = msgspec.structs.replace(cell, prior=prior)
+        prior, is_new_day = pool.variance, today != self.today
+        for context in _with_other_prior(cells, prior) if renew_priors or is_new_day else ():
+            if not (cell := cells[context]).waiting or is_new_day:
+                changed[context] = cells[context] = msgspec.structs.replace(cell, prior=prior)
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
@@ -234,7 +258,7 @@ class Model(Snapshot):
         return Snapshot(self.version, dict(self.estimates), self.secret)
 
     def keep_learning(self, contexts: Collection[Context]) -> None:
-        """Frees most of the memory of a model that will only ever `learn`, and only of these."""
+        """Frees most of the memory of a model that will only `learn`, of these and of today."""
         self.cells = {c: cell for c, cell in self.cells.items() if c in contexts}
 
     def _shown(self, context: Context, evidence: Evidence) -> Evidence | None:
@@ -246,14 +270,21 @@ class Model(Snapshot):
 _EMPTY: Final = Cell()
 
 
-def _step(history: bytes, arrivals: list[Arrival]) -> tuple[Evidence, bytes] | None:
-    """The evidence and history with these trips, if enough of them count."""
-    if len(arrivals) < STEP:
+def _step(cell: Cell, arrivals: list[Arrival]) -> tuple[Evidence, bytes] | None:
+    """The evidence and history with these trips and those that wait, if that is a whole step."""
+    if cell.waiting + len(arrivals) < STEP:
         return None
-    history = extended(history, arrivals)
-    evidence, absurd = evidence_of(trips_of(history))
-    counted = len(arrivals) - (sum([as_held(trip) in absurd for trip in arrivals]) if absurd else 0)
-    return (evidence, history) if min(evidence.count, counted) >= STEP else None
+    history = extended(cell.history + cell.waiting_history, arrivals)
+    trips = counted(trips_of(history))
+    if len(trips) < STEP or (
+        cell.history and not is_a_step(counted(trips_of(cell.history)), trips)
+    ):
+        return None
+    return evidence_of(trips), history
+
+
+def _with_other_prior(cells: Mapping[Context, Cell], prior: float) -> list[Context]:
+    return [context for context, cell in cells.items() if cell.prior != prior and cell.history]
 
 
 def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:

@@ -31,7 +31,14 @@ _GAIN_IF_RARE: Final = 0.3
 _GROUP_SQUARES: Final = 0.05  # added to each group's, so that a few close times prove nothing
 
 
-def since_change(trips: list[Trip]) -> list[Trip]:
+def counted(trips: list[Trip]) -> list[Trip]:
+    """Of sorted trips, those that are neither out of date nor absurd."""
+    trips = _since_change(trips)
+    low, high = _credible_range(sorted([value for _, value in trips]))
+    return [trip for trip in trips if low <= trip[1] <= high]
+
+
+def _since_change(trips: list[Trip]) -> list[Trip]:
     """Of sorted trips, those since the road last changed for good.
 
     Each day counts once, by its median, so one bad day is no change however many saw it. A day is
@@ -82,7 +89,7 @@ def _rank_sum(before: Sequence[float], since: Sequence[float]) -> float:
     return (above - pairs / 2) / sqrt(pairs * (len(before) + len(since) + 1) / 12)
 
 
-def credible_range(values: Sequence[float]) -> tuple[float, float]:
+def _credible_range(values: Sequence[float]) -> tuple[float, float]:
     """Of sorted log times, the least and greatest that count.
 
     One trip far from the rest is a fault, such as a timer left running. Several are the road.

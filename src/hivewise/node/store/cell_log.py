@@ -72,4 +72,4 @@ def append_log(database: Database, end: LogEnd, entries: Iterable[Entry[_Held]])
 def entries_of(cells: Cells, relearn_on: Mapping[Context, int]) -> Iterator[Entry[Cell]]:
     for context, cell in cells.items():
         if cell:
-            yield Entry(*split(context), len(cell.waiting), relearn_on.get(context, 0), cell)
+            yield Entry(*split(context), cell.waiting, relearn_on.get(context, 0), cell)

@@ -1,6 +1,6 @@
 """Learns contexts afresh from their stored trips, in little memory."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Final
 
@@ -22,7 +22,7 @@ def relearn(
     They are taught last and apart, so that they go on waiting for a whole step.
     """
     ahead: dict[Context, int] = {}
-    latest: defaultdict[Context, list[tuple[int, Timed]]] = defaultdict(list)
+    latest: defaultdict[Context, deque[tuple[int, Timed]]] = defaultdict(deque)
     step: list[Timed] = []
 
     def teach() -> None:
@@ -34,7 +34,7 @@ def relearn(
         if most := waiting.get(sample[0]):
             (kept := latest[sample[0]]).append((number, sample))
             if len(kept) > most:
-                step.append(kept.pop(0)[1])
+                step.append(kept.popleft()[1])
         else:
             step.append(sample)
         if len(step) >= _SAMPLES_A_STEP:

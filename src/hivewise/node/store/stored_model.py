@@ -142,7 +142,12 @@ class StoredModel:
     def review(self, today: date, private: Callable[[int], bool]) -> None:
         """For a new day or other private segments. It writes nothing: see `save`."""
         self._private = private
-        publication = self.model.review(today, self._next_version(), private=self._withheld())
+        self._review(today, renew_priors=True)
+
+    def _review(self, today: date, *, renew_priors: bool) -> None:
+        publication = self.model.review(
+            today, self._next_version(), private=self._withheld(), renew_priors=renew_priors
+        )
         self._apply(_Change(replace(self.state, today=today), publication), saved=False)
 
     def follow(self, city: CityMap) -> None:
@@ -166,7 +171,7 @@ class StoredModel:
         hidden, moved = self.hidden_ends, self.ends.moved(ends)
         self.ends = ends
         if self.hidden_ends != hidden:
-            self.review(self.model.today, self._private)
+            self._review(self.model.today, renew_priors=False)
         self._relearn_segments(moved, first_new)
 
     def _withheld(self) -> Callable[[int], bool]:
@@ -214,6 +219,7 @@ class StoredModel:
         self._apply(change, saved=True)
         if count:
             self._follow_ends(self._find_ends())
+            self._review(self.model.today, renew_priors=True)
         return count
 
     def forget_all(self) -> None:
@@ -316,7 +322,7 @@ class StoredModel:
 
     def _waiting(self, context: Context) -> int:
         cell = self.model.cells.get(context)
-        return len(cell.waiting) if cell else 0
+        return cell.waiting if cell else 0
 
     def _map_is_new(self) -> bool:
         return self.state.map_digest != self.city.digest
