@@ -9,7 +9,7 @@ from spec.keepers import Keepers, Moves
 from spec.lists import Lists, Rosters, StandIns
 from spec.paths import Askers, Hubs, Relays, SteppingDown
 from spec.shipped import WINDOW_S, Without, load
-from spec.short_cuts import Bridges, Flaps, GivingUp, Piles, Troubles
+from spec.short_cuts import Bridges, Flaps, GivingUp, Outages, Piles, Troubles
 
 Size = dict[str, Any]
 """A model's arguments, and `periods` if it runs with shorter ones than are shipped."""
@@ -69,6 +69,7 @@ SIZES: dict[type, list[Size]] = {
     Troubles: [{}],
     Bridges: [{}],
     Flaps: [{}],
+    Outages: [{}],
     GivingUp: [{"turn_s": 8.0, "longest_s": 20.0}, {"turn_s": 4.5, "longest_s": 25.0}],
 }
 """The quick one comes first."""

@@ -10,7 +10,7 @@ from spec.keepers import Keepers, Moves
 from spec.lists import Lists, Rosters, StandIns
 from spec.paths import Askers, Hubs, Relays, SteppingDown
 from spec.shipped import Without
-from spec.short_cuts import Bridges, Flaps, GivingUp, Piles, Troubles
+from spec.short_cuts import Bridges, Flaps, GivingUp, Outages, Piles, Troubles
 
 
 class Clause(NamedTuple):
@@ -92,12 +92,12 @@ CLAUSES: dict[str, Clause] = {
     "and another map": text(Troubles, " or other_maps", ""),
     "lasting trouble is a break": text(Troubles, "EPOCH_S, TROUBLE_S)", "EPOCH_S)"),
     # Askers
-    "only a supermajority anchors": text(Askers, "if supermajority and list", "if list"),
-    "and not on a forgotten list": text(
-        Askers, " and list_number >= self.oldest_list and at", " and at"
+    "only a supermajority anchors": text(
+        Askers, "if supermajority and self.heeds", "if self.heeds"
     ),
+    "and not on a forgotten list": text(Askers, " and self.heeds(list_number) and at", " and at"),
     "a home on such a list is not trusted": text(
-        Askers, "not split and list_number >= self.oldest_list", "not split"
+        Askers, "not split and self.heeds(list_number)", "not split"
     ),
     "a new home has the anchor's past": text(
         Askers, "= self.mended_at, self.sil", "= -inf, self.sil"
@@ -112,7 +112,7 @@ CLAUSES: dict[str, Clause] = {
     "a wipe is a break": step(Askers, "wipe"),
     "a home introduces only whom it trusts": step(Askers, "introduction"),
     "a second side that took finding is a break": text(
-        Bridges, "self._break_with(list(self._homes), now)", "pass"
+        Bridges, "if self._added_at + SPLIT_S >=", "if -inf >="
     ),
     "an asker allows for stale homes": text(
         Bridges, "ASKER_BREAK_S: Final = 6.6", "ASKER_BREAK_S = 8.0"
@@ -126,6 +126,7 @@ CLAUSES: dict[str, Clause] = {
     "an outnumbered home hid a cut": text(Piles, "if home == self._anchored_by:", "if False:"),
     "wary after a short silence": text(Piles, "now >= self.wary_until or", "True or"),
     "short silences add up": text(Troubles, "earlier_s + silence_s", "silence_s"),
+    "an asker's outages add up": text(Outages, "self._alone_at + SEARCH_S", "self._alone_at"),
     "a hub that flaps is a break": text(Flaps, "return flapping | uncleared", "return uncleared"),
     "wary after a short absence": text(
         Piles, "broken | short if now <", "broken if now <", _HALVES

@@ -313,3 +313,37 @@ class GivingUp:
         hubs = thaw(s.hubs) if s.asleep else {}
         self.mesh.tick(hubs, {"keeper", "others"}, TICK_S)
         return s.asleep and hubs["keeper"][0].quorum.mended_at == -inf
+
+
+class Outages:
+    """An asker and an expert are cut off from every hub, again and again. The asker catches each
+    spell of contact, and the expert only one that lasts `FINDING_S`.
+
+    The claim: if the expert has caught none within a grace, the asker has had a break.
+    """
+
+    class State(NamedTuple):
+        asker: Any
+        stood_s: float = 0.0
+        contact_s: float = 0.0
+
+    def __init__(self, rule: Rule) -> None:
+        asker = rule.AskerTrust(-1000.0, False, 0)
+        asker.add("home", -1000.0)
+        asker.excuse(0.0, 1000.0)
+        asker.hear([("home", 0.0, True, 0)], False, 0.0)
+        self.start = self.State(freeze(asker, 0.0, 3.0 * GRACE_S))
+
+    def after(self, s: State):
+        for cut in (True, False) if s.stood_s < GRACE_S else ():
+            asker, contact_s = thaw(s.asker), 0.0 if cut else s.contact_s + TICK_S
+            if cut:
+                asker.alone(0.0, TICK_S)
+            else:
+                asker.hear([("home", TICK_S, True, 0)], False, TICK_S)
+            if contact_s < FINDING_S and (cut or s.stood_s):
+                frozen = freeze(asker, TICK_S, 3.0 * GRACE_S)
+                yield "cut" if cut else "contact", self.State(frozen, s.stood_s + TICK_S, contact_s)
+
+    def broken(self, s: State) -> bool:
+        return s.stood_s >= GRACE_S and thaw(s.asker).anchor.no_recent_break(0.0, -inf)

@@ -23,13 +23,12 @@ def later(authority, days):
     return Authority(authority.folder, lambda: time.time() + days * DAY_S)
 
 
-def test_a_box_is_handed_the_list_and_a_phone_is_not(authority):
+def test_a_box_goes_by_the_list_and_a_phone_only_carries_it(authority):
     _, second = boxes(authority, "a b")
     phone, relay = (Device(authority, role, role=role) for role in ("phone", "relay"))
     assert held_by(second).current.names == {0: "a", 1: "b"} and not held_by(second).warnings()
     for held in (held_by(phone, "phone"), held_by(relay, "relay")):
-        assert not held.current.names
-    assert b"HUBS" not in authority.revocations("phone")
+        assert not held.current.names and held.given.names == {0: "a", 1: "b"}
 
 
 def test_what_changes_no_seat_changes_no_number(authority):

@@ -5,7 +5,15 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.interface import AlreadyInitialised
-from hivewise.routing.params import GRACE_S, PROBE_S, TRUST_S, UNAIDED_S
+from hivewise.routing.params import (
+    FULL_MESH,
+    GRACE_S,
+    PRESENT_S,
+    PROBE_S,
+    SWEEP_S,
+    TRUST_S,
+    UNAIDED_S,
+)
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, town
 from tests.sim.town import any_seed, named, revoke, shares, vouched_for
@@ -292,3 +300,30 @@ def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
     vouched = [(road, one.outcome.answer) for road, one in asked if one.vouched]
     assert len(vouched) > len(asked) / 2
     assert all(answer.estimate.confidence >= 0.9 * best[road] for road, answer in vouched)
+
+
+def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(names := [f"f{n}" for n in range(FULL_MESH + 2)])
+    story.settle()
+    lone, mesh = names[-1], story.devices[names[-1]].router.hub.mesh
+    seat_of = mesh.directory.seating.seat_of
+    far = [name for name in names[3:-1] if not mesh.linking.wanted >> seat_of[name] & 1]
+    story.kill(*far[:30])
+    for bridge in far[30:33]:
+        mend = story.sever([lone], [name for name in names[:-1] if name != bridge])
+        story.run(PRESENT_S + 1)
+        story.run_until(lambda: mesh.trust.has_supermajority, within_s=SWEEP_S + 1)
+        mend()
+
+
+def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(seed):
+    """The first box has never met the rest, so it would take itself for the whole network."""
+    story = town(seed, boxes=1)
+    later = [story.fog(f"f{n}", late=True, start=False) for n in range(1, 8)]
+    story.network.authority.found(["f0", *[box.name for box in later]])
+    assert story.status("f0").gauges["steady"]
+    story.phone("new", dialable=False, seeds=["f0"])
+    story.run(GRACE_S)
+    assert story.status("f0").gauges["list_number"] == story.network.authority.current.number
+    assert_poor_answers_are_labelled(ask_for(story, "new", 5))

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.routing.params import GRACE_S
-from tests.sim.poor_answers import ROAD, ask_for, hubs, town
+from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, hubs, town
 from tests.sim.town import agent_of, vouched_for
 
 pytestmark = pytest.mark.parametrize("seed", [1, 2])
@@ -66,3 +66,19 @@ def test_an_asker_reaches_an_expert_s_island_for_just_over_a_grace(seed):
     keep_asking(story, GRACE_S + 0.5)
     story.kill(island)
     assert_no_poor_answer_is_vouched_for(ask_for(story, "bob", 30))
+
+
+@pytest.mark.parametrize("cut_s", [2.5, 5.0])
+def test_an_asker_catches_moments_of_contact_that_an_expert_misses(seed, cut_s):
+    story = town(seed, boxes=1)
+    ask_for(story, "bob", 5)
+    story.partition("ann")
+    story.publish("ann", {ROAD: 0.9})
+    began, phone = story.now, story.devices["bob"].router
+    while story.now < began + GRACE_S:
+        heal = story.partition("bob")
+        ask_for(story, "bob", cut_s - 0.4)
+        heal()
+        story.run_until(lambda: any(home.link.usable for home in phone.homes.all), within_s=3)
+        ask_for(story, "bob", 0.25)
+    assert_poor_answers_are_labelled(ask_for(story, "bob", 5))

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
-from hivewise.routing.hub.membership.linking import PINGS_A_SECOND
+from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.messages import Check, Deliver, Delivered, Summary
 from hivewise.routing.params import GRACE_S, PING_S, PROBE_S, SEARCH_S
 from hivewise.routing.peer import Peer

@@ -1,7 +1,7 @@
 """`revoked.pem`: all that the authority has to tell nodes, in one file that the operator copies.
 
 It holds many short X.509 revocation lists, the list of hubs, and a closing list that has a hash
-of all before it. So no part can go missing unnoticed. A phone's has only the revoked hubs.
+of all before it. So no part can go missing unnoticed. A phone's lacks the revoked phones.
 Two authorities' files may be put end to end.
 """
 
@@ -52,6 +52,8 @@ class Summary(msgspec.Struct, frozen=True, array_like=True):
     digest: bytes = b""
     dropped_until: float = 0.0
     """The last date of the latest series that the file leaves out as expired."""
+    for_phones: bool = False
+    """If so, it leaves out the revoked phones."""
 
 
 class RevocationList(NamedTuple):
@@ -166,9 +168,11 @@ class Signer:
             for start in range(0, len(entries), LIST_ENTRIES)
         ]
 
-    def bulletin(self, lists: list[bytes], hubs: bytes, dropped_until: float) -> bytes:
+    def bulletin(
+        self, lists: list[bytes], hubs: bytes, dropped_until: float, for_phones: bool = False
+    ) -> bytes:
         blocks = [(_CRL, each) for each in lists] + [(_HUBS, hubs)] * bool(hubs)
-        summary = Summary(_digest(data for _, data in blocks), dropped_until)
+        summary = Summary(_digest(data for _, data in blocks), dropped_until, for_phones)
         extension = x509.UnrecognizedExtension(_SUMMARY, msgspec.msgpack.encode(summary))
         blocks.append((_CRL, self._list(self.authority.expires_at, [], extension, critical=False)))
         return b"".join(
@@ -177,11 +181,12 @@ class Signer:
         )
 
     def for_phones(self, pem: bytes) -> bytes:
-        *lists, last = (RevocationList.parse(data) for label, data in _blocks(pem) if label == _CRL)
+        blocks = _blocks(pem)
+        *lists, last = (RevocationList.parse(data) for label, data in blocks if label == _CRL)
         if not last.summary.digest:  # signed before 0.5.0, and the ledger not opened since
             return pem
         needed = [each.der for each in lists if each.of_hubs]
-        return self.bulletin(needed, b"", last.summary.dropped_until)
+        return self.bulletin(needed, dict(blocks).get(_HUBS, b""), last.summary.dropped_until, True)
 
     def _list(
         self,

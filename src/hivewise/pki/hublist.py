@@ -95,14 +95,17 @@ NO_HUBS: Final = HubList(Contents())
 
 
 class KnownList:
-    """The newest list that a node has seen. A phone that is no hub needs none."""
+    """The newest list that a node has seen. A phone that is no hub goes by none."""
 
     def __init__(
         self,
         current: HubList = NO_HUBS,
         verify: Callable[[bytes], HubList | None] = lambda signed: None,
+        given: HubList = NO_HUBS,
     ) -> None:
         self.current, self.verify = current, verify
+        self.given = given
+        """The one in its credentials. A phone hands it to a hub whose own is out of use."""
         self.on_change: Callable[[], None] = lambda: None
         """For the router."""
         self.on_unsaved: Callable[[], None] = lambda: None

@@ -17,7 +17,7 @@ class KnownHubs(KnownList):
     def reload(self, credentials: Credentials) -> None:
         self._credentials = credentials
         own, given = credentials.identity, credentials.hubs
-        held = self.current is not NO_HUBS
+        held, self.given = self.current is not NO_HUBS, given
         if held and self._verify(self.current.signed) is None:
             # Its authority is trusted no longer, so its number counts for nothing.
             self.current = given

@@ -36,6 +36,7 @@ from hivewise.routing.params import (
     PROBE_S,
     REFRESH_S,
     ROSTER_HUBS,
+    SEARCH_S,
     SPLIT_S,
     SPREAD_S,
     TROUBLE_S,
@@ -320,8 +321,8 @@ class AskerTrust:
     """What a phone may conclude from its homes. It answers only for the time that it asks."""
 
     __slots__ = (
-        "_added_at", "_anchored_by", "_excused_at", "_homes", "_introduced", "_split_at",
-        "active_until", "anchor", "born_at", "oldest_list",
+        "_added_at", "_alone_at", "_alone_since", "_anchored_by", "_excused_at", "_homes",
+        "_introduced", "_split_at", "active_until", "anchor", "born_at", "oldest_list",
     )  # fmt: skip
 
     def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
@@ -331,7 +332,7 @@ class AskerTrust:
             self.anchor.mended_at = -inf
         self._homes: dict[str, Contact] = {}
         self._introduced: dict[str, Contact] = {}
-        self.born_at = self._added_at = -inf
+        self.born_at = self._added_at = self._alone_since = self._alone_at = -inf
         self._split_at, self._anchored_by = inf, ""
         self.active_until = now + ACTIVE_S  # its app may have asked while it was down
         self._excused_at = now
@@ -376,11 +377,22 @@ class AskerTrust:
         if self._added_at + SPLIT_S >= self._split_at and now >= self._split_at + SPLIT_S:
             self._break_with(list(self._homes), now)
         for home, at, supermajority, list_number in () if split else heard:
-            if supermajority and list_number >= self.oldest_list and at > self.anchor.heard_at:
+            if supermajority and self.heeds(list_number) and at > self.anchor.heard_at:
                 self._anchored_by = home
                 self.anchor.hear(at, _ASKER_USUAL_S, ASKER_BREAK_S)
         for home, at, _, _ in () if split else heard:
             self._homes[home].hear(max(at, self.anchor.heard_at), _ASKER_USUAL_S, ASKER_BREAK_S)
+
+    def alone(self, since: float, now: float) -> None:
+        """No home has answered since then. An expert beside the asker is cut off too, and may miss
+        a short spell of contact that the asker catches. So such a spell does not end the cut.
+        """
+        since = max(since, self._excused_at)
+        if since > self._alone_at + SEARCH_S or self._alone_since < self._excused_at:
+            self._alone_since = since
+        self._alone_at = now
+        if now - self._alone_since > ASKER_BREAK_S:
+            self._break_with(list(self._homes), now)
 
     def outnumbered(self, home: str, missed: list[str], now: float) -> None:
         """A home has lost its supermajority, and cannot reach these others.
@@ -397,7 +409,11 @@ class AskerTrust:
             contact.mended_at = now
 
     def trusts(self, home: str, now: float, split: bool, list_number: int) -> bool:
-        return not split and list_number >= self.oldest_list and self._unbroken(home, now)
+        return not split and self.heeds(list_number) and self._unbroken(home, now)
+
+    def heeds(self, list_number: int) -> bool:
+        """Whether a hub with that list may vouch for this phone's answers, or let it sleep."""
+        return list_number >= self.oldest_list
 
     def is_witness(self, now: float) -> bool:
         """Whether it answers for all its recent past, and not only for the time that it asked."""

@@ -64,6 +64,8 @@ PING_S: Final = 2.0
 """A node that looks for hubs pings each one that it knows of this often."""
 SEARCH_S: Final = 2 * PING_S
 """To find one, though a ping is lost, or to tell one that has returned from one that is apart."""
+SWEEP_S: Final = 3.0
+"""A hub with no supermajority pings every missing hub this often. Shorter costs it more packets."""
 RETRY_S: Final = 0.6
 """The least that a hub waits before it repeats what another has not acknowledged."""
 SPREAD_S: Final = 3.0
@@ -93,5 +95,6 @@ assert OVERDUE_S + TROUBLE_S + 2 * EPOCH_S < GRACE_S  # an offer that is held up
 assert PROBE_S + SEARCH_S + 4 * RETRY_S < GRACE_S  # an expert that must find another home
 assert PRESENT_S + ASKER_BREAK_S < GRACE_S  # an asker that crosses a new cut
 assert PRESENT_S + SEARCH_S + PING_S + SPLIT_S <= GRACE_S  # an asker between two sides
+assert PRESENT_S + HEARTBEAT_S + SWEEP_S + SPREAD_S < GRACE_S  # one pair of hubs joins two groups
 assert 2 * PROBE_S < ASKER_BREAK_S  # one lost probe is no break
 assert CUT_OFF_MEMORY_S >= OFFER_MEMORY_S  # so waiting out the cut-offs waits out the offers too

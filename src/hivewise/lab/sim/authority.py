@@ -22,9 +22,9 @@ class Authority:
         return self._issued.get(bytes(signed))
 
     def credentials(self, name: str) -> KnownList:
-        """What a device that is enrolled now is given. Only a hub gets the list itself."""
+        """What a device that is enrolled now is given. Only a hub goes by the list."""
         held = self.current if name in self.current.seat_of else NO_HUBS
-        return KnownList(held, self.verify)
+        return KnownList(held, self.verify, self.current)
 
     def found(self, names: Iterable[str]) -> None:
         """Issue a list that has no past."""

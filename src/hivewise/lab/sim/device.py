@@ -67,5 +67,5 @@ class Device(Station):
     def restore(self, backup: Backup) -> None:
         """Its node must be down."""
         self.memory, self.saved_at = backup.memory, backup.saved_at
-        self.hubs = KnownList(backup.hubs, self.hubs.verify)
+        self.hubs = KnownList(backup.hubs, self.hubs.verify, self.hubs.given)
         self.wire_disk, self.restored = deepcopy(backup.wire_disk), True

@@ -163,7 +163,7 @@ class Network(Medium):
             restored=device.restored,
         )
         device.restored = False
-        device.hubs = KnownList(device.hubs.current, device.hubs.verify)
+        device.hubs = KnownList(device.hubs.current, device.hubs.verify, device.hubs.given)
         host = Host(
             settings,
             device.city or self.city,

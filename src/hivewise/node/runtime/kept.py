@@ -120,8 +120,8 @@ def read_bulletin(source: Path, authority: Roots) -> Bulletin:
     """What a hub's data folder, or a `revoked.pem`, holds of this authority's."""
     if not source.is_dir():
         found = Bulletin.read(source.read_bytes(), authority)
-        if not found.hubs.number:
-            raise CertificateError(f"{source} has no list of hubs, so it is a phone's or too old")
+        if not found.hubs.number or any(each.summary.for_phones for each in found.lists):
+            raise CertificateError(f"{source} lacks revocations, since it is a phone's or too old")
         return found
     hubs = verify_hubs(authority, KeptFile(source / HUBS_FILE).load())
     saved = KeptFile(source / REVOCATIONS_FILE).load()

@@ -49,7 +49,8 @@ class Homes:
         self.all: list[Home] = []
         self.advised = memory.homes
         self.search = Search(host, links, memory.roster)
-        self._trust = AskerTrust(now, memory.recently_partitioned, memory.oldest_list)
+        oldest_list = max(memory.oldest_list, host.hubs.given.contents.oldest)
+        self._trust = AskerTrust(now, memory.recently_partitioned, oldest_list)
         self.watch = Watch(host.agenda, self.all, self._trust, host.random.random())
         self._agents = Agents(host.agenda, summary, self.all)
         self.deputies = Referrals(host, links)
@@ -204,6 +205,10 @@ class Homes:
             self.want_advice()
         if link.session.role == "fog":  # it is kept for good, so no rider's word will do
             self._trust.oldest_list = max(self._trust.oldest_list, view.oldest_list)
+        if not self._trust.heeds(view.list_number):
+            view = replace(view, may_sleep=False)
+            if (given := self._host.hubs.given).number > view.list_number:
+                link.send(m.Members([], given.signed))
         home.see(view)
         if not view.supermajority:
             missed = [other.link.name for other in self.all if home.misses(other)]
@@ -227,7 +232,8 @@ class Homes:
 
     def on_summary_ack(self, link: Neighbour, ack: m.SummaryAck) -> None:
         if (home := self._home(link)) is not None:
-            self._agents.on_ack(home, ack)
+            heeded = self._trust.heeds(home.view.list_number)
+            self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
             self.wake()
 
     def on_advise(self, link: Neighbour, advise: m.Advise) -> None:

@@ -25,11 +25,12 @@ def homes_apart(live: list[Home]) -> list[Home]:
 
 
 class Watch:
-    __slots__ = ("_agenda", "_former", "_homes", "_kept_alive_at", "_trust")
+    __slots__ = ("_agenda", "_alone_since", "_former", "_homes", "_kept_alive_at", "_trust")
 
     def __init__(self, agenda: Agenda, homes: list[Home], trust: AskerTrust, phase: float) -> None:
         self._agenda, self._homes, self._trust = agenda, homes, trust
         self._kept_alive_at = agenda.now - phase * KEEP_ALIVE_S  # phones may start together
+        self._alone_since = inf
         self._former: dict[int, Address] = {}
         """The listed hubs that have been its homes, the latest last."""
 
@@ -71,6 +72,12 @@ class Watch:
             for home in self._homes
         ]
         trust.hear(heard, split, now)
+        alone = not any(home.link.usable for home in self._homes)
+        if alone and self._alone_since == inf:
+            self._alone_since = max([home.link.heard_at for home in self._homes], default=now)
+        if self._alone_since < inf:
+            trust.alone(self._alone_since, now)
+            self._alone_since = self._alone_since if alone else inf
         for home in self._homes:
             link, view = home.link, home.view
             link.trusted = view.steady and trust.trusts(link.name, now, split, view.list_number)

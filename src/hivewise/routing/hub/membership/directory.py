@@ -120,10 +120,10 @@ class Directory:
         link.send(m.Members([self.members[seat] for seat in chosen], signed))
 
     def on_members(self, link: Neighbour, message: m.Members) -> None:
+        if message.signed_list:  # anyone may bring one, since it is signed
+            self._hubs.accept(message.signed_list)
         if link.member is not None:
             self._sync_at = min(self._sync_at, self._agenda.now + EPOCH_S / 2)
-            if message.signed_list:
-                self._hubs.accept(message.signed_list)
             self.learn(message.members)
 
     def _publish(self, own: m.Member) -> None:

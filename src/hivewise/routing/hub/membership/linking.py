@@ -1,27 +1,26 @@
-"""A hub's links to other hubs: it dials its neighbours, and pings the hubs that are missing.
+"""A hub's links to other hubs: it dials its neighbours, and missing hubs that answer a ping.
 
 A neighbour that is present is dialled. Any other hub is dialled only after it has answered a ping,
 and if it is no neighbour the link is a *bridge*, kept only until the neighbours do the same job.
 A *shortcut* joins two hubs that questions need to pass between, and no live neighbour links.
-Dials and pings have fixed budgets, however many hubs are missing.
+Dials have a fixed budget, however many hubs are missing.
 """
 
-from collections import deque
 from math import inf
 from typing import Final
 
 from hivewise.links.wire import Address
 from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.hub.membership.pinging import Pinging
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S, PING_S
+from hivewise.routing.params import EPOCH_S, GRACE_S, HEARTBEAT_S
 from hivewise.routing.pressure import Backoff
-from hivewise.routing.ring import VOLUNTEERS, seats_in
+from hivewise.routing.ring import seats_in
 
 DIALS: Final = 4
 """Under way at once. More would form a network sooner only where processors are idle."""
-PINGS_A_SECOND: Final = 24
 _BRIDGES: Final = 3
 _SHORTCUTS: Final = 32
 _SHORTCUT_S: Final = 300.0
@@ -32,23 +31,19 @@ class Linking:
     def __init__(
         self, host: Host, links: Links, directory: Directory, strangers: list[Address]
     ) -> None:
-        self._agenda, self._random, self._seeds = host.agenda, host.random, host.settings.seeds
+        self._agenda, self._random = host.agenda, host.random
         self._links, self._directory = links, directory
         self.by_seat: dict[int, Neighbour] = {}
         self.wanted = directory.seating.neighbours(directory.own.seat)
         self._present = self._linked = 0
-        self._strangers = strangers
-        """Where a phone that has become a hub on its own knew hubs to be."""
+        self._pinging = Pinging(host, links, directory, strangers)
         self._bridges: list[Neighbour] = []
         self._shortcuts: dict[int, float] = {}
         """Until when the link to each seat is kept."""
         self._dials: dict[Address, Backoff] = {}
         self._answered: dict[Address, float] = {}
-        self._pings: deque[Address] = deque()
-        self._round_at = self._pinged_at = self._listed_at = self._dialled_at = -inf
+        self._listed_at = self._dialled_at = -inf
         self._queue: list[int] = []
-        self._seat_at: dict[Address, int] = {}
-        self._looked_up: tuple[int, set[Address]] = -1, set()
 
     def reseat(self) -> None:
         """After a change of the list."""
@@ -80,7 +75,7 @@ class Linking:
             self._bridges.remove(link)
 
     def answered(self, address: Address) -> None:
-        self._answered[address] = self._agenda.now
+        self._answered[address] = self._pinging.answered_at = self._agenda.now
 
     def want_shortcut(self, seat: int) -> None:
         member = self._directory.members.get(seat)
@@ -111,13 +106,7 @@ class Linking:
                     self._links.close(link)
         self._dial_answered()
         self._dial_next()
-        if not self._pings and now >= self._round_at:
-            self._round_at = now + (PING_S if supermajority else EPOCH_S)
-            self._pings = deque(self._missing(supermajority))
-        due = int(min(now - self._pinged_at, HEARTBEAT_S) * PINGS_A_SECOND)
-        for _ in range(min(due, len(self._pings))):
-            self._pinged_at = now
-            self._links.ping(self._pings.popleft())
+        self._pinging.tick(present, supermajority, self.wanted, self.by_seat)
 
     def _true_bridges(self) -> list[Neighbour]:
         return [link for link in self._bridges if link.seat not in self._shortcuts]
@@ -170,27 +159,3 @@ class Linking:
         if self._dials.setdefault(address, Backoff(-inf)).allows(self._agenda.now, self._random):
             self._dialled_at = self._agenda.now
             self._links.dial(address, brief)
-
-    def _missing(self, supermajority: bool) -> list[Address]:
-        """Its neighbours, and a few others: this hub may be the only one that reaches them."""
-        directory, members = self._directory, self._directory.members
-        silent = [s for s, link in self.by_seat.items() if not link.usable and self.wanted >> s & 1]
-        absent = directory.known & ~self._present & ~(VOLUNTEERS if supermajority else 0)
-        seats = [*{*seats_in(absent & self.wanted & ~self._linked), *silent}]
-        others = [*seats_in(absent & ~self.wanted)]
-        most = PINGS_A_SECOND // 4 if supermajority and self._linked else PINGS_A_SECOND
-        seats += self._random.sample(others, min(len(others), most))
-        addresses = [members[seat].address for seat in seats if seat in members]
-        self._random.shuffle(addresses)
-        return [*self._unmet_seeds(supermajority), *addresses]
-
-    def _unmet_seeds(self, supermajority: bool) -> list[Address]:
-        """A seed that was wiped knows nobody, and one with a new list is a hub unheard of."""
-        if supermajority:
-            self._strangers = []
-        directory, seeds = self._directory, {*self._seeds, *self._strangers}
-        if (directory.digest, seeds) != self._looked_up:
-            self._looked_up, members = (directory.digest, seeds), directory.members
-            self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
-        seats = self._seat_at
-        return sorted([to for to in seeds if to not in seats or not self._present >> seats[to] & 1])

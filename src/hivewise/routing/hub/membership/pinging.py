@@ -1,0 +1,90 @@
+"""A hub's search for the hubs that are missing. `linking.py` dials those that answer.
+
+Any one pair of hubs may be all that joins two groups, and must be found within the grace. Dead
+boxes would make that search endless for the large group, so the group that is cut off does it.
+"""
+
+from collections import deque
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbours import Links
+from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S
+from hivewise.routing.ring import VOLUNTEERS, seats_in
+
+PINGS_A_SECOND: Final = 24
+"""To its missing neighbours and seeds, and to a few other hubs."""
+
+
+class Pinging:
+    def __init__(
+        self, host: Host, links: Links, directory: Directory, strangers: list[Address]
+    ) -> None:
+        self._agenda, self._random, self._seeds = host.agenda, host.random, host.settings.seeds
+        self._links, self._directory = links, directory
+        self._strangers = strangers
+        """Where a phone that has become a hub on its own knew hubs to be."""
+        self._pings: deque[Address] = deque()
+        self._round_at = self._pinged_at = -inf
+        self.answered_at = self._lonely_at = self._swept_at = host.agenda.now
+        self._next_seat = 0
+        self._seat_at: dict[Address, int] = {}
+        self._looked_up: tuple[int, set[Address]] = -1, set()
+
+    def tick(
+        self, present: int, supermajority: bool, wanted: int, by_seat: dict[int, Neighbour]
+    ) -> None:
+        now = self._agenda.now
+        absent = self._directory.known & ~present & ~(VOLUNTEERS if supermajority else 0)
+        if not self._pings and now >= self._round_at:
+            self._round_at = now + (PING_S if supermajority else EPOCH_S)
+            missing = self._missing(absent, supermajority, wanted, by_seat)
+            self._pings = deque([*self._unmet_seeds(present, supermajority), *missing])
+        due = int(min(now - self._pinged_at, HEARTBEAT_S) * PINGS_A_SECOND)
+        for _ in range(min(due, len(self._pings))):
+            self._pinged_at = now
+            self._links.ping(self._pings.popleft())
+        # Hubs that answer are being dialled, or are too busy to take calls. Pings help neither.
+        if supermajority or self._agenda.behind or now < self.answered_at + SWEEP_S:
+            self._lonely_at = now
+        if self._agenda.listened_s(self._lonely_at) > HEARTBEAT_S:
+            self._sweep(absent & ~wanted & ~VOLUNTEERS)
+        self._swept_at = now
+
+    def _sweep(self, hubs: int) -> None:
+        """Goes once round the seats in each `SWEEP_S`. Each hub begins at its own."""
+        directory, now = self._directory, self._agenda.now
+        seats = directory.known.bit_length()
+        count = int(min(now - self._swept_at, HEARTBEAT_S) / SWEEP_S * seats) + 1
+        for _ in range(count if hubs else 0):
+            self._next_seat = (self._next_seat + 1) % seats
+            if hubs >> (seat := (self._next_seat + directory.own.seat) % seats) & 1:
+                self._links.ping(directory.members[seat].address)
+
+    def _missing(
+        self, absent: int, supermajority: bool, wanted: int, by_seat: dict[int, Neighbour]
+    ) -> list[Address]:
+        members = self._directory.members
+        silent = [s for s, link in by_seat.items() if not link.usable and wanted >> s & 1]
+        seats = [*{*[s for s in seats_in(absent & wanted) if s not in by_seat], *silent}]
+        others = [*seats_in(absent & ~wanted)]
+        most = PINGS_A_SECOND // 4 if supermajority and by_seat else PINGS_A_SECOND
+        seats += self._random.sample(others, min(len(others), most))
+        addresses = [members[seat].address for seat in seats if seat in members]
+        self._random.shuffle(addresses)
+        return addresses
+
+    def _unmet_seeds(self, present: int, supermajority: bool) -> list[Address]:
+        """A seed that was wiped knows nobody, and one with a new list is a hub unheard of."""
+        if supermajority:
+            self._strangers = []
+        directory, seeds = self._directory, {*self._seeds, *self._strangers}
+        if (directory.digest, seeds) != self._looked_up:
+            self._looked_up, members = (directory.digest, seeds), directory.members
+            self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
+        seats = self._seat_at
+        return sorted([to for to in seeds if to not in seats or not present >> seats[to] & 1])
