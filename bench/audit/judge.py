@@ -158,7 +158,9 @@ def _well_formed(question: Question, reply: Reply, verdicts: Verdicts) -> None:
             verdicts.expect("leases: no answer is over 1 s old", reply.age_ms <= LEASE_MS, question)
         verdicts.expect("privacy: no answer rests on under 3 trips", reply.count >= 3, question)
     if reply.degraded is False:
-        vouched = reply.vouched_by in path or bool(reply.vouched_by and reply.age_ms)
+        # What a phone withholds from others can replace a repeat that was vouched for.
+        repeated = reply.age_ms or reply.node == question.device
+        vouched = reply.vouched_by in path or bool(reply.vouched_by and repeated)
         verdicts.expect("quality: a node that got the query vouches", vouched, question)
 
 
@@ -312,6 +314,8 @@ def _witnesses(
     """Those that relayed the query or vouched, and the asker while it was not idle."""
     relays = [name for name in answer.path[1:] if name != answer.node]
     names = [record.aliases.get(name, name) for name in (*relays, answer.vouched_by)]
+    if answer.vouched_by not in answer.path and not answer.age_ms:
+        names[-1] = question.device
     return {question.device: asking[question.device]} | {n: _running(n, record) for n in names}
 
 
