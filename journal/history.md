@@ -22,20 +22,48 @@ The price is in `python -m bench.node.store --observations 400000 --segments 100
 most contexts. Uncompiled and on a shared machine, the import took 1.8 times the processor time and wrote 648
 MB against 372. A context of 8 trips takes 553 bytes against 441. A start takes as long as before.
 
-## What still depends on arrival
+## Trips that wait
 
-- **Up to two trips wait.** Publishing only multiples of three in time order would make even that the same,
-  but one late trip would then swap one for another, which [leaks](publishing.md).
-- **The device's prior.** Republishing every context when it changes would move figures with no new trip, in
-  all zones at once. So it is brought up to date on the night when every device's figures age anyway. The
-  evidence no longer uses it: the knee now comes from the context's own trips.
+No rule that publishes any three trips, and never moves by fewer than three, can depend on the set alone. Of four
+trips, any three may have come first and been published. The fourth must change nothing, so all four triples
+would need the same answer. Sent one at a time, at least two trips must therefore be able to wait, and which two
+depends on the order. Fourteen trips gave a time up to 13% from that of one batch.
 
-Both can be seen. Sent one at a time, 14 trips gave a time up to 13% from that of one batch, and two waiting
-trips can decide whether a road has stops at all. The prior leaves the time alone, but for the median of a road
-with stops. When 60 roads were learned one by one, it moved confidence by over 0.05 on up to 29% of roads with 3
-trips (by 0.49 at most), 13% with 12 (0.16) and 7% with 24 (0.11).
+Batching alone could be made not to matter, by using only a multiple of three in time order. But that throws away
+up to two trips of every import, and a late trip would still have to wait, or it would swap one for another,
+which [leaks](publishing.md).
 
-Three ways to place that knee were tried. The median distance, drawn toward the usual spread with a weight of
+| Routed error | `rush-hour` | Aarhus, 8 devices a road | Aarhus, one |
+| --- | --- | --- | --- |
+| **Every trip of a call that makes a step** | 9.21% | 8.58% | 7.46% |
+| Multiples of three | 9.57% | 8.80% | 7.56% |
+
+A step used to count arrivals. Two that were too old to be held, from before a change of the road, or years older
+than the third then let that one trip move the figures alone. So could a busy day's sample, which keeps few of its
+trips. A step now compares the trips that count before and after: at least three must differ, and together weigh
+2.5 times the heaviest. Those that leave count too, or a backlog could never reveal a change. The quick and the
+stopped trips are not counted apart, since a crossing would then wait for 30 trips. Rounding hides those.
+
+## The device's prior
+
+It was fixed for a context until its next step or the next 14-day period. When 60 roads were imported one by one,
+that moved confidence by over 0.05 on up to 29% of roads with 3 trips, and by 0.49 at most.
+
+| Option | Verdict |
+| --- | --- |
+| One prior for all | Intervals cover 93% on steady roads and 54% on wild ones. |
+| A wider mixture for each context alone, with the interval from its own trips | Covers 74 to 85% everywhere, and Aarhus's error falls from 8.5 to 8.3%. But three trips cannot show that a road is steady, so confidence there is 0.37 too low on average, against 0.10. |
+| Republish every context whenever the rounded prior changes | A fresh trip would move all of a phone's zones at one moment, and a busy box near the edge of a cell would republish everything again and again. |
+| Pool only the trips from before this period | A second evidence for each context, and trips that wait still cross that line. Not built. |
+| **Republish after a backlog, a control and midnight** | Chosen. Order is free only in a backlog, and that steps in all zones at once anyway. |
+
+A context with trips that wait is left until midnight. Otherwise it would move as one or two trips arrived, and
+no outside check could tell that from a leak.
+
+## The knee
+
+The evidence does not use the prior: its knee comes from the context's own trips.
+Three ways to place it were tried. The median distance, drawn toward the usual spread with a weight of
 20, cut too much from wild roads, whose coverage fell from 75.6 to 73.9%. A weight of 6 gave 75.1%, and still
 never cut on steady roads. The mean distance with its largest values capped, where the usual spread gives way
 wholly at 14 trips, gave 76.8%.

@@ -70,6 +70,9 @@ four riders of 8 trips covered 53 to 66%. Two now suffice among 5 to 12 trips, w
 that two timers left running for about as long read as a ferry there. And with 30 riders of 12 trips the ferries'
 time is 20% too low where it was 14%.
 
+Moving the time itself by half of the allowance was tried for riders with 6 to 8 trips. Over 20 lights it cut a
+bias of 26% to 7%. But it made a sole rider's time 20% too long, and five crossings covered 43%.
+
 Six trips are still too few where most of them stop: fewer than three keep moving, so no stops are published,
 and a route covers under 50%.
 

@@ -62,6 +62,17 @@ async def test_a_trip_follows_the_citys_clock_through_a_change_and_its_calendar(
     assert rounds[-1] == [(1, "weekday", 3)]
 
 
+async def test_the_interval_covers_four_in_five_trips_of_correlated_legs():
+    trip, _ = await trip_of([answer(60, math.exp(1.2816 * 0.25))] * 40)
+    random, inside = Random(1), 0
+    for _ in range(2000):
+        shared = random.gauss(0, 0.25 * CORRELATION**0.5)
+        own = 0.25 * (1 - CORRELATION) ** 0.5
+        seconds = sum(60 * math.exp(shared + random.gauss(0, own)) for _ in range(40))
+        inside += trip.low_s <= seconds <= trip.high_s
+    assert inside / 2000 == pytest.approx(0.8, abs=0.03)
+
+
 async def test_a_long_trip_has_the_median_and_interval_of_legs_with_rare_delays():
     random = Random(1)
 

@@ -5,10 +5,10 @@ from datetime import timedelta
 from random import Random
 
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.rounding import PERIOD_DAYS, REVISION
+from hivewise.model.rounding import REVISION
 from hivewise.node.store import stored_model
 from hivewise.node.store.store import Store
-from tests.store.trips import MORNING, TODAY, shown, trip
+from tests.store.trips import MORNING, TODAY, erase, shown, trip
 
 CITY = CityMap(Segment(n, 2 * n, 2 * n + 1, 900.0 * n, 0, 500, 36) for n in range(12))
 
@@ -22,17 +22,28 @@ def commute(road, spread):
 ROADS = [commute(road, 0.03 if road < 4 else 0.4) for road in range(12)]
 
 
-def test_stores_that_learned_roads_in_other_orders_agree_after_a_periods_restart(tmp_path):
-    later, models = TODAY + timedelta(PERIOD_DAYS), []
+def test_stores_that_learned_roads_in_other_orders_agree_at_once_and_after_a_restart(tmp_path):
+    models = []
     for name, roads in ("one", ROADS), ("other", [road[::-1] for road in ROADS[::-1]]):
         with closing(Store(tmp_path / name, CITY, TODAY)) as store:
             for road in roads:
-                store.add([road[:6]])
-                store.add([road[6:]])
-        for _ in range(2):
-            with closing(Store(tmp_path / name, CITY, later)) as store:
-                models.append(shown(store))
+                store.add([road[:5]])
+                store.add([road[5:]])
+            models.append(shown(store))
+        with closing(Store(tmp_path / name, CITY, TODAY)) as store:
+            models.append(shown(store))
     assert len(models[0]) == 12 and models == [models[0]] * 4
+
+
+def test_erased_roads_leave_no_trace_in_the_figures_of_the_others(tmp_path):
+    with closing(Store(tmp_path / "never", CITY, TODAY)) as store:
+        store.add(ROADS[:4])
+        expected = shown(store)
+    with closing(Store(tmp_path / "erased", CITY, TODAY)) as store:
+        store.add(ROADS)
+        assert any(shown(store)[context] != said for context, said in expected.items())
+        erase(store, segments=[*range(4, 12)])
+        assert shown(store) == expected
 
 
 def test_new_rules_learn_the_same_trips_again_and_those_that_waited_go_on_waiting(
