@@ -22,9 +22,11 @@ def road(expert: str) -> int:
     return Story.context(int(expert[1:]) % 255, int(expert[1:]) // 255)
 
 
-def city(experts: int, riders: int, links: str, seed: int, **phone: float) -> Story:
+def city(
+    experts: int, riders: int, links: str, seed: int, hubs: int = HUBS, **phone: float
+) -> Story:
     story = Story(Peer, seed=seed, links=links)
-    story.boxes(f"f{n}" for n in range(HUBS))
+    story.boxes(f"f{n}" for n in range(hubs))
     story.phone("busy", {BUSY_ROAD: 0.8}, dialable=False)
     for name in [f"e{n}" for n in range(experts)]:
         story.phone(name, {road(name): 0.8}, dialable=False, **phone)
@@ -80,18 +82,18 @@ def first_answers(story: Story, frozen_s: float, told: bool = False) -> dict[str
 
 def reached_share(story: Story, rounds: int) -> float:
     """Asks each expert about every 47 s, with time for any paging."""
-    experts, asked = named(story, "e"), []
+    experts, hubs, asked = named(story, "e"), named(story, "f"), []
     for turn in range(rounds):
         story.run(7 * story.random.random())
         for name in experts:
-            asked.append((name, story.send(f"f{turn % HUBS}", road(name), deadline_ms=3000)))
+            asked.append((name, story.send(hubs[turn % len(hubs)], road(name), deadline_ms=3000)))
             story.run(43 / len(experts))
     story.run(3)
     return mean(one.node == name and one.outcome.reason != "stale" for name, one in asked)
 
 
 def back_after_s(story: Story, name: str, event: str | None, away_s: float) -> float:
-    """From an expert's waking or its new address, until a question is sent that it answers."""
+    """From an expert's waking or its new address, until an app has its answer."""
     heal = story.partition(name)
     if event == "woke":
         story.pause(name)
@@ -102,11 +104,11 @@ def back_after_s(story: Story, name: str, event: str | None, away_s: float) -> f
     story.resume(name)
     if event is not None:
         notify(story, name, event)
-    began, asked = story.now, []
+    began, hubs, asked = story.now, named(story, "f"), []
     while story.now < began + 60:
-        asked.append(story.send(f"f{len(asked) % HUBS}", road(name)))
+        asked.append(story.send(hubs[len(asked) % len(hubs)], road(name)))
         story.run(0.025 if story.now < began + 1 else 0.25)
-        fresh = [a for a in asked if a.node == name and a.outcome.age_ms < 1000 * a.wait_s]
+        fresh = [one for one in asked if one.node == name and one.outcome.reason != "stale"]
         if fresh:
             return min(one.asked_s + one.wait_s for one in fresh) - began
     return inf

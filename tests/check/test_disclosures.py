@@ -58,6 +58,7 @@ PLAIN = {
     "View": "zones steady supermajority may_sleep seats absent search list_number oldest_list "
     "edition retiring",
     "NetworkAge": "age_ms",
+    "CallBack": "after_ms",
     "Advise": "weights homes failed roster",  # `weights` sums a phone's offers in each zone
     "Advice": "homes roster trusted",
     "Recruit": "seat signed_list members",

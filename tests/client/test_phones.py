@@ -1,16 +1,23 @@
 """What an app on a rider's phone is told, and can tell its node."""
 
+import asyncio
+import socket
 import time
+from math import inf
 from typing import get_args
 
 import pytest
+from msgspec import msgpack
 
 from hivewise import BadRequest, NotAllowed
 from hivewise.api.questions import Question
 from hivewise.node.folder import Folder
+from hivewise.node.runtime import kept
 from hivewise.routing.interface import Event
+from hivewise.routing.messages import Memory
 from hivewise.routing.peer import Peer
-from tests.client.town import ASK, answered, eventually, http
+from hivewise.routing.phone.watch import Watch
+from tests.client.town import ASK, answered, eventually, http, trips
 
 
 async def test_a_revoked_phone_is_not_told_to_retry(town, box):
@@ -53,3 +60,65 @@ async def test_the_owner_alone_can_tell_routing_what_the_phone_does(town, box, m
     await client.control(suspended=True)
     await client.notify("woke")
     assert told == list(get_args(Event))
+
+
+class Carrier:
+    """Stands before a fog box, and gives the phone an outside port that `move` takes away."""
+
+    def __init__(self, closing):
+        self._closing, self._loop = closing, asyncio.get_running_loop()
+        self._front, self._phone, self._back = self._open(self._outward), None, None
+        self.address = "{}:{}".format(*self._front.getsockname())
+        self.box = None
+        self.move()
+
+    def move(self):
+        self._back = self._open(self._inward)
+
+    def _open(self, read):
+        sock = self._closing.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        sock.bind(("127.0.0.1", 0))
+        self._loop.add_reader(sock, read, sock)
+        self._closing.callback(self._loop.remove_reader, sock)
+        return sock
+
+    def _outward(self, sock):
+        data, self._phone = sock.recvfrom(2000)
+        self._back.sendto(data, self.box)
+
+    def _inward(self, sock):
+        data = sock.recv(2000)
+        if sock is self._back:
+            self._front.sendto(data, self._phone)
+
+
+@pytest.mark.parametrize("event", ["network_changed", "woke"])
+async def test_a_notice_alone_makes_an_expert_reachable_at_its_new_address(
+    town, event, monkeypatch
+):
+    monkeypatch.setattr(Watch, "keep_alive", lambda *_: inf)  # so that nothing else can
+    carrier = Carrier(town.closing)
+    node, box = await town.start("box", advertise=carrier.address)
+    carrier.box = node.device.driver._socket.getsockname()
+    _, phone = await town.start("phone", seeds=(carrier.address,))
+    await phone.observe(trips(1))
+    await answered(box)
+
+    async def settled():
+        return (await phone.status()).settled
+
+    await eventually(settled)
+    carrier.move()
+    assert (await box.ask(1, "08:10", "rain")).reason is not None
+    await phone.notify(event)
+    await answered(box)
+
+
+async def test_a_phone_that_will_sleep_has_saved_what_a_restart_needs(town, box, monkeypatch):
+    monkeypatch.setattr(kept, "WRITE_EVERY_S", 1.0)
+    node, phone = await town.start("phone", seeds=(box[0].peer,))
+    await answered(phone)
+    await phone.notify("will_sleep")
+    saved = kept.KeptFile(node.device.config.data / "router-memory").load()
+    assert [name for name, _ in msgpack.decode(saved, type=Memory).homes] == ["box"]
+    assert kept.KeptFile(node.device.config.data / "tickets").load()

@@ -107,9 +107,12 @@ class Link(Casts):
 
     def receive(self, payload: bytes) -> None:
         endpoint = self._endpoint
-        if endpoint.agenda.is_stale():
-            return
         kind = payload[0] if payload else -1
+        if endpoint.agenda.is_stale():
+            # This node was frozen, and the peer has given the link up for lack of a reply.
+            if kind == 1 and endpoint.agenda.waited_s > DEAD_S and self.session.dialled:
+                self.lost()
+            return
         if self.suspect_since is not None and self.open and (kind == 2 or not self._unheeded()):
             self.suspect_since = None
             endpoint.owner.recovered(self)

@@ -335,6 +335,16 @@ class NetworkAge(Message, tag=26):
     age_ms: Milliseconds
 
 
+class CallBack(Message, tag=46):
+    """Asks for a `CalledBack` after this long, to learn whether a NAT would still let it in."""
+
+    after_ms: Milliseconds
+
+
+class CalledBack(Message, tag=47):
+    pass
+
+
 class Advise(Message, tag=12):
     """Asks which homes to have."""
 
@@ -531,7 +541,7 @@ class Routed(Message, tag=25):
 ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
-    Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver,
+    Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver, CallBack, CalledBack,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""

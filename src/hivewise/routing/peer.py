@@ -16,6 +16,7 @@ from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.deputy import Deputy
+from hivewise.routing.hub.home.call_backs import CallBacks
 from hivewise.routing.hub.membership.directory import can_follow
 from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
@@ -92,6 +93,7 @@ class Peer:
                 m.View: homes.on_view,
                 m.NetworkAge: homes.on_network_age,
                 m.SummaryAck: homes.on_summary_ack,
+                m.CalledBack: homes.on_called_back,
                 m.Advise: homes.on_advise,
                 m.Advice: homes.on_advice,
                 m.Recruit: self._on_recruit,
@@ -121,7 +123,8 @@ class Peer:
             host, links, self.summary, self.answering, own, memory, strangers, self._step_down
         )
         links.role = self.hub = hub
-        self._handle({**hub.handlers(), m.Reply: self._on_reply})
+        call_back = CallBacks(host.agenda).on_request
+        self._handle({**hub.handlers(), m.Reply: self._on_reply, m.CallBack: call_back})
         if host.observer is not None and settings.kind != "fog":
             host.observer.volunteered(True)
         hub.start()
@@ -303,6 +306,8 @@ class Peer:
         counters = {"forwards": self.asking.forwards, "malformed": self.links.endpoint.malformed}
         if hub is not None:
             hub.report(gauges, counters)
+        else:
+            gauges["keep_alive_seconds"] = homes.watch.nat.period_s
         if self.deputy is not None and self.deputy.on_duty:
             gauges["deputy"] = 1
             counters["passed_on"] = self.deputy.serving.forwards

@@ -182,7 +182,7 @@ async def control(device: Device, changes: Switches) -> Controls:
 
 async def notify(device: Device, notice: Notice) -> Status:
     """Say that the phone has woken, will sleep or has changed network."""
-    device.desk.notify(notice.event)
+    await device.peering.notify(notice.event)
     return device.status()
 
 

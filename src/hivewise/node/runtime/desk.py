@@ -34,7 +34,6 @@ from hivewise.node.runtime.withheld import better_of
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
     Answer,
-    Event,
     Observer,
     Outcome,
     Router,
@@ -195,11 +194,6 @@ class Desk:
     def is_shut_out(self, reply: Reply) -> bool:
         """Whether what routing took for a passing fault is the network refusing this device."""
         return len(reply.path) <= 1 and reply.worth_a_retry and not self.admitted()
-
-    def notify(self, event: Event) -> None:
-        if self.router is not None:
-            with self.driver:
-                self.router.notify(event)
 
     def ended(self, began: float, reply: Reply) -> None:
         self._pending.pop(reply.id, None)

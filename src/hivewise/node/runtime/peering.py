@@ -256,6 +256,16 @@ class Peering:
             _log.info("the advertised name has a new address; joining again")
             await self.leave()
 
+    async def notify(self, event: routing.Event) -> None:
+        """A suspended app may be killed with no warning, so it first saves what a start needs."""
+        if (router := self._desk.router) is None:
+            return
+        with self._driver:
+            router.notify(event)
+            self._remember(router.memory())
+        if event == "will_sleep":
+            await self._flush()
+
     async def leave(self) -> None:
         router, self._desk.router = self._desk.router, None
         if router is not None:
@@ -268,6 +278,9 @@ class Peering:
             self.wire = None
             self._revocations.on_change = self._hubs.on_change = lambda: None
         self._names.stop()
+        await self._flush()
+
+    async def _flush(self) -> None:
         for file in (self._memory_file, self._tickets_file, self._lists_file, self._hubs_file):
             await file.flush()
 

@@ -10,6 +10,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import Timer, cancel
+from hivewise.links.link import DEAD_S
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Event, Host
@@ -88,11 +89,20 @@ class Homes:
         self._questions -= 1
 
     def notify(self, event: Event) -> None:
-        """A packet from its new address, or before the radio sleeps, keeps each home's way open."""
+        """A home that has asked in vain for `DEAD_S` has dropped the link, and would not say so."""
+        if not self.awake:
+            self._tick()
+        if event != "will_sleep":
+            self.search.alone_at = inf
+            if all(self._agenda.now > home.link.heard_at + DEAD_S for home in self.all):
+                for home in list(self.all):
+                    self._links.endpoint.drop(home.link)
+                for _, address in self.advised if self._is_expert() else ():
+                    self._links.dial(address)
+        self.watch.refresh(new_network=event == "network_changed")
         if event == "woke":
             self.stay_watchful()
-        for home in self.all:
-            home.link.probe()
+        self.wake()
 
     def published(self, zones: list[int]) -> None:
         self._agents.tell(zones)
@@ -236,6 +246,10 @@ class Homes:
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
             self.wake()
 
+    def on_called_back(self, link: Neighbour, _: m.CalledBack) -> None:
+        self.watch.called_back(link)
+        self.wake()
+
     def on_advise(self, link: Neighbour, advise: m.Advise) -> None:
         """This phone is somebody's seed. Its own homes would tell where it drives."""
         link.send(m.Advice([], self.search.roster))
@@ -312,6 +326,8 @@ class Homes:
     def _woke(self, slept_s: float) -> None:
         """Its app may have asked meanwhile, and after long its homes have given it up."""
         now = self._agenda.now
+        if now - slept_s < self._trust.active_until:
+            self.watch.judge(self.split or self.search.kept_out, slept_s)
         self._trust.excuse(now, slept_s)
         self._trust.active_until, self.search.alone_at = now + ACTIVE_S, inf
         if slept_s > BREAK_S:

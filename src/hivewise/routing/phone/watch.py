@@ -11,11 +11,14 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.routing.labels import AskerTrust
 from hivewise.routing.messages import Roster
+from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import KEEP_ALIVE_S, PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
+from hivewise.routing.phone.nat import Nat
 from hivewise.routing.ring import FIRST_LISTED
 
 _FORMER_HOMES: Final = 24
+_UNHEARD_S: Final = 8 * KEEP_ALIVE_S
 
 
 def homes_apart(live: list[Home]) -> list[Home]:
@@ -25,11 +28,12 @@ def homes_apart(live: list[Home]) -> list[Home]:
 
 
 class Watch:
-    __slots__ = ("_agenda", "_alone_since", "_former", "_homes", "_kept_alive_at", "_trust")
+    __slots__ = ("_agenda", "_alone_since", "_former", "_homes", "_kept_alive_at", "_trust", "nat")
 
     def __init__(self, agenda: Agenda, homes: list[Home], trust: AskerTrust, phase: float) -> None:
         self._agenda, self._homes, self._trust = agenda, homes, trust
-        self._kept_alive_at = agenda.now - phase * KEEP_ALIVE_S  # phones may start together
+        self.nat = Nat(agenda)
+        self._kept_alive_at = agenda.now - phase * self.nat.period_s  # phones may start together
         self._alone_since = inf
         self._former: dict[int, Address] = {}
         """The listed hubs that have been its homes, the latest last."""
@@ -60,12 +64,25 @@ class Watch:
             if absent >> seat & 1 and seat >= FIRST_LISTED and seat not in linked
         ]
 
-    def judge(self, split: bool) -> None:
-        now, trust = self._agenda.now, self._trust
+    def called_back(self, link: Neighbour) -> None:
+        if self.nat.called_back([home.link for home in self._homes if home.link is not link]):
+            self._kept_alive_at = -inf  # its radio is awake now
+
+    def refresh(self, new_network: bool) -> None:
+        """Has every home hear from it at once, which also begins a period."""
+        self._kept_alive_at = self._agenda.now
+        self.nat = Nat(self._agenda) if new_network else self.nat
+        self.nat.begin_period([], idle=False)
+        for home in self._homes:
+            home.link.nudge()
+
+    def judge(self, split: bool, ago_s: float = 0.0) -> None:
+        """With `ago_s`, it goes by what it had heard when a pause began."""
+        now, trust = self._agenda.now - ago_s, self._trust
         heard = [
             (
                 home.link.name,
-                home.link.heard_at if home.link.usable else -inf,
+                home.link.heard_at if home.link.usable and home.link.heard_at <= now else -inf,
                 home.view.supermajority,
                 home.view.list_number,
             )
@@ -94,14 +111,15 @@ class Watch:
         elif self.active and (not watched or not watched[0].view.supermajority):
             watched.append(max(sure, key=lambda home: home.link.heard_at))
         spaced = not (sure or unsure) and len(live) == len(self._homes) > 1
-        due = self._kept_alive_at + KEEP_ALIVE_S
-        if now >= due:
-            self._kept_alive_at, due = now, now + KEEP_ALIVE_S
+        if now >= self._kept_alive_at + self.nat.period_s:
+            self._kept_alive_at = now
+            tried = self.nat.begin_period([home.link for home in live], idle=not vigilant)
             for home in live:
-                if home in watched or now - home.link.heard_at > 8 * KEEP_ALIVE_S:
+                if home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
                     home.link.probe()
                 else:
                     home.link.keep_alive()
+        due = self._kept_alive_at + self.nat.period_s
         for home in live if self.active else ():
             home.link.retest()
         for home in watched if vigilant else ():

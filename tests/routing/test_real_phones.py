@@ -1,0 +1,101 @@
+"""Phones that are frozen, forgotten by their NATs, or moved. `bench.phones` has the long form."""
+
+from statistics import mean
+
+import pytest
+
+from bench.network.idle import listen
+from bench.phones import back_after_s, city, first_answers, named, notify, reached_share
+from hivewise.lab.citylinks import Nat
+from hivewise.routing.params import KEEP_ALIVE_S
+from tests.sim.town import any_seed
+
+
+def periods(story):
+    return {story.status(name).gauges["keep_alive_seconds"] for name in named(story, "e")}
+
+
+def forget_after(story, nat_s):
+    for name in named(story, "e"):
+        story.devices[name].nat = Nat(nat_s)
+
+
+@any_seed
+@pytest.mark.parametrize(("nat_s", "period_s"), [(15, 13), (20, 18), (60, KEEP_ALIVE_S)])
+def test_an_idle_expert_learns_how_long_its_nat_remembers_it(seed, nat_s, period_s):
+    story = city(6, 0, "city", seed, hubs=3, nat_s=nat_s)
+    assert periods(story) == {period_s}
+    assert reached_share(story, rounds=7) >= 0.95
+
+
+@any_seed
+def test_paging_is_not_taken_for_a_nat_that_forgets(seed):
+    story = city(6, 0, "mobile", seed, hubs=3, nat_s=60)
+    radios = [radio for name, radio in listen(story, 900).items() if name[0] == "e"]
+    assert periods(story) == {KEEP_ALIVE_S}
+    assert mean(radio.megabytes_a_day for radio in radios) <= 1
+    assert mean(gap_s for radio in radios for gap_s in radio.silences_s) > KEEP_ALIVE_S - 1
+
+
+@any_seed
+def test_a_freeze_is_not_taken_for_a_nat_that_forgets(seed):
+    story = city(1, 0, "city", seed, hubs=3, nat_s=60)
+    notify(story, "e0", "network_changed")
+    story.run_until(lambda: periods(story) == {KEEP_ALIVE_S}, 20)  # a trial has begun
+    story.run(24)
+    story.pause("e0")
+    story.run(6)
+    story.resume("e0")
+    story.run(120)
+    assert periods(story) == {KEEP_ALIVE_S}
+
+
+@any_seed
+def test_it_learns_anew_on_another_network_and_sooner_if_it_is_told(seed):
+    story = city(3, 0, "city", seed, hubs=2, nat_s=60)
+    forget_after(story, 20)
+    story.run(700)
+    assert periods(story) == {18}
+    forget_after(story, 60)
+    for name in named(story, "e"):
+        notify(story, name, "network_changed")
+    story.run(60)
+    assert periods(story) == {KEEP_ALIVE_S}
+
+
+@any_seed
+def test_it_tries_a_longer_period_within_about_an_hour(seed):
+    story = city(1, 0, "city", seed, hubs=1, nat_s=20)
+    forget_after(story, 60)
+    story.run(4000)
+    assert periods(story) == {KEEP_ALIVE_S}
+
+
+@any_seed
+@pytest.mark.parametrize("frozen_s", [20, 200])
+def test_the_first_answer_after_a_freeze_is_in_time_and_seldom_labelled(seed, frozen_s):
+    story = city(80, 20, "city", seed, hubs=4)
+    asked = [one for each in first_answers(story, frozen_s).values() for one in each]
+    assert sum(one.node == "busy" for one in asked) >= 99
+    assert sum(one.degraded for one in asked) <= 8
+
+
+@any_seed
+@pytest.mark.parametrize("event", ["woke", "network_changed"])
+def test_an_expert_that_is_told_is_reachable_at_once(seed, event):
+    """After the longer absences, a home has dropped its link or the phone has stopped dialling."""
+    story = city(4, 0, "city", seed, hubs=3)
+    for name, away_s in zip(named(story, "e"), [1.1, 5, 15, 60], strict=True):
+        assert back_after_s(story, name, event, away_s) < 0.4
+
+
+@any_seed
+def test_an_expert_that_says_that_it_will_sleep_keeps_its_links_for_a_whole_period(seed):
+    story = city(8, 0, "city", seed, hubs=3)
+    experts = named(story, "e")
+    for name in experts:
+        notify(story, name, "will_sleep")
+    story.run(0.5)
+    story.pause(*experts)
+    story.run(KEEP_ALIVE_S + 5)
+    assert all(set(experts) <= set(story.status(hub).neighbours) for hub in named(story, "f"))
