@@ -133,12 +133,13 @@ def waking(links: str, seed: int) -> None:
 
 def nats(links: str, seed: int) -> None:
     for nat_s in 15, 20, 25, 30, 60:
-        story = city(60, 0, links, seed, nat_s=nat_s)
+        story = city(40, 0, links, seed, nat_s=nat_s)
+        story.run(4000)  # until it has tried a longer period
         radios = [radio for name, radio in listen(story, 7200).items() if name[0] == "e"]
         print(
             f"{nat_s} s: {mean(radio.megabytes_a_day for radio in radios):.2f} MB a day,"
             f" {mean(len(radio.silences_s) for radio in radios) / 2:.0f} wakings an hour,"
-            f" {reached_share(story, 20):.1%} of asks answered",
+            f" {reached_share(story, 80):.1%} of asks answered",
             flush=True,
         )
 

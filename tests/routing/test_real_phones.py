@@ -7,7 +7,7 @@ import pytest
 from bench.network.idle import listen
 from bench.phones import back_after_s, city, first_answers, named, notify, reached_share
 from hivewise.lab.citylinks import Nat
-from hivewise.routing.params import KEEP_ALIVE_S
+from hivewise.routing.params import KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S
 from tests.sim.town import any_seed
 
 
@@ -21,7 +21,7 @@ def forget_after(story, nat_s):
 
 
 @any_seed
-@pytest.mark.parametrize(("nat_s", "period_s"), [(15, 13), (20, 18), (60, KEEP_ALIVE_S)])
+@pytest.mark.parametrize(("nat_s", "period_s"), [(15, 13), (20, 18), (60, USUAL_KEEP_ALIVE_S)])
 def test_an_idle_expert_learns_how_long_its_nat_remembers_it(seed, nat_s, period_s):
     story = city(6, 0, "city", seed, hubs=3, nat_s=nat_s)
     assert periods(story) == {period_s}
@@ -32,22 +32,22 @@ def test_an_idle_expert_learns_how_long_its_nat_remembers_it(seed, nat_s, period
 def test_paging_is_not_taken_for_a_nat_that_forgets(seed):
     story = city(6, 0, "mobile", seed, hubs=3, nat_s=60)
     radios = [radio for name, radio in listen(story, 900).items() if name[0] == "e"]
-    assert periods(story) == {KEEP_ALIVE_S}
+    assert periods(story) == {USUAL_KEEP_ALIVE_S}
     assert mean(radio.megabytes_a_day for radio in radios) <= 1
-    assert mean(gap_s for radio in radios for gap_s in radio.silences_s) > KEEP_ALIVE_S - 1
+    assert mean(gap_s for radio in radios for gap_s in radio.silences_s) > USUAL_KEEP_ALIVE_S - 1
 
 
 @any_seed
 def test_a_freeze_is_not_taken_for_a_nat_that_forgets(seed):
     story = city(1, 0, "city", seed, hubs=3, nat_s=60)
     notify(story, "e0", "network_changed")
-    story.run_until(lambda: periods(story) == {KEEP_ALIVE_S}, 20)  # a trial has begun
+    story.run_until(lambda: periods(story) == {USUAL_KEEP_ALIVE_S}, 20)  # a trial has begun
     story.run(24)
     story.pause("e0")
     story.run(6)
     story.resume("e0")
     story.run(120)
-    assert periods(story) == {KEEP_ALIVE_S}
+    assert periods(story) == {USUAL_KEEP_ALIVE_S}
 
 
 @any_seed
@@ -60,15 +60,17 @@ def test_it_learns_anew_on_another_network_and_sooner_if_it_is_told(seed):
     for name in named(story, "e"):
         notify(story, name, "network_changed")
     story.run(60)
-    assert periods(story) == {KEEP_ALIVE_S}
+    assert periods(story) == {USUAL_KEEP_ALIVE_S}
 
 
 @any_seed
-def test_it_tries_a_longer_period_within_about_an_hour(seed):
-    story = city(1, 0, "city", seed, hubs=1, nat_s=20)
-    forget_after(story, 60)
-    story.run(4000)
-    assert periods(story) == {KEEP_ALIVE_S}
+@pytest.mark.parametrize(("nat_s", "period_s"), [(30, USUAL_KEEP_ALIVE_S), (60, KEEP_ALIVE_S)])
+def test_it_tries_a_longer_period_after_an_hour_and_keeps_it_if_it_may(seed, nat_s, period_s):
+    story = city(1, 0, "city", seed, hubs=1, nat_s=nat_s)
+    story.run(3400)
+    assert periods(story) == {USUAL_KEEP_ALIVE_S}
+    story.run(800)
+    assert periods(story) == {period_s}
 
 
 @any_seed

@@ -11,7 +11,7 @@ from hivewise.pki.certs import MAX_NAME_BYTES
 from hivewise.routing.calls import SUSPECT_AT_TRY
 from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.messages import Ask, AskReply, Query, Reply
-from hivewise.routing.params import ACTIVE_S, HOMES, TRUST_S
+from hivewise.routing.params import ACTIVE_S, HOMES, KEEP_ALIVE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
@@ -251,7 +251,7 @@ def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(pl
     story = town(**plain)
     hub = next(name for name in keepers(story, road("p4")) if name != "p4")
     story.kill("p4")
-    story.run(40)
+    story.run(KEEP_ALIVE_S + 12)  # until its home has given it up
     assert story.ask(hub, road("p4")).outcome.reason == "expert_lost"
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 

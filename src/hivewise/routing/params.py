@@ -58,8 +58,10 @@ TROUBLE_S: Final = 4.0
 """Such trouble that adds up to more is a break. Shorter labels for longer after each rush."""
 PROBE_S: Final = 3.0
 """Between a phone's probes of a home while it is asking, or its offers may not have arrived."""
-KEEP_ALIVE_S: Final = 28.0
-"""Between an idle expert's packets. Longer saves battery, but NATs forget after 30 s."""
+USUAL_KEEP_ALIVE_S: Final = 28.0
+"""Between an idle expert's packets at first, since many NATs forget after 30 s."""
+KEEP_ALIVE_S: Final = 33.0
+"""The most, once it has tried its NAT. Longer saves battery, but a dead home is noticed later."""
 PING_S: Final = 2.0
 """A node that looks for hubs pings each one that it knows of this often."""
 SEARCH_S: Final = 2 * PING_S

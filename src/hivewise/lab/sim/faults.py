@@ -19,7 +19,7 @@ from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.world import Action, Device, Event
 from hivewise.lab.world.blocks import ARROW
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.routing.params import KEEP_ALIVE_S, TRUST_S
+from hivewise.routing.params import TRUST_S, USUAL_KEEP_ALIVE_S
 
 WEIGHTS: Final = {
     "crash": 5,
@@ -228,7 +228,7 @@ def draw_fault(
     lengths_s = [2, 6, 9, 12, 20, 20, 30, 30] if kind in _CUTS else [0.05, 0.5, 2, 6, 9, 12, 30]
     for_s = random.choice(lengths_s) * random.uniform(0.7, 1.3)
     if kind == "roam":  # a phone behind a NAT is found again when it next probes its links
-        pool, for_s = [device.name for device in devices if not device.dialable], KEEP_ALIVE_S
+        pool, for_s = [device.name for device in devices if not device.dialable], USUAL_KEEP_ALIVE_S
     elif kind == "new_address":  # seeds keep theirs: with all of them moved, nobody could join
         pool = [name for name in everyone if name not in seeds]
     elif kind == "clock_step":

@@ -22,7 +22,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.routing.interface import RouterFactory
-from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S, TRUST_S
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, TRUST_S, USUAL_KEEP_ALIVE_S
 from hivewise.routing.peer import Peer
 
 RECOVERED_SHARE: Final = 0.97
@@ -89,7 +89,7 @@ class Schedule:
         boxes = {device.name for device in self.devices if device.kind == "fog"}
         struck = any(fault.stops and not boxes.isdisjoint(fault.names) for fault in self.faults)
         slow = struck and len(boxes) > ENOUGH_HUBS
-        return replace(self, calm_s=self.calm_s + KEEP_ALIVE_S * slow)
+        return replace(self, calm_s=self.calm_s + USUAL_KEEP_ALIVE_S * slow)
 
     def _furnished(self, random: Random) -> "Schedule":
         """With the boxes that its plots add, its processors, and how it starts."""

@@ -11,10 +11,10 @@ from typing import Final
 from hivewise.links.agenda import Agenda
 from hivewise.routing.messages import CallBack
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import KEEP_ALIVE_S
+from hivewise.routing.params import KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S
 
-_PERIODS_S: Final[tuple[float, ...]] = KEEP_ALIVE_S, 18.0, 13.0
-"""For NATs that forget after 30, 20 and 15 s. With a shorter one the radio would never sleep."""
+_PERIODS_S: Final[tuple[float, ...]] = KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S, 18.0, 13.0
+"""For NATs that remember 35, 30, 20 and 15 s. With a shorter one the radio would never sleep."""
 _UNPROVEN_S: Final = 18.0
 """The longest period that is used with no trial. Few carriers forget sooner."""
 _LEAD_S: Final = 2.5
@@ -22,7 +22,7 @@ _LEAD_S: Final = 2.5
 _RETRIAL_S: Final = 600.0
 """A phone may change networks with no word from its app."""
 _PASSES: Final = 6
-"""It tries a longer period after so many. Each trial that fails leaves it out of reach for 8 s."""
+"""It tries a longer period after so many. One that fails leaves it out of reach for up to 8 s."""
 _ROUND_S: Final = 1.0
 
 
@@ -31,7 +31,7 @@ class Nat:
 
     def __init__(self, agenda: Agenda) -> None:
         self._agenda = agenda
-        self._step = self._passes = 0
+        self._step, self._passes = _PERIODS_S.index(USUAL_KEEP_ALIVE_S), 0
         self._trial: Neighbour | None = None
         """The home whose call it awaits."""
         self._began_at = self._trial_at = -inf

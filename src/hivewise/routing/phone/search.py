@@ -12,7 +12,7 @@ from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import HOMES, KEEP_ALIVE_S, PING_S, PROBE_S, SEARCH_S
+from hivewise.routing.params import HOMES, PING_S, PROBE_S, SEARCH_S, USUAL_KEEP_ALIVE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.ring import FIRST_LISTED
@@ -90,7 +90,7 @@ class Search:
             self._answered = {to: at for to, at in self._answered.items() if to in missing}
             if (called := self._dial_one(PING_S)) is not None:
                 backoff = self._kept_out.setdefault(called, Backoff(-inf, SEARCH_S))
-                backoff.allows(now, random, KEEP_ALIVE_S)
+                backoff.allows(now, random, USUAL_KEEP_ALIVE_S)
         if not missing:
             self._dials, self._missed_at = Backoff(-inf), inf
             return inf

@@ -12,13 +12,13 @@ from hivewise.links.wire import Address
 from hivewise.routing.labels import AskerTrust
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import KEEP_ALIVE_S, PROBE_S
+from hivewise.routing.params import PROBE_S, USUAL_KEEP_ALIVE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
 from hivewise.routing.phone.nat import Nat
 from hivewise.routing.ring import FIRST_LISTED
 
 _FORMER_HOMES: Final = 24
-_UNHEARD_S: Final = 8 * KEEP_ALIVE_S
+_UNHEARD_S: Final = 8 * USUAL_KEEP_ALIVE_S
 
 
 def homes_apart(live: list[Home]) -> list[Home]:
