@@ -80,7 +80,8 @@ and a route covers under 50%.
 
 Three steady walkers agree with each other and beat any number of cars, so no vote can catch them. The device
 itself withholds a steady pace of 2.5 to 8 km/h that is over three times free flow. Of 16,877 contexts in Aarhus,
-42 are under 8 km/h and that slow, and 3 of those are steady enough, each with 6 trips or fewer. Trips are not
+42 are under 8 km/h and that slow, and 5 of those are steady enough. A limit of 0.22 fell just under a cell of the
+deviation's grid, and let through a third of riders with five ordinary walks. Trips are not
 refused one by one, because one slow trip cannot be told from a jam.
 
 ## Ferries

@@ -57,6 +57,10 @@ def test_walking_is_not_published(kmh, count):
     assert published(trips(count, 180 / kmh, 0.08), 50, 4) is None
 
 
+def test_a_few_walks_are_not_published_though_rounding_makes_them_look_unsteady():
+    assert published(trips(5, 400, 0.2)) is None
+
+
 def test_jams_ferries_and_slow_streets_are_published():
     assert published(trips(25, 400, 0.4)) and published(trips(25, 2400, 0.05))
     assert published(trips(25, 400, 0.08), free_flow_s=180)

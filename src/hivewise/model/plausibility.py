@@ -23,7 +23,7 @@ _CLOCK_TICK_S: Final = 1  # a position fixed once a second cannot time a short r
 
 _WALKING_KMH: Final = (2.5, 8.0)
 _WALKING_PACE: Final = 3  # times the free-flow time, at least
-_STEADY: Final = 0.22  # in log time. A jam is seldom the same from one day to the next
+_STEADY: Final = 0.23  # in log time, as rounded. A jam is seldom the same from one day to the next
 _LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
 
 
