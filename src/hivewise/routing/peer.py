@@ -288,7 +288,7 @@ class Peer:
         # Ready means that any side which can vouch will come to have its offers.
         first = settings.founder or settings.address in settings.seeds
         joined = homes.joined or (hub is not None and (hub.knows_others or first))
-        knows = joined or homes.search.known().complete
+        knows = joined or homes.search.known().quorate
         overdue = host.agenda.now > self._started_at + _READY_S
         alone = hub is None and settings.founder and not homes.search.roster
         self._ready |= alone or (joined and role.delivered) or (knows and overdue)

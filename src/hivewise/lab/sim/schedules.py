@@ -203,7 +203,8 @@ class Schedule:
         if box not in added:
             return False
         for hub in self.devices:
-            if hub.dialable and added.get(hub.name, -inf) < added[box]:
+            earlier = hub.dialable and added.get(hub.name, -inf) < added[box]
+            if earlier and not self._unheard_of(hub.name, phone, at_s):
                 reached_s = added[box]
                 cuts = sorted(f.span_s for f in self.happening if f.separates(phone, hub.name))
                 for cut_s, healed_s in [*cuts, (at_s, at_s)]:

@@ -120,7 +120,7 @@ class Adviser:
 
     def roster(self, phone: str) -> bytes:
         """Phones get different parts of a long list, and each the same part from every hub."""
-        directory, present = self._mesh.directory, self._mesh.present
+        directory = self._mesh.directory
         members, seats = directory.members, directory.seating.shuffled
         if self._digest != directory.digest + directory.edition:
             self._digest, self._rosters = directory.digest + directory.edition, {}
@@ -129,7 +129,7 @@ class Adviser:
             start = part * ROSTER_HUBS
             known = [seat for seat in seats[start:] + seats[:start] if seat in members]
             drawn = draw(known, directory.seating.lists)
-            drawn += seats_in(directory.known & present & VOLUNTEERS)
+            drawn += seats_in(directory.known & VOLUNTEERS)  # absent ones may be serving a cut
             standbys = sorted({one for seat in drawn for one in members[seat].standbys})
             self._rosters[part] = encode(
                 Roster(
