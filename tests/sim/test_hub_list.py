@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.interface import AlreadyInitialised
+from hivewise.routing.messages import Hello
 from hivewise.routing.params import (
     FULL_MESH,
     GRACE_S,
@@ -16,7 +17,7 @@ from hivewise.routing.params import (
 )
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, ask_for, assert_poor_answers_are_labelled, town
-from tests.sim.town import any_seed, named, revoke, shares, vouched_for
+from tests.sim.town import any_seed, listen, named, revoke, shares, vouched_for
 
 pytestmark = any_seed
 
@@ -302,6 +303,7 @@ def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
     assert all(answer.estimate.confidence >= 0.9 * best[road] for road, answer in vouched)
 
 
+@pytest.mark.long
 def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed):
     story = Story(Peer, seed=seed)
     story.boxes(names := [f"f{n}" for n in range(FULL_MESH + 2)])
@@ -327,3 +329,15 @@ def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(se
     story.run(GRACE_S)
     assert story.status("f0").gauges["list_number"] == story.network.authority.current.number
     assert_poor_answers_are_labelled(ask_for(story, "new", 5))
+
+
+def test_hubs_do_not_keep_calling_a_seed_that_is_no_hub(seed):
+    story = Story(Peer, seed=seed)
+    story.fog("f0")
+    story.phone("rider", relay=False)
+    story.boxes((f"f{n}" for n in range(1, 9)), seeds=["f0", "rider"])
+    story.settle()
+    story.run(GRACE_S)
+    said = listen(story)
+    story.run(60)
+    assert not [to for by, to, message in said if by == "rider" and isinstance(message, Hello)]

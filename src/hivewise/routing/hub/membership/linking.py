@@ -65,6 +65,8 @@ class Linking:
         if link.session.dialled and member is not None:
             self._dials.pop(link.session.address, None)
             self._dial_next()
+        elif link.session.dialled and link.hello is not None:
+            self._pinging.found_no_hub(link.session.address)
 
     def parted(self, link: Neighbour) -> None:
         if self.by_seat.get(link.seat) is link:

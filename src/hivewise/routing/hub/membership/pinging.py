@@ -13,7 +13,7 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S
+from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, TRUST_S
 from hivewise.routing.ring import VOLUNTEERS, seats_in
 
 PINGS_A_SECOND: Final = 24
@@ -32,8 +32,14 @@ class Pinging:
         self._round_at = self._pinged_at = -inf
         self.answered_at = self._lonely_at = self._swept_at = host.agenda.now
         self._next_seat = 0
+        self._no_hub_until: dict[Address, float] = {}
         self._seat_at: dict[Address, int] = {}
         self._looked_up: tuple[int, set[Address]] = -1, set()
+
+    def found_no_hub(self, address: Address) -> None:
+        """A seed may be a phone or a retired box, which every hub would otherwise keep calling."""
+        if address in self._seeds:
+            self._no_hub_until[address] = self._agenda.now + TRUST_S
 
     def tick(
         self, present: int, supermajority: bool, wanted: int, by_seat: dict[int, Neighbour]
@@ -86,5 +92,7 @@ class Pinging:
         if (directory.digest, seeds) != self._looked_up:
             self._looked_up, members = (directory.digest, seeds), directory.members
             self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
-        seats = self._seat_at
+        seats, now = self._seat_at, self._agenda.now
+        if supermajority:
+            seeds = {to for to in seeds if now >= self._no_hub_until.get(to, -inf)}
         return sorted([to for to in seeds if to not in seats or not present >> seats[to] & 1])
