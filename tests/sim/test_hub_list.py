@@ -312,7 +312,7 @@ def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed)
     seat_of = mesh.directory.seating.seat_of
     far = [name for name in names[3:-1] if not mesh.linking.wanted >> seat_of[name] & 1]
     story.kill(*far[:30])
-    for bridge in far[30:33]:
+    for bridge in far[30:40]:
         mend = story.sever([lone], [name for name in names[:-1] if name != bridge])
         story.run(PRESENT_S + 1)
         story.run_until(lambda: mesh.trust.has_supermajority, within_s=SWEEP_S + 1)

@@ -41,7 +41,7 @@ def test_a_seed_that_was_wiped_on_an_island_is_no_way_to_join_until_it_can_have_
         return Schedule(0, devices, faults).strands("p", 2, to_s)
 
     assert strands(["f0"], ["f0"], 44.9) and not strands(["f0"], ["f0"], 45.1)
-    assert strands(["f0", "f7"], ["f0"], 16.9) and not strands(["f0", "f7"], ["f0"], 17.1)
+    assert not strands(["f0", "f7"], ["f0"], 7.1)
     assert not strands(["f0"], [], 7.1) and not strands(["f0", "f6", "f7"], ["f0"], 7.1)
 
 

@@ -22,7 +22,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.routing.interface import RouterFactory
-from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, TRUST_S, USUAL_KEEP_ALIVE_S
+from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
 
 RECOVERED_SHARE: Final = 0.97
@@ -80,16 +80,7 @@ class Schedule:
             calm_s = CALM_S + (TRUST_S if random.random() < 0.1 else 0)
             schedule = cls(seed, devices, faults, random.choice([None, usual]), calm_s)
             if schedule.seconds <= _SHORT_S or boxes * schedule.seconds <= _BOX_SECONDS:
-                return (schedule if plain else schedule._furnished(random))._with_time_to_notice()
-
-    def _with_time_to_notice(self) -> "Schedule":
-        """Among many boxes, an idle phone may lose every home that it has, and no other can reach
-        it. It finds out at its next keep-alive, so the calm is counted from then.
-        """
-        boxes = {device.name for device in self.devices if device.kind == "fog"}
-        struck = any(fault.stops and not boxes.isdisjoint(fault.names) for fault in self.faults)
-        slow = struck and len(boxes) > ENOUGH_HUBS
-        return replace(self, calm_s=self.calm_s + USUAL_KEEP_ALIVE_S * slow)
+                return schedule if plain else schedule._furnished(random)
 
     def _furnished(self, random: Random) -> "Schedule":
         """With the boxes that its plots add, its processors, and how it starts."""
@@ -271,18 +262,14 @@ class Schedule:
         return True
 
     def _knows_no_quorum(self, seed: str) -> Iterator[tuple[float, float]]:
-        """When a seed was wiped on a side with no quorum, and so cannot tell a phone of one.
-
-        That lasts until the heal, or for a grace if some box there has kept its disk.
-        """
+        """When every box on a seed's side was wiped, and they are too few to be a quorum."""
         boxes = {device.name for device in self.devices if device.kind == "fog"}
         for wipe in (f for f in self.happening if f.kind == "wipe" and seed in f.names):
             for cut in self.happening:
                 side = {box for box in boxes if not cut.separates(seed, box) or box == seed}
                 during = cut.kind == "partition" and cut.at_s <= wipe.end_s < cut.end_s
-                if during and 4 * len(side) <= len(boxes):
-                    told_s = wipe.end_s + GRACE_S if side - {*wipe.names} else inf
-                    yield wipe.end_s, min(told_s, cut.end_s)
+                if during and 4 * len(side) <= len(boxes) and side <= {*wipe.names}:
+                    yield wipe.end_s, cut.end_s
 
 
 def _draw_devices(random: Random, boxes: int) -> list[Device]:
