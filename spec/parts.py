@@ -126,11 +126,11 @@ def tenures(rule: Rule) -> Table:
     """`handed` has a move for each of `waits`. `held_up` is a step with no agreement."""
 
     def keep(tenure):
-        tenure.agreed_at = min(tenure.agreed_at, 0.0)
+        tenure.agree(0.0, 0, 0, has_quorum=True)
 
     def hold_up(tenure):
         if tenure.sure_at(-inf) > 0:
-            tenure.agreed_at = inf
+            tenure.agree(0.0, 0, 0, has_quorum=False)
 
     def handed(vouches_at):
         def move(tenure):

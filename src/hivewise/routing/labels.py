@@ -1,6 +1,7 @@
 """The rule for labels. Other modules report what they see, and only this one draws conclusions.
 
-An answer is unlabelled only if all of these hold.
+An answer with no label promises that no device which was in reach for a grace (10 s), within the
+last two minutes, offers much more confidence. So it needs all of these.
 
 1. It is within 10% of every offer and fallen cut-off that its keeper remembers (`judge`).
 2. That keeper is *sure* of the zone: it has caught up from a keeper that was, or has kept the zone
@@ -9,12 +10,16 @@ An answer is unlabelled only if all of these hold.
    and none of those that it hears has held offers up or kept phones out (`HubTrust`).
 4. Contact on each link of the path has had no break for `TRUST_S` (`Contacts`, `AskerTrust`).
 
-A quorum is over a quarter of the list, so that any phone on that side can find a hub there. A hub
-with three quarters has a *supermajority*: the rest then have no quorum. An expert sleeps only once
-such a hub has delivered its offers. Only `init` excuses what came before it.
+By 4, whatever was in the asker's reach was in the keeper's. By 3, it was delivered within the
+grace. By 2 and 1, the keeper still remembers it, and the answer is nearly as good.
 
-A deputy is a witness like any hub on the path. It is steady only while its hub has just said that
-it is, and it has itself watched its homes for `TRUST_S` with nothing excused (`deputy_is_steady`).
+A quorum is over a quarter of the list. Several sides of a partition may each have one, and each
+vouches for its own reach: a quarter is enough for a searching expert to find a hub there. A hub
+with three quarters has a *supermajority*, and then no other side has a quorum. So an expert stops
+searching, and lets its radio sleep, only once such a hub has delivered its offers.
+
+A node's start is a break, since it cannot know what it missed. The exception is a start before
+`hivewise init`, when the operator says that the network is new.
 
 `spec/` runs this module through every order of faults.
 """
@@ -57,27 +62,31 @@ def is_supermajority(hubs: int, lists: list[int]) -> bool:
 
 
 def may_hide_offers(troubled: int, listed: int) -> bool:
-    """Given how many hubs are in trouble. In a large network a phone has others to turn to."""
+    """Whether so many hubs in trouble could be all that some phone can turn to.
+
+    In a small network one is enough. A large one always has a few, and a phone's roster has a
+    hundred others. The limit stays under 64, since trouble is told in 64 bits.
+    """
     return troubled > min(listed // (ROSTER_HUBS + 1), 40)
 
 
 def is_troubled(owed: bool, troubled: int, listed: int, old_list: bool, other_maps: bool) -> bool:
-    """Whether offers may not be reaching a hub. `owed` is some home's word that it is overdue."""
+    """Whether offers may not be reaching a hub. With `owed`, some delivery to it is late."""
     return owed or may_hide_offers(troubled, listed) or old_list or other_maps
 
 
 def must_search(missing: int, listed: int) -> bool:
-    """Whether phones must ping every missing hub that they know of, and not only their own."""
+    """Whether phones must ping each missing hub in their rosters, and not only former homes."""
     return listed <= ROSTER_HUBS or 10 * missing >= listed
 
 
 def _matters_until(mended_at: float, born_at: float) -> float:
-    """When a break stops mattering. `born_at` is when `init` was called, if it ever was."""
+    """When a break stops mattering. One that ended by the time of `init`, `born_at`, never did."""
     return -inf if mended_at <= born_at + BREAK_S else mended_at + TRUST_S
 
 
 class Contact:
-    """How well this node has been in touch with someone. It starts with a break."""
+    """How well this node has been in touch with someone. New contact counts as just mended."""
 
     __slots__ = ("heard_at", "mended_at", "silence_s", "wary_until")
 
@@ -137,16 +146,18 @@ class Contacts:
     def __init__(self, now: float) -> None:
         self.present = self._flapped = 0
         self.suspects = 0
-        """Hubs back from a short absence, while another that went at about that time is not. Their
-        absence and an asker's can add up to a grace, and that other may hold the offer."""
+        """Hubs that are back from a short absence, while another that left at about the same time
+        is not. An asker may have been with both, and the missing one may hold an offer."""
         self._began_at = now
         self._losses: deque[tuple[float, int]] = deque()
         self._returns: deque[tuple[float, int, int]] = deque()
-        """Each with the hubs whose absence was short, and those for which it was a break."""
+        """The time, the hubs back from a short absence, and the hubs back from a break."""
 
     def see(self, present: int, now: float) -> int:
-        """Returns the hubs whose short absence is not forgiven after all: suspects that were not
-        cleared in time, and hubs that flap, since phones cannot tell which side those are on.
+        """Returns the hubs whose short absence counts as a break after all.
+
+        Those are suspects whose companions did not come back in time, and hubs that leave twice in
+        a row. A hub that comes and goes never gives phones the time to find a second side.
         """
         lost, back = self.present & ~present, present & ~self.present
         self.present = present
@@ -191,7 +202,7 @@ class Contacts:
         return max([at for at, _, broken in self._returns if broken & hub], default=-inf)
 
     def given_up(self, now: float) -> int:
-        """The hubs that a home need not wait for: by their own count they have had a break."""
+        """The hubs that an agent need not wait for. They have been away so long that they label."""
         since = now - GRACE_S + PRESENT_S - EPOCH_S
         return 0 if since < self._began_at else ~(self.present | self._lost_since(since))
 
@@ -211,14 +222,16 @@ class HubTrust:
         self.contacts = Contacts(now)
         self.quorum, self.majority = Contact(now), Contact(now)
         self.prompt = Contact(now)
-        """It is heard whenever no hub is in trouble."""
+        """Used as a timer: its silence is the time for which offers may have been held up."""
         self.steady = self.has_quorum = self.has_supermajority = False
         self.rejoined_at = -inf
         """When hubs last came back that may have had a quorum of their own meanwhile."""
-        self.lost_track_at = self.held_up_at = now
-        """Every tenure begins again at the first, after a break in the quorum or trouble so long
-        that offers were forgotten. After shorter trouble only those do that are not yet sure,
-        since they may lack offers that hold others back."""
+        self.lost_track_at = now
+        """The end of the latest break in the quorum, or of trouble so long that offers were
+        forgotten. The keeper must then become sure of every zone again."""
+        self.held_up_at = now
+        """The end of the latest shorter trouble. Only zones that were not yet sure begin again,
+        since their tables may still lack offers that hold others back."""
         self._supermajority_since = self._judged_at = now
 
     def judge(
@@ -234,7 +247,8 @@ class HubTrust:
         troubled = troubled or may_hide_offers(self.contacts.suspects.bit_count(), listed)
         self.quorum.hear(quorum_at, PRESENT_S)
         self.majority.hear(majority_at, PRESENT_S)
-        self.prompt.excuse(max(now - self._judged_at - EPOCH_S / 2, 0.0))  # a pause is the quorum's
+        # A pause of this node is already counted, as silence of the quorum.
+        self.prompt.excuse(max(now - self._judged_at - EPOCH_S / 2, 0.0))
         self._judged_at = now
         if not troubled:
             trouble_s = now - self.prompt.heard_at
@@ -254,15 +268,15 @@ class HubTrust:
             self._supermajority_since = now
 
     def experts_may_sleep(self, now: float, owing: bool = False) -> bool:
-        """Then any keeper that this hub has given up on has been without a quorum.
+        """After a grace with a supermajority, each keeper that this hub cannot reach has no quorum.
 
-        While it is `owing` a keeper, that one may forget an expert sooner than it would wake.
+        With `owing`, a delivery to some keeper is late, and that keeper could forget the expert.
         """
         since = max(now - GRACE_S, self.born_at + BREAK_S)
         return self.has_supermajority and self._supermajority_since <= since and not owing
 
     def recently_partitioned(self, now: float) -> bool:
-        """What the hub's own app would have to show for itself, were the node a phone."""
+        """Saved for `AskerTrust`, in case this node steps down or restarts as a phone."""
         return not self.majority.unbroken(now, PRESENT_S, self.born_at)
 
     def steady_at(self) -> float:
@@ -270,7 +284,7 @@ class HubTrust:
         return _matters_until(max(self.quorum.mended_at, self.prompt.mended_at), self.born_at)
 
     def may_hand_over(self, now: float) -> bool:
-        """Not while offers may be on their way to it."""
+        """Whether others may copy its tables, which they may not while offers could be missing."""
         return (
             self.has_quorum
             and now >= max(self.quorum.wary_until, self.prompt.wary_until)
@@ -289,7 +303,19 @@ class Tenure:
         """From then on every hub in contact has had a list that makes this one the keeper."""
         self.ended_at = inf
         self.vouches_at = inf
-        """By what it was handed."""
+        """When the table that it copied from another keeper lets it vouch."""
+
+    def agree(self, now: float, oldest_list: int, own_list: int, has_quorum: bool) -> None:
+        """`oldest_list` is the oldest that a hub in contact has. This began with `own_list`."""
+        agreed = oldest_list >= own_list and has_quorum
+        self.agreed_at = min(self.agreed_at, now) if agreed else inf
+
+    def resumes(self, now: float) -> bool:
+        """A zone that returns within an epoch has missed nothing, since agents deliver again."""
+        if now < self.ended_at + EPOCH_S < inf:
+            self.ended_at = inf
+            return True
+        return False
 
     def may_catch_up(self, now: float) -> bool:
         """Any sooner, an offer could still go to the other keepers alone."""
@@ -308,7 +334,7 @@ class Tenure:
         return max(self.sure_at(trust.born_at), trust.steady_at())
 
     def catch_up(self, vouches_at: float, trust: HubTrust, giver: int, now: float) -> None:
-        """The giver knows only its own side's offers, so it must have been on this side too."""
+        """The giver knows only its own side's offers, so a break with it must run out first."""
         if self.may_catch_up(now) and trust.contacts.present & giver:
             together_at = _matters_until(trust.contacts.mended_at(giver), trust.born_at)
             self.vouches_at = min(self.vouches_at, max(vouches_at, together_at))
@@ -318,7 +344,7 @@ _ASKER_USUAL_S: Final = 2 * PROBE_S
 
 
 class AskerTrust:
-    """What a phone may conclude from its homes. It answers only for the time that it asks."""
+    """What a phone may conclude from its homes. Silence counts only while its app is asking."""
 
     __slots__ = (
         "_added_at", "_alone_at", "_alone_since", "_anchored_by", "_excused_at", "_homes",
@@ -327,7 +353,8 @@ class AskerTrust:
 
     def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
         self.anchor = Contact(now)
-        """Contact with any supermajority, which stands for contact with all who can vouch."""
+        """Contact with any home that has a supermajority. No other side can vouch meanwhile, so
+        every home, a new one too, is credited with this contact."""
         if not recently_partitioned:
             self.anchor.mended_at = -inf
         self._homes: dict[str, Contact] = {}
@@ -337,7 +364,7 @@ class AskerTrust:
         self.active_until = now + ACTIVE_S  # its app may have asked while it was down
         self._excused_at = now
         self.oldest_list = oldest_list
-        """Other hubs no longer reckon with a hub whose list is older than this."""
+        """Other hubs count no quorum on an older list, so a hub that has one may vouch wrongly."""
 
     def recently_partitioned(self, now: float, as_of: float) -> bool:
         """Whether, after a restart, it could not trust the homes that it finds."""
@@ -352,7 +379,7 @@ class AskerTrust:
         self._homes.pop(home, None)
 
     def introduce(self, adviser: str, hubs: list[str], now: float) -> None:
-        """Contact with a home stands for contact with the hubs that it would trust as a relay."""
+        """The adviser has had no break with these hubs, so they inherit the contact with it."""
         if now < self.active_until and self._unbroken(adviser, now):
             self._introduced = {name: self._homes[adviser].copy() for name in hubs}
             for home in self._homes:
@@ -370,8 +397,8 @@ class AskerTrust:
     def hear(self, heard: list[tuple[str, float, bool, int]], split: bool, now: float) -> None:
         """Each home, when it was heard, whether it has a supermajority, and its list's number.
 
-        A phone whose homes cannot reach each other is on two sides, so neither answers for it.
-        If it had to search for the second, that has been so for most of a grace already.
+        A phone whose homes cannot reach each other is on two sides, and trusts neither. If it had
+        to search for the second, most of a grace has gone by already, so that is a break.
         """
         self._split_at = min(self._split_at, now) if split else inf
         if self._added_at + SPLIT_S >= self._split_at and now >= self._split_at + SPLIT_S:
@@ -397,7 +424,8 @@ class AskerTrust:
     def outnumbered(self, home: str, missed: list[str], now: float) -> None:
         """A home has lost its supermajority, and cannot reach these others.
 
-        It took `PRESENT_S` to notice. If its word stood for them meanwhile, that hid a cut.
+        It took `PRESENT_S` to notice. If they were credited with its contact meanwhile, that hid a
+        silence, which is now taken for a break.
         """
         if home == self._anchored_by:
             self._anchored_by = ""
@@ -416,7 +444,7 @@ class AskerTrust:
         return list_number >= self.oldest_list
 
     def is_witness(self, now: float) -> bool:
-        """Whether it answers for all its recent past, and not only for the time that it asked."""
+        """Whether it has watched its homes for all of `TRUST_S`, with no idle time left out."""
         return now < self.active_until and now >= _matters_until(self._excused_at, self.born_at)
 
     def _unbroken(self, home: str, now: float) -> bool:
@@ -431,8 +459,10 @@ class AskerTrust:
 def deputy_is_steady(
     hub_steady: bool, ordered_at: float, trusts_hub: bool, is_witness: bool, now: float
 ) -> bool:
-    """`ordered_at` is when it sent the report that its latest orders answer. Its copy, and the
-    hub's word on itself and on each zone, are then no older than a reply that a relay repeats.
+    """A deputy is a hop like any other, so it must have watched its homes all along.
+
+    `ordered_at` is when it asked for its hub's latest orders. While that is within a lease, its
+    copy of the table is no older than a reply that a relay may repeat.
     """
     return hub_steady and now < ordered_at + LEASE_S and trusts_hub and is_witness
 
@@ -440,10 +470,10 @@ def deputy_is_steady(
 def known_to_all(
     risen_at: float, shared_at: float, told_at: float, rejoined_at: float, now: float
 ) -> bool:
-    """Whether every keeper has had an offer, so that it may hold others back.
+    """Whether every keeper has had an offer, so that the offer may count toward a cut-off.
 
-    Its home must have been running, and still reporting it, a whole grace after it last rose and
-    after another side last came back. `shared_at` is its last report while it owed no keeper.
+    The agent must still have been reporting it a whole grace after its confidence last rose, and
+    after another side last came back. `shared_at` is the agent's last report with no delivery late.
     """
     shared = shared_at >= max(risen_at, rejoined_at) + GRACE_S
     return shared and now <= told_at + REFRESH_S + SPREAD_S
@@ -489,5 +519,5 @@ def judge(
 
 
 def pass_on(reason: Reason | None, unbroken: bool) -> Reason | None:
-    """The label after a reply has crossed one more link or hub."""
+    """The label after a reply has crossed one more link or hub. `unknown` is a promise too."""
     return reason if unbroken or (reason is not None and reason != "unknown") else "catching_up"

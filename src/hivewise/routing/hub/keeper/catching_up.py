@@ -3,7 +3,6 @@ longer hold: the offers of experts that were lost, and the cut-offs that have fa
 """
 
 from itertools import islice
-from math import inf
 from typing import Final
 
 from hivewise.routing import messages as m
@@ -35,8 +34,7 @@ class CatchingUp:
         useful_at = max(now, trust.steady_at() + SPREAD_S)
         for number, zone in list(unsure.items()):
             tenure = zone.tenure
-            agreed = mesh.agreed_list >= zone.list_number and trust.has_quorum
-            tenure.agreed_at = min(tenure.agreed_at, now) if agreed else inf
+            tenure.agree(now, mesh.agreed_list, zone.list_number, trust.has_quorum)
             sure_at = tenure.sure_at(trust.born_at)
             if now >= sure_at:
                 del unsure[number]

@@ -11,7 +11,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure
-from hivewise.routing.params import EPOCH_S, GRACE_S, REST_S, SPREAD_S
+from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
 from hivewise.routing.ring import NOTHING
 
 _SWEEP_S: Final = 5.0
@@ -65,9 +65,7 @@ class Keeper:
         for number in wanted:
             if number not in self.zones:
                 zone = self.zones[number] = self.others.pop(number, Zone())
-                if now < zone.tenure.ended_at + EPOCH_S < inf:  # agents deliver again on its return
-                    zone.tenure.ended_at = inf
-                else:
+                if not zone.tenure.resumes(now):
                     self._begin(number, zone)
 
     def _begin(self, number: int, zone: Zone) -> None:
