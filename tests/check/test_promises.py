@@ -1,6 +1,7 @@
 """Each way of breaking a promise is found, and what only resembles one is not."""
 
 import msgspec
+import numpy as np
 import polars as pl
 import pytest
 from msgspec.structs import replace
@@ -245,6 +246,18 @@ def test_a_version_may_not_move_by_one_or_two_observations(run, new, expected):
     run.publish("b", 0.7, at_s=6, count=6, seconds=61)
     run.publish("b", 0.7, at_s=7, count=6, seconds=61)
     assert faults(run.check()) == (expected and {"small_step": 1})
+
+
+@pytest.mark.parametrize(("road", "at_s", "excused"), [(1, 6, True), (0, 6, False), (1, 3, False)])
+def test_a_backlog_on_other_roads_may_move_a_version_at_that_moment(run, road, at_s, excused):
+    run.observe("b", 10)
+    run.publish("b", 0.7, count=6)
+    run.observe("b", 1, at_s=2)
+    run.observe("b", 1, at_s=at_s, road=road)
+    run.publish("b", 0.6, at_s=6, count=6)
+    world = run.finish()
+    world.observations.time[-1] -= np.timedelta64(7, "D")
+    assert faults(check_run(run.folder, world)) == ({} if excused else {"small_step": 1})
 
 
 def test_messages_may_tell_only_what_was_published(run):

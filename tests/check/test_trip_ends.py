@@ -87,3 +87,12 @@ def test_a_jam_in_which_another_log_of_the_trip_overtakes_it_is_no_end(play):
     seconds[0, 30] = 500
     starts_s = seconds.cumsum(axis=1) - seconds + np.c_[[0, 10, WEEK_S, 2 * WEEK_S]]
     assert play(on_the_street(np.full(240, np.nan), starts_s.ravel(), seconds.ravel())) == set()
+
+
+def test_stray_legs_that_chain_backward_into_a_trip_make_no_end(play):
+    """Roads 32, 31 and then 30 are timed in a row, but that leg on 30 is the trip's own."""
+    starts_s = 20.0 * np.arange(60) + np.c_[[0, WEEK_S, 2 * WEEK_S, 3 * WEEK_S]]
+    world = on_the_street(np.full(240, np.nan), starts_s.ravel(), np.full(240, 20.0))
+    legs = world.observations
+    legs.segment[180:182], legs.time[180:182] = (32, 31), legs.time[30] - np.array([8, 4])
+    assert play(world) == set()

@@ -9,6 +9,7 @@ import polars as pl
 
 from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.findings import Finding, Findings, found, listed
+from hivewise.lab.check.held_back import OFFER_WITHIN_S
 from hivewise.lab.check.lookup import Bools, History, continues
 from hivewise.lab.check.observed import ENOUGH, SAME_COMMIT_S, Observed
 from hivewise.lab.check.offers import Offers, read_statements
@@ -34,8 +35,8 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     undone = _after_losses(run, offers, observed, rows)
     least = np.where(undone, offers.count[rows], least)
     chains = np.cumsum(undone | ~continues(holdings), dtype=np.int64)
-    # A change with no new observation is only confidence fading with age.
-    fading = continues(holdings) & continues(held)
+    # A change with no new observation comes from age, or from the device's usual spread.
+    fading = continues(holdings) & (continues(held) | _beside_a_backlog(run, offers, rows))
     small = _small_steps(chains, held, least, fading)
     findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
     if run.info.hold_back:
@@ -61,6 +62,23 @@ def _distinct_versions(offers: Offers) -> Ints:
     for values in (*offers.figures.values(), offers.count):
         same &= continues(np.nan_to_num(values[rows]))
     return rows[~same]
+
+
+def _beside_a_backlog(run: Run, offers: Offers, rows: Ints) -> Bools:
+    """The versions that came as their device was given earlier days' trips, of other contexts only.
+
+    Those renew its usual spread in every context, whether or not a fresh trip is held back there.
+    """
+    given = run.world.observations[~run.world.observations.is_history]
+    given = given[given.time < np.datetime64(run.world.today)]
+    devices, at_s = given.device.astype(np.int64), offers.at_s[rows]
+    holdings = run.holdings(devices, run.contexts(given.segment, given.slots()), given.at_s)
+
+    def lately(keys: Ints, own: Ints) -> Bools:
+        due = History(keys, given.at_s)
+        return due.count(own, at_s + SAME_COMMIT_S) > due.count(own, at_s - OFFER_WITHIN_S)
+
+    return lately(devices, offers.device[rows]) & ~lately(holdings, offers.holding[rows])
 
 
 def _after_losses(run: Run, offers: Offers, observed: Observed, rows: Ints) -> Bools:

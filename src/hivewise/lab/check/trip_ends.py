@@ -145,6 +145,9 @@ class TripEnds:
             second = self._links[inward]
             beyond = take(second, np.where(second < 0, -1, second ^ 1), -1)
             sides = np.flatnonzero((beyond >= 0) & ~self._crowded[outward].repeat(2))
+            # Where another leg leads to the far side of one, it may be of another trip.
+            rivals = self._links[outward][np.stack((second[sides], beyond[sides])) ^ 1]
+            sides = sides[(rivals < 0).all(axis=0)]
             outer += [sides // 2]
             inner += [second[sides] // 2]
             third += [beyond[sides] // 2]
