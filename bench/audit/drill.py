@@ -67,6 +67,8 @@ async def drill(network: Network, options: argparse.Namespace) -> Counter:
         played, record.worst_lag_s = await apps
     record.questions = msgspec.msgpack.decode(played, type=list[Question])
     await attempt(record, *(device.check_disk() for device in network.devices))
+    for log in network.folder.glob("*/restarts.log"):
+        record.expect("logs: no node meets an error", "Traceback" not in log.read_text(), log)
     return done
 
 
