@@ -5,7 +5,7 @@ from statistics import mean
 import pytest
 
 from bench.network.idle import listen
-from bench.phones import back_after_s, city, first_answers, named, notify, reached_share
+from bench.phones import BUSY_ROAD, back_after_s, city, first_answers, named, notify, reached_share
 from hivewise.lab.citylinks import Nat
 from hivewise.routing.params import KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S
 from tests.sim.town import any_seed
@@ -84,10 +84,11 @@ def test_the_first_answer_after_a_freeze_is_in_time_and_seldom_labelled(seed, fr
 
 @any_seed
 @pytest.mark.parametrize("event", ["woke", "network_changed"])
-def test_an_expert_that_is_told_is_reachable_at_once(seed, event):
+@pytest.mark.parametrize("hubs", [1, 3])
+def test_an_expert_that_is_told_is_reachable_at_once(seed, event, hubs):
     """After the longer absences, a home has dropped its link or the phone has stopped dialling."""
-    story = city(4, 0, "city", seed, hubs=3)
-    for name, away_s in zip(named(story, "e"), [1.1, 5, 15, 60], strict=True):
+    story = city(6, 0, "city", seed, hubs=hubs)
+    for name, away_s in zip(named(story, "e"), [1.1, 5, 11, 13, 15, 60], strict=True):
         assert back_after_s(story, name, event, away_s) < 0.4
 
 
@@ -101,3 +102,16 @@ def test_an_expert_that_says_that_it_will_sleep_keeps_its_links_for_a_whole_peri
     story.pause(*experts)
     story.run(KEEP_ALIVE_S + 5)
     assert all(set(experts) <= set(story.status(hub).neighbours) for hub in named(story, "f"))
+
+
+@any_seed
+def test_a_phone_that_was_frozen_while_it_dialled_dials_again(seed):
+    story = city(0, 60, "city", seed, hubs=3)
+    for name in named(story, "r"):
+        story.send(name, BUSY_ROAD)
+        story.pause(name)
+    story.run(6)
+    story.resume(*named(story, "r"))
+    asked = [story.send(name, BUSY_ROAD) for name in named(story, "r")]
+    story.run(1)
+    assert sum(one.node == "busy" for one in asked) >= 59

@@ -180,3 +180,13 @@ def test_a_new_role_is_seen_though_the_old_ticket_was_saved(network, authority, 
     device.certificate = authority.renew("phone", role="relay")
     ask(network, network.restart(phone, device.credentials()), fog)
     assert fog.sessions[0].role == "relay"
+
+
+def test_a_reply_that_waited_through_a_freeze_opens_no_session(network, phone, fog, met):
+    """The hub has forgotten the call, so a question on that session would be lost."""
+    phone.wire.dial(fog.address)
+    network.run(1.5 * ONE_WAY_S)
+    network.agenda.waited_s = DIAL_TIMEOUT_S
+    network.run(ONE_WAY_S)
+    assert network.kinds()[-2:] == RESUMED
+    assert phone.sessions == []

@@ -29,7 +29,7 @@ from hivewise.links.handshake import (
 from hivewise.links.session import Intake, SecureSession, Send
 from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls, make_context
-from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address, Listener
+from hivewise.links.wire import DIAL_TIMEOUT_S, LATE_REPLY_S, MAX_PACKET, Address, Listener
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError, Fault, Identity
 from hivewise.pki.revocations import KnownRevocations
@@ -248,7 +248,7 @@ class SecureWire:
             self._answerer.take(kind, dial_id, body, address)
         elif kind in (Kind.CLONE_CHECK, Kind.CLONE_FOUND):
             self._clones.take(Kind(kind), int.from_bytes(dial_id), body, address)
-        elif dial_id in self._dials:
+        elif dial_id in self._dials and self.agenda.waited_s <= LATE_REPLY_S:
             self._dials[dial_id].take(kind, body)
         elif dial_id == self._knock_id and self.listener is not None:
             self.listener.answered(address)

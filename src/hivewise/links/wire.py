@@ -15,6 +15,8 @@ MAX_PACKET: Final = 1200
 MAX_PAYLOAD: Final = 1160
 DIAL_TIMEOUT_S: Final = 3.0
 BRIEF_DIAL_S: Final = 0.6
+LATE_REPLY_S: Final = DIAL_TIMEOUT_S - 0.5
+"""A dial ignores a reply that has waited longer, as in a freeze: its sender forgets the call."""
 
 
 class Receiver(Protocol):

@@ -20,7 +20,7 @@ from hivewise.links.calls import Calls
 from hivewise.links.dialling import CROWDED_RESEND_S
 from hivewise.links.handshake import BEHIND_S, MAX_ANSWERING, Host, Kind, resend_s
 from hivewise.links.turns import Turns
-from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, Address, Listener
+from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, LATE_REPLY_S, Address, Listener
 
 _KNOCK_ID: Final = -1
 _WITH_COOKIE: Final = 1
@@ -222,7 +222,11 @@ class SimWire:
         call, put_off = self._calls.get(own_id), flight in (Kind.BUSY, Kind.LATER)
         if put_off and (call is not None or self._crowd.made(source, _key(own_id))):
             self._crowd.put_off(source, word)
-        if call is None or flight not in _REPLIES[call.flight]:
+        if (
+            call is None
+            or flight not in _REPLIES[call.flight]
+            or self.agenda.waited_s > LATE_REPLY_S
+        ):
             return
         call.brief, call.round_trip_s = False, self.agenda.now - call.sent_at
         if flight in (Kind.BUSY, Kind.REFUSED) or sender.name in self._disk.revoked:
