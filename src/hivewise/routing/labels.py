@@ -191,12 +191,14 @@ class Contacts:
         """Contact with these seats begins anew, as when they have other holders."""
         self._returns.append((now, 0, hubs))
 
-    def unbroken(self, now: float, born_at: float) -> int:
-        hubs = self.present
-        for at, short, broken in self._returns:
-            if now < _matters_until(at, born_at):
-                hubs &= ~(broken | short if now < at + _WARY_S else broken)
-        return hubs
+    def unbroken(self, now: float, born_at: float, since: float = -inf) -> int:
+        """With `since`, it leaves out earlier returns, for a caller that has counted those."""
+        doubted = 0
+        for at, short, broken in reversed(self._returns):
+            if at < since or now >= _matters_until(at, born_at):
+                break
+            doubted |= broken | short if now < at + _WARY_S else broken
+        return self.present & ~doubted
 
     def mended_at(self, hub: int) -> float:
         return max([at for at, _, broken in self._returns if broken & hub], default=-inf)

@@ -1,11 +1,15 @@
-"""Rosters as they are kept: encoded, since they are seldom read."""
+"""Rosters as they are kept: encoded, so that they are stored and passed on as they came."""
+
+from functools import lru_cache
 
 from msgspec import MsgspecError, msgpack
 
 from hivewise.routing.messages import Roster
 
 
+@lru_cache(maxsize=1024)
 def roster_of(encoded: bytes) -> Roster:
+    """A phone looks at its own at most ticks, and checking a hundred addresses is slow."""
     try:
         return msgpack.decode(encoded, type=Roster)
     except MsgspecError:

@@ -3,7 +3,6 @@
 It pings, which costs one small packet and has a fixed budget, and dials one of those that answer.
 """
 
-from functools import lru_cache
 from math import inf
 from typing import Final
 from zlib import crc32
@@ -25,7 +24,6 @@ _PINGS: Final = 34
 _SLOWEST_ROUND_S: Final = 4 * PING_S
 
 
-@lru_cache(maxsize=256)
 def _round_s(searched_s: float) -> float:
     """A search that is under way loses none of the grace in noticing that it is needed."""
     return PING_S if searched_s < SEARCH_S else PING_S + PROBE_S / 2

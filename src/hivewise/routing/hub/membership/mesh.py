@@ -38,7 +38,7 @@ class Mesh:
     ) -> None:  # fmt: skip
         self._agenda, self._links, self._layout = host.agenda, links, layout_of(host.city)
         now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
-        self._behind_at = -inf
+        self._behind_at = self._recount_at = -inf
         self._listed_at = inf
         """Since when it has known that there is a newer list."""
         self.directory, self.seat = directory, directory.own.seat
@@ -67,6 +67,7 @@ class Mesh:
         """Is given hubs that may have missed something, or restarted."""
         self._unbroken, self._credit = 0, 0.0
         self._linked, self._linked_as_of = b"", -1
+        self._count_neighbours()
         self.presence = Presence(self.seat, self._enter)
         self.presence.list_number = directory.seating.number
         self.presence.advance(now)
@@ -115,6 +116,7 @@ class Mesh:
         for link in self.peers:
             self.directory.learn([] if link.member is None else [link.member])
         self.linking.reseat()
+        self._count_neighbours()
         self._unbroken = -1
         self._place(self.ring.present)
         self._links.greet_all()
@@ -161,7 +163,7 @@ class Mesh:
         link.late, link.linked, link.spares = False, beat.linked, beat.spares_bridges
         link.phones, link.steady = beat.phones, beat.steady
         self.age.hear(beat, sent_at)
-        overdue_s = self._overdue_s()
+        overdue_s = self._overdue_s
         if sent_at > link.answered_at + overdue_s:
             link.answers_since = sent_at
         if heard_s <= overdue_s:
@@ -195,7 +197,7 @@ class Mesh:
     def _judge(self) -> None:
         now, presence, trust = self._agenda.now, self.presence, self.trust
         seating, was_steady = self.directory.seating, trust.steady
-        self._judged_at = now
+        last_at, self._judged_at = self._judged_at, now
         presence.advance(now)
         present = presence.heard_since(now - PRESENT_S)
         owed = troubled = newest = 0
@@ -218,12 +220,18 @@ class Mesh:
         lately = presence.heard_since(now - _LATELY_S)
         if changed or lately != self._lately:
             self.changes, self._lately = self.changes + 1, lately
+            self._count_neighbours()
             for seat, link in self.linking.by_seat.items():
                 link.late = not lately >> seat & 1 and link.heard_at < now - _LATELY_S / 2
         self._place(self._presumed(present))
         if back:
             self.on_return(back)
-        unbroken = trust.contacts.unbroken(now, trust.born_at)
+        # A city has hundreds of returns as it forms, so the older ones are gone over less often.
+        if self._unbroken < 0 or now >= self._recount_at:
+            self._recount_at = now + HEARTBEAT_S
+            unbroken = trust.contacts.unbroken(now, trust.born_at)
+        else:
+            unbroken = self._unbroken & trust.contacts.unbroken(now, trust.born_at, last_at)
         if unbroken != self._unbroken or trust.steady != was_steady:
             self._unbroken = unbroken
             for link in self.peers:
@@ -266,12 +274,10 @@ class Mesh:
             self.changes += 1
             self.on_keepers(ring.update(seating, present))
 
-    def _neighbours(self) -> int:
-        return (self.linking.wanted & (self.present | ~VOLUNTEERS)).bit_count()
-
-    def _overdue_s(self) -> float:
+    def _count_neighbours(self) -> None:
+        self._neighbours = (self.linking.wanted & (self.present | ~VOLUNTEERS)).bit_count()
+        self._overdue_s = 1.5 * max(self._neighbours / HEARTBEATS_A_SECOND, EPOCH_S) + TICK_S
         """How long a neighbour that is well may go unheard."""
-        return 1.5 * max(self._neighbours() / HEARTBEATS_A_SECOND, EPOCH_S) + TICK_S
 
     def _is_due(self, link: Neighbour) -> bool:
         """The other end of a bridge only answers, so a seed's budget goes to its neighbours."""
@@ -282,8 +288,8 @@ class Mesh:
 
     def _send_heartbeats(self) -> None:
         """The budget is the same however few neighbours are left, so that long chains keep up."""
-        now, peers, overdue_s = self._agenda.now, self.peers, self._overdue_s()
-        rate = min(max(self._neighbours(), 1) / HEARTBEAT_S, HEARTBEATS_A_SECOND)
+        now, peers, overdue_s = self._agenda.now, self.peers, self._overdue_s
+        rate = min(max(self._neighbours, 1) / HEARTBEAT_S, HEARTBEATS_A_SECOND)
         self._credit = min(self._credit + (now - self._beat_at) * rate, rate * 2 * TICK_S + 1)
         self._beat_at, epochs = now, None
         if self._linked_as_of != self.changes and self.directory.seating.count <= 2 * FULL_MESH:
