@@ -27,6 +27,7 @@ MAX_ADVISED_ZONES: Final = 256
 MAX_STANDBYS: Final = 4
 MAX_EPOCHS: Final = 4
 MAX_REFERRED: Final = 6
+MAX_STOPS: Final = 9
 MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
 
@@ -477,17 +478,36 @@ class Members(Message, tag=16):
 # Between any two hubs, inside `Routed`. The sender repeats them until they are answered.
 
 
+Stops: TypeAlias = Annotated[list[tuple[Seat, Count]], Meta(max_length=MAX_STOPS)]
+"""The keepers that took a batch before its last, each with its incarnation."""
+
+
 class Deliver(Message, tag=20):
     number: Count
     reports: list[Report]
     owing: bool = False
     """Whether the home is overdue with any keeper, which may then lack these offers."""
+    stops: Annotated[list[tuple[Seat, list[Zone]]], Meta(max_length=MAX_STOPS)] = []
+    """If it is for several keepers: this one and those still to come, each with its zones."""
+    earlier: Stops = []
+
+
+def first_stop(deliver: Deliver) -> list[Report]:
+    """The reports as the keeper that now has them is to take them."""
+    if not deliver.stops:
+        return deliver.reports
+    zones = deliver.stops[0][1]
+    return [
+        msgspec.structs.replace(report, zones=[one for one in report.zones if one[0] in zones])
+        for report in deliver.reports
+    ]
 
 
 class Delivered(Message, tag=21):
     number: Count
     incarnation: Count
     """A keeper that has restarted needs everything again."""
+    earlier: Stops = []
 
 
 class Check(Message, tag=22):

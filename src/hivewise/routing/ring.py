@@ -112,10 +112,15 @@ class Seating:
         hubs = (1 << GRID) - 1 << seat - column
         for other in range(FIRST_LISTED + column, self.listed.bit_length(), GRID):
             hubs |= 1 << other
-        here = bisect_left(self.places, place_of(seat))
-        for step in range(-KEEPERS, KEEPERS + 1):
-            hubs |= 1 << self.order[(here + step) % len(self.order)]
+        for _, other in self.beside(seat):
+            hubs |= 1 << other
         return hubs & self.listed & ~(1 << seat)
+
+    def beside(self, seat: int) -> list[tuple[int, int]]:
+        """Its neighbours on the ring, the nearest first, each after the steps to it."""
+        order, here = self.order, bisect_left(self.places, place_of(seat))
+        steps = [side * step for step in range(1, KEEPERS + 1) for side in (1, -1)]
+        return [(step, order[(here + step) % len(order)]) for step in steps]
 
 
 @lru_cache(maxsize=8)

@@ -77,8 +77,11 @@ class Agent:
             if zone in self._city.place_of and (stamp != r.stamps.get(zone) or not summary.base):
                 self._take_zone(r, zone, stamp, offers)
         if summary.homes != r.homes or not summary.zones:
+            # Keepers can do without a new home, and see for themselves that an old one has died.
+            left = [home for home in r.homes if home not in summary.homes]
+            far = summary.homes == r.homes or any(self._mesh.seat_of(home) >= 0 for home in left)
             r.homes = summary.homes
-            self._courier.post_whereabouts(r)
+            self._courier.post_whereabouts(r, far)
         self._stir(r)
 
     def _register(self, name: str, key: bytes, summary: m.Summary) -> Registration | None:

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from math import inf
 from typing import Final
+from zlib import crc32
 
 from hivewise.routing import messages as m
 from hivewise.routing.hub.home.registration import Registration
@@ -21,10 +22,12 @@ _ROWS: Final = 64
 
 
 class _Row:
-    __slots__ = ("due_at", "r", "tries", "zone")
+    __slots__ = ("as_of", "due_at", "keeper", "r", "tries", "zone")
 
     def __init__(self, r: Registration, zone: int, due_at: float) -> None:
         self.r, self.zone, self.due_at, self.tries = r, zone, due_at, 0
+        self.keeper = self.as_of = -1
+        """Whom to ask next, as of which change in the mesh. A row may be passed over many times."""
 
     @property
     def wanted(self) -> bool:
@@ -74,14 +77,16 @@ class Checks:
             row = queue.popleft()
             if not row.wanted:
                 continue
-            keeper = self._keeper_for(row)
+            if row.as_of != self._mesh.changes:
+                row.keeper, row.as_of = self._keeper_for(row), self._mesh.changes
+            keeper = row.keeper
             if keeper < 0:
                 self._answered(row.r, row.zone, b"")
                 continue
             if keeper not in groups and len(groups) >= room:
                 later.append(row)  # the search goes on for rows that can share a packet
                 continue
-            row.tries += 1
+            row.tries, row.as_of = row.tries + 1, -1
             groups.setdefault(keeper, []).append(row)
             if len(groups[keeper]) == _ROWS:
                 room -= 1
@@ -97,7 +102,13 @@ class Checks:
             return -1
         present = [seat for seat in mesh.ring.keepers(row.zone) if mesh.is_present(seat)]
         keepers = [seat for seat in present if not mesh.is_doubted(seat)] or present
-        return keepers[(self._luck + row.tries) % len(keepers)] if keepers else -1
+        if not any(mesh.is_far(seat) for seat in keepers):
+            return keepers[(self._luck + row.tries) % len(keepers)] if keepers else -1
+        # Neighbours first, and the others in one order for all zones, so that zones share packets.
+        keepers.sort(
+            key=lambda seat: (mesh.is_far(seat), crc32(seat.to_bytes(2), self._luck) % 251)
+        )
+        return keepers[row.tries % len(keepers)]
 
     def _send(self, keeper: int, asked: list[_Row]) -> None:
         self._number += 1

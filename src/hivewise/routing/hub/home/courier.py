@@ -2,22 +2,31 @@
 
 Each keeper has one batch in flight. One that does not answer is sent only probes, and one that is
 absent nothing, so a loss of keepers lessens the work.
+
+In a city most keepers are two links away, but each is linked to those beside it on the ring. So a
+batch calls at several in turn, and the last answers for all. If that fails, each is sent its own.
 """
 
 from collections.abc import Callable
 from math import inf
-from typing import Final
+from typing import Final, TypeAlias
 
 from hivewise.routing.hub.home.registration import Registration
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Deliver, Delivered
+from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered
 from hivewise.routing.params import EPOCH_S, LOST_MEMORY_S, OVERDUE_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.ring import seats_in
 
 _BATCH_BYTES: Final = 8000
+_PACKET_BYTES: Final = 950
+"""A batch grows for another keeper's sake only up to this, which leaves room for the stops."""
+_REPORT_BYTES: Final = 100
+"""Before its offers."""
+_LINKS: Final = 4
+"""To one far keeper and back. Each further stop adds one."""
 _LATE_S: Final = 15.0
 """What is no news may wait this long behind what is. Keepers remember an offer far longer."""
 
@@ -31,16 +40,33 @@ class _Post:
         """With none, it is only the expert's homes or its loss."""
 
 
+_Batch: TypeAlias = dict[Registration, set[int]]
+
+
 class _Outbox:
     __slots__ = (
-        "due", "excused_until", "flight", "number", "retry_at", "sent_at", "tried_at", "tries",
+        "due", "due_at", "excused_until", "flight", "number", "retry_at", "sent_at", "silent_since",
+        "tries", "turn_at",
     )  # fmt: skip
 
     def __init__(self) -> None:
         self.due: dict[Registration, _Post] = {}
         self.flight: dict[Registration, _Post] = {}
         self.number = self.tries = 0
-        self.retry_at = self.sent_at = self.tried_at = self.excused_until = -inf
+        self.retry_at = self.sent_at = self.excused_until = -inf
+        self.due_at = self.turn_at = self.silent_since = inf
+        """Its earliest post's time, its place in the queue, and when it was first sent a batch
+        that it has not taken since."""
+
+    def note_earliest(self) -> None:
+        posts = [*self.flight.values(), *self.due.values()]
+        self.due_at = min([post.due_at for post in posts], default=inf)
+
+
+def _added_bytes(batch: _Batch, r: Registration, post: _Post) -> int:
+    had = batch.get(r)
+    zones = post.zones if had is None else post.zones - had
+    return _REPORT_BYTES * (had is None) + sum([16 + len(r.shown[zone]) for zone in zones])
 
 
 class Courier:
@@ -50,6 +76,8 @@ class Courier:
         self._outboxes: dict[int, _Outbox] = {}
         self._incarnations: dict[int, int] = {}
         """Of each keeper that has acknowledged anything."""
+        self._under_way: dict[int, float] = {}
+        """The keepers whose answers are awaited, and until when that takes up room."""
         self._number = host.random.getrandbits(40)
         self.on_restart: Callable[[int], None] = lambda keeper: None
 
@@ -57,7 +85,9 @@ class Courier:
         self, r: Registration, keeper: int, zone: int | None, changed: bool, news: bool = False
     ) -> None:
         """The phone waits to hear that a change has arrived. `news` may be a better offer."""
-        due, due_at = self._outbox(keeper).due, self._agenda.now + (OVERDUE_S if news else _LATE_S)
+        outbox = self._outbox(keeper)
+        due, due_at = outbox.due, self._agenda.now + (OVERDUE_S if news else _LATE_S)
+        outbox.due_at, outbox.turn_at = min(outbox.due_at, due_at), min(outbox.turn_at, due_at)
         post = due.get(r)
         if post is None:
             post = due[r] = _Post(due_at)
@@ -71,26 +101,29 @@ class Courier:
         for keeper in self._mesh.ring.keepers(zone):
             self.post(r, keeper, zone, changed, news)
 
-    def post_whereabouts(self, r: Registration) -> None:
+    def post_whereabouts(self, r: Registration, far: bool = True) -> None:
+        """Unless the `far` keepers must know, they learn it from their next refresh."""
         keepers = self._mesh.ring.keepers
         for keeper in dict.fromkeys([seat for zone in r.shown for seat in keepers(zone)]):
-            self.post(r, keeper, None, True)
+            if far or not self._mesh.is_far(keeper):
+                self.post(r, keeper, None, True)
 
     def returned(self, hubs: int) -> None:
         """Each is sent what it has missed. Its answer tells whether it has lost the rest too."""
+        now = self._agenda.now
         for keeper in seats_in(hubs) if self._incarnations or self._outboxes else ():
             if keeper in self._incarnations or keeper in self._outboxes:
                 outbox = self._outbox(keeper)
-                outbox.tries, outbox.retry_at = 0, -inf
-                outbox.excused_until = self._agenda.now + 2 * EPOCH_S
+                outbox.tries, outbox.retry_at, outbox.silent_since = 0, -inf, inf
+                outbox.excused_until = now + 2 * EPOCH_S
+                outbox.turn_at = min(outbox.turn_at, now + OVERDUE_S)
 
     def overdue(self) -> int:
         """The keepers that have been kept waiting."""
         now, hubs = self._agenda.now, 0
         for keeper, outbox in self._outboxes.items():
-            if now > outbox.excused_until and self._mesh.is_present(keeper):
-                posts = [*outbox.flight.values(), *outbox.due.values()]
-                hubs |= any(post.due_at < now for post in posts) << keeper
+            if outbox.due_at < now and now > outbox.excused_until and self._mesh.is_present(keeper):
+                hubs |= 1 << keeper
         return hubs
 
     def forget_the_lost(self) -> None:
@@ -99,42 +132,54 @@ class Courier:
             for held in (outbox.due, outbox.flight):
                 for forgotten in [r for r in held if now >= r.lost_at + LOST_MEMORY_S]:
                     del held[forgotten]
+            outbox.note_earliest()
             if not (outbox.due or outbox.flight or self._mesh.is_present(keeper)):
                 del self._outboxes[keeper]
 
     def flush(self) -> None:
-        """Keepers take turns, the one that has waited longest first."""
-        now, mesh, outboxes = self._agenda.now, self._mesh, self._outboxes
-        recent = now - self._round_trip.counts_s
-        room = self._round_trip.window - sum([box.tried_at > recent for box in outboxes.values()])
-        for keeper, outbox in list(outboxes.items()):
-            if room <= 0:
+        """Keepers take turns, by when their posts are due. One that was just tried goes behind."""
+        now, mesh, window = self._agenda.now, self._mesh, self._round_trip.window
+        if self._under_way:
+            self._under_way = {keeper: at for keeper, at in self._under_way.items() if at > now}
+        if len(self._under_way) >= window:
+            return
+        ready = [(seat, box) for seat, box in self._outboxes.items() if now >= box.retry_at]
+        for keeper, outbox in sorted(ready, key=lambda one: one[1].turn_at):
+            if len(self._under_way) >= window:
                 break
             if now >= outbox.retry_at and (mesh.is_present(keeper) or mesh.link_to(keeper)):
-                room -= keeper != mesh.seat
                 self._send(keeper, outbox)
-                outboxes[keeper] = outboxes.pop(keeper)
 
-    def on_delivered(self, keeper: int, delivered: Delivered) -> list[Registration]:
-        """Returns those of which it has now heard."""
-        if self._incarnations.setdefault(keeper, delivered.incarnation) != delivered.incarnation:
-            self._incarnations[keeper] = delivered.incarnation
-            self.on_restart(keeper)
-        outbox = self._outboxes.get(keeper)
-        if outbox is None or delivered.number not in (0, outbox.number):
-            return []
-        if not delivered.number and outbox.tries < 2:
-            return []  # a late answer to an earlier probe
+    def on_delivered(self, last: int, delivered: Delivered) -> list[Registration]:
+        """Returns those of which some keeper has now heard."""
         heard: list[Registration] = []
-        if delivered.number:
-            self._round_trip.measured(self._agenda.now - outbox.sent_at)
-            heard = [r for r in outbox.flight if r not in outbox.due]
-            for r in heard:
-                r.waiting.discard(keeper)
-            outbox.flight = {}
-        outbox.tries, outbox.retry_at, outbox.tried_at = 0, -inf, -inf
-        if not (outbox.due or outbox.flight):
-            del self._outboxes[keeper]
+        for keeper, incarnation in [*delivered.earlier, (last, delivered.incarnation)]:
+            if self._incarnations.setdefault(keeper, incarnation) != incarnation:
+                self._incarnations[keeper] = incarnation
+                self.on_restart(keeper)
+            outbox = self._outboxes.get(keeper)
+            if outbox is None or delivered.number not in (0, outbox.number):
+                continue
+            if not delivered.number and outbox.tries < 2:
+                continue  # a late answer to an earlier probe
+            if delivered.number:
+                if keeper == last:
+                    links = _LINKS + len(delivered.earlier)
+                    self._round_trip.measured((self._agenda.now - outbox.sent_at) * _LINKS / links)
+                heard += self._land(keeper, outbox)
+            outbox.tries, outbox.retry_at = 0, -inf
+            self._under_way.pop(keeper, None)
+            if not (outbox.due or outbox.flight):
+                del self._outboxes[keeper]
+        return heard
+
+    def _land(self, keeper: int, outbox: _Outbox) -> list[Registration]:
+        heard = [r for r in outbox.flight if r not in outbox.due]
+        for r in heard:
+            r.waiting.discard(keeper)
+        outbox.flight, outbox.silent_since = {}, inf
+        outbox.note_earliest()
+        outbox.turn_at = outbox.due_at
         return heard
 
     def _outbox(self, keeper: int) -> _Outbox:
@@ -144,22 +189,63 @@ class Courier:
         return outbox
 
     def _send(self, keeper: int, outbox: _Outbox) -> None:
-        now = self._agenda.now
-        outbox.tries, outbox.tried_at = outbox.tries + 1, now
-        outbox.retry_at = now + self._round_trip.wait_s(outbox.tries)
-        if outbox.tries > 1:  # only a probe, until it answers
+        if outbox.tries:  # only a probe, until it answers
+            self._await([keeper])
             self._paths.send(keeper, Deliver(0, []), retrace=outbox.tries % 3 == 0)
             return
+        now, alone = self._agenda.now, bool(outbox.flight) or not self._mesh.is_far(keeper)
+        batch: _Batch = {}
+        size = self._load(outbox, batch)
+        stops = [keeper] if alone else self._stops(keeper, batch, size)
+        self._number += 1
+        self._await(stops)
+        reports = [r.report(sorted(zones), now) for r, zones in batch.items()]
+        deliver = Deliver(self._number, reports, bool(self._mesh.owed))
+        for seat in stops:
+            box = self._outboxes[seat]
+            box.number, box.sent_at = self._number, now
+            if len(stops) > 1:
+                zones = {zone for post in box.flight.values() for zone in post.zones}
+                deliver.stops.append((seat, sorted(zones)))
+        self._paths.send(stops[0], deliver)
+
+    def _load(self, outbox: _Outbox, batch: _Batch) -> int:
+        """Moves its most pressing posts into the batch. Returns the bytes that they add."""
         for r, unsent in outbox.flight.items():
             post = outbox.due.setdefault(r, unsent)
             post.zones, post.due_at = post.zones | unsent.zones, min(post.due_at, unsent.due_at)
-        outbox.flight, reports, size = {}, [], 0
+        outbox.flight, size = {}, 0
         for r, post in sorted(outbox.due.items(), key=lambda item: item[1].due_at):
             if size >= _BATCH_BYTES:
                 break
             outbox.flight[r] = outbox.due.pop(r)
-            reports.append(r.report(sorted(post.zones), now))
-            size += 50 + sum([len(r.shown[zone]) for zone in post.zones])
-        self._number = outbox.number = self._number + 1
-        outbox.sent_at = now
-        self._paths.send(keeper, Deliver(outbox.number, reports, bool(self._mesh.owed)))
+            size += _added_bytes(batch, r, post)
+            batch.setdefault(r, set()).update(post.zones)
+        return size
+
+    def _stops(self, keeper: int, batch: _Batch, size: int) -> list[int]:
+        """With those beside it that can share its batch, in the order of the ring."""
+        mesh, stops = self._mesh, [(0, keeper)]
+        for step, seat in mesh.ring.seating.beside(keeper)[: MAX_STOPS - 1]:
+            box = self._outboxes.get(seat)
+            if box is None or box.flight or box.tries or not box.due or not self._mesh.is_far(seat):
+                continue
+            added = sum([_added_bytes(batch, r, post) for r, post in box.due.items()])
+            if (not added or size + added <= _PACKET_BYTES) and not mesh.is_doubted(seat):
+                size += self._load(box, batch)
+                stops.append((step, seat))
+        return [seat for _, seat in sorted(stops)]
+
+    def _await(self, stops: list[int]) -> None:
+        now, round_trip = self._agenda.now, self._round_trip
+        longer = (_LINKS + len(stops) - 1) / _LINKS
+        if stops[0] != self._mesh.seat:
+            self._under_way[stops[0]] = now + round_trip.counts_s * longer
+        for seat in stops:
+            box = self._outboxes[seat]
+            box.tries += len(stops) == 1  # a shared batch that is lost tells against none of them
+            box.turn_at, box.silent_since = now + OVERDUE_S, min(box.silent_since, now)
+            # A whole city's probes would keep a full keeper full, and by then it labels anyway.
+            slow_s = min((now - box.silent_since) / 3, _LATE_S) * self._mesh.is_far(seat)
+            wait_s = round_trip.wait_s(box.tries)
+            box.retry_at = now + max(wait_s, min(wait_s * longer, OVERDUE_S / 2), slow_s)

@@ -107,11 +107,11 @@ class Keeper:
             self.table.forget_empty_rows(now)
 
     def on_deliver(self, home: int, deliver: m.Deliver) -> None:
-        for holding in self.take(deliver.reports):
+        for holding in self.take(m.first_stop(deliver)):
             holding.told_at, holding.agent = self._agenda.now, home
             if not deliver.owing:
                 holding.shared_at = holding.told_at
-        self._paths.send(home, m.Delivered(deliver.number, self._incarnation))
+        self._paths.pass_along(home, deliver, self._incarnation)
 
     def take(self, reports: list[m.Report]) -> list[Holding]:
         """Returns the holdings for which these were the latest word."""

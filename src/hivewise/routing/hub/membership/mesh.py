@@ -82,6 +82,13 @@ class Mesh:
     def is_present(self, seat: int) -> bool:
         return seat >= 0 and bool(self.present >> seat & 1)
 
+    def is_neighbour(self, seat: int) -> bool:
+        return seat >= 0 and bool(self.linking.wanted >> seat & 1)
+
+    def is_far(self, seat: int) -> bool:
+        """Whether the list puts another hub between the two. Only a long one does."""
+        return seat >= FIRST_LISTED and seat != self.seat and not self.is_neighbour(seat)
+
     def is_late(self, seat: int) -> bool:
         """A hub that has missed one whole epoch is steered around, well before anything moves."""
         return not self._lately >> seat & 1
@@ -228,7 +235,7 @@ class Mesh:
             self.on_return(back)
         # A city has hundreds of returns as it forms, so the older ones are gone over less often.
         if self._unbroken < 0 or now >= self._recount_at:
-            self._recount_at = now + HEARTBEAT_S
+            self._recount_at = now + HEARTBEAT_S * (seating.count > FULL_MESH)
             unbroken = trust.contacts.unbroken(now, trust.born_at)
         else:
             unbroken = self._unbroken & trust.contacts.unbroken(now, trust.born_at, last_at)
@@ -281,10 +288,7 @@ class Mesh:
 
     def _is_due(self, link: Neighbour) -> bool:
         """The other end of a bridge only answers, so a seed's budget goes to its neighbours."""
-        return link.session.dialled or self._is_neighbour(link)
-
-    def _is_neighbour(self, link: Neighbour) -> bool:
-        return link.seat >= 0 and bool(self.linking.wanted >> link.seat & 1)
+        return link.session.dialled or self.is_neighbour(link.seat)
 
     def _send_heartbeats(self) -> None:
         """The budget is the same however few neighbours are left, so that long chains keep up."""
@@ -303,7 +307,7 @@ class Mesh:
             peers.rotate(-1)
             if self._agenda.listened_s(link.heard_at) > overdue_s:
                 link.doubt()
-            gap_s = 1.5 * TICK_S if self._is_neighbour(link) else 0.9 * EPOCH_S
+            gap_s = 1.5 * TICK_S if self.is_neighbour(link.seat) else 0.9 * EPOCH_S
             if link.silent_s > DEAD_S:
                 self._links.endpoint.drop(link)
             elif self._is_due(link) and now >= link.beat_at + gap_s:

@@ -7,9 +7,11 @@ from math import inf
 from typing import Final
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Routable, Routed
+from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, Routable, Routed
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import KEEPS, RELAYS, Way
 from hivewise.routing.params import PRESENT_S
@@ -39,6 +41,16 @@ class Paths:
             self._agenda.at(self._agenda.now, lambda: self.deliver(to, message))
         else:
             self._forward(Routed(to, own, _HOPS, message, retrace))
+
+    def pass_along(self, home: int, deliver: Deliver, incarnation: int) -> None:
+        """A batch that this keeper has taken goes to its next stop, or the home is answered."""
+        mesh, earlier = self._mesh, deliver.earlier
+        stops = [stop for stop in deliver.stops[1:] if not mesh.is_doubted(stop[0])]
+        if stops and len(earlier) < MAX_STOPS:
+            onward = replace(deliver, stops=stops, earlier=[*earlier, (mesh.seat, incarnation)])
+            self._forward(Routed(stops[0][0], home, _HOPS, onward))
+        else:
+            self.send(home, Delivered(deliver.number, incarnation, earlier))
 
     def on_routed(self, routed: Routed) -> None:
         if routed.to == self._mesh.seat:

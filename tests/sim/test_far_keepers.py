@@ -1,0 +1,59 @@
+"""Among so many hubs that most keepers are two links away, they share one batch."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.messages import Deliver
+from hivewise.routing.params import OVERDUE_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import agent_of, keepers, listen, named
+
+ROADS = [Story.context(segment) for segment in range(256)]
+
+
+@pytest.fixture(scope="module")
+def city():
+    story = Story(Peer)
+    story.boxes(f"f{n}" for n in range(130))
+    story.phone("ann", {ROADS[0]: 0.9}, dialable=False, seeds=["f129"])
+    story.sever(["ann"], [f"f{n}" for n in range(129)])  # the last row has few neighbours
+    story.settle()
+    return story
+
+
+def far_roads(story):
+    """One in each zone whose keepers all run, and have no link to the phone's agent."""
+    agent = agent_of(story, "ann")
+    near = {agent, *story.status(agent).neighbours}
+    for road in {story.network.city.zone_of[road >> 8]: road for road in ROADS}.values():
+        kept_by = keepers(story, road)
+        if len(kept_by) == 4 and near.isdisjoint(kept_by) and not know(story, kept_by, road):
+            yield road, kept_by
+
+
+def know(story, hubs, road):
+    return [hub for hub in hubs if road in story.devices[hub].router.entries()]
+
+
+def test_one_batch_calls_at_every_keeper_and_each_takes_only_its_own_zones(city):
+    offers = dict(list(far_roads(city))[:3])
+    said, agent = listen(city), agent_of(city, "ann")
+    city.publish("ann", dict.fromkeys(offers, 0.8))
+    city.run(0.5)
+    for road, kept_by in offers.items():
+        assert know(city, named(city, "f"), road) == kept_by
+    batches = [m for by, _, m in said if by == agent and isinstance(getattr(m, "body", 0), Deliver)]
+    assert len(offers) == 3 and len(batches) < len(set().union(*offers.values())) / 2
+    assert city.status("ann").settled
+
+
+def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):
+    road, kept_by = next(far_roads(city))
+    seating = city.devices["f0"].router.hub.mesh.ring.seating
+    first, *others = sorted(kept_by, key=lambda hub: seating.order.index(seating.seat_of[hub]))
+    city.kill(first)
+    city.publish("ann", {road: 0.8})
+    city.run(0.4)
+    assert not know(city, others, road)
+    city.run_until(lambda: know(city, others, road) == others, within_s=OVERDUE_S / 2)
+    assert not city.status("ann").settled
