@@ -7,7 +7,7 @@ import pytest
 
 from hivewise.links.wire import MAX_PAYLOAD
 from hivewise.routing import messages as m
-from hivewise.routing.hub.membership.presence import Presence, fold
+from hivewise.routing.hub.membership.presence import EVERY_MARK, Presence, marks_of
 from hivewise.routing.params import EPOCH_S, PRESENT_S
 from hivewise.routing.ring import seats_in
 from tests.sim.town import any_seed
@@ -30,7 +30,7 @@ class Hubs:
 
     def start(self, seat):
         def enter(epoch):
-            epoch.troubled = fold((seat in self.troubled) << seat)
+            epoch.troubled = (seat in self.troubled) << seat % 64
 
         self.presence[seat] = Presence(seat, enter)
         self.presence[seat].advance(self.time(seat))
@@ -130,7 +130,7 @@ def test_nobody_hears_of_a_hub_without_hearing_of_its_trouble(seed):
         hubs.run(STEP_S)
         for seat, presence in hubs.presence.items():
             for epoch in [epoch for epoch in presence.epochs if epoch.number >= first]:
-                assert epoch.troubled == fold(epoch.hubs & 1 << troubled)
+                assert epoch.troubled == (epoch.hubs >> troubled & 1) << troubled % 64
                 seen |= {seat} if epoch.troubled else set()
     assert seen == set(hubs.seats)
 
@@ -147,11 +147,11 @@ def test_sources_lead_to_a_hub_with_no_loop(seed):
                 assert path[-1] not in path[:-1]
 
 
-@pytest.mark.parametrize("seats", [1, 1000, 4000, m.SEATS])
+@pytest.mark.parametrize("seats", [1, 1000, 2000, 2700, 4032, 4160, m.SEATS])
 def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     def enter(epoch):
-        epoch.hubs, epoch.owed = 1 << seats - 1, fold((1 << seats) - 1)
-        epoch.troubled, epoch.other_maps = epoch.owed, True
+        epoch.hubs, epoch.owed = 1 << seats - 1, EVERY_MARK
+        epoch.troubled, epoch.other_maps = (1 << 64) - 1, True
 
     presence = Presence(0, enter)
     presence.list_number = 1 << 40
@@ -160,3 +160,11 @@ def test_a_heartbeat_fits_a_packet_however_many_hubs_are_missing(seats):
     beat = m.Heartbeat(9999, 255, 1 << 20, True, 1 << 31, presence.message(1000.0), 1 << 39, True)
     assert beat.epochs and len(m.encode(beat)) + 2 <= MAX_PAYLOAD
     assert len(presence.epochs) <= 3 * m.MAX_EPOCHS
+
+
+@any_seed
+def test_a_few_keepers_that_are_owed_offers_bring_few_others_under_suspicion(seed):
+    owed = set(Random(seed).sample(range(4000), 25))
+    marks = marks_of(sum([1 << seat for seat in owed]))
+    suspected = {seat for seat in range(4000) if not marks_of(1 << seat) & ~marks}
+    assert owed <= suspected and len(suspected) < 0.08 * 4000

@@ -115,8 +115,8 @@ class Epoch(Part, frozen=True):
     hubs: Seats
     oldest_list: Count
     newest_list: Count
-    owed: Folded = b""
-    """Keepers for which some hub holds offers that are overdue."""
+    owed: Annotated[bytes, Meta(max_length=20)] = b""
+    """Keepers for which some hub holds offers that are overdue, as a Bloom filter."""
     troubled: Folded = b""
     """Hubs that keep phones out, or are behind with offers for any keeper."""
     other_maps: bool = False

@@ -11,7 +11,7 @@ from hivewise.routing import messages as m
 from hivewise.routing.hub.membership.age import NetworkAge
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.linking import Linking
-from hivewise.routing.hub.membership.presence import Epoch, Presence, fold
+from hivewise.routing.hub.membership.presence import EVERY_MARK, Epoch, Presence, marks_of
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import HubTrust, is_quorum, is_supermajority, is_troubled
 from hivewise.routing.neighbour import Neighbour
@@ -46,6 +46,7 @@ class Mesh:
         self.trust = HubTrust(now)
         self.age = NetworkAge(host.agenda, self.trust, initialised)
         self.present = self._lately = 1 << self.seat
+        self._marks = marks_of(self.present)
         # Unless it has already looked for them in vain, listed hubs are given time to be heard.
         presumed = 0 if strangers else directory.seating.listed
         self.ring = Ring(host.city, directory.seating, self.present | presumed)
@@ -195,7 +196,7 @@ class Mesh:
             epoch.hubs |= 1 << self.seat + IN_CHARGE
         # A hub that is far behind, or has an old list, cannot tell which keepers it is failing.
         lost = max(self._agenda.chores_late_s, self._agenda.now - self._listed_at) > OVERDUE_S
-        epoch.owed = (1 << 64) - 1 if lost else fold(self.owed)
+        epoch.owed = EVERY_MARK if lost else marks_of(self.owed)
         # A hub that puts a move off may be leaving a stand-in without its offers.
         if self.troubled or self._agenda.now > self._placed_at + OVERDUE_S:
             epoch.troubled = 1 << self.seat % 64
@@ -207,14 +208,16 @@ class Mesh:
         last_at, self._judged_at = self._judged_at, now
         presence.advance(now)
         present = presence.heard_since(now - PRESENT_S)
-        owed = troubled = newest = 0
+        troubled = newest = 0
+        is_owed = False
         self.agreed_list, self.other_maps = seating.number, False
         for epoch in presence.since(now - 2 * EPOCH_S):
-            owed, troubled = owed | epoch.owed, troubled | epoch.troubled
+            is_owed |= epoch.owed & self._marks == self._marks
+            troubled |= epoch.troubled
             newest = max(newest, epoch.newest_list)
             self.agreed_list = min(self.agreed_list, epoch.oldest_list)
             self.other_maps |= epoch.other_maps
-        is_owed, old_list = bool(owed >> self.seat % 64 & 1), newest > seating.number
+        old_list = newest > seating.number
         trouble = is_troubled(
             is_owed, troubled.bit_count(), seating.count, old_list, self.other_maps
         )

@@ -13,18 +13,24 @@ from typing import Final
 from hivewise.routing import messages as m
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S
+from hivewise.routing.ring import seats_in
 
-_BYTES: Final = 1040
-"""Of bits in one heartbeat, which then fits a packet."""
+_BYTES: Final = 1119
+"""Of epochs in one heartbeat, which then fits a packet. That is two of a city's."""
+EVERY_MARK: Final = (1 << 160) - 1
 _LEAP: Final = 1 << 40
 """No honest count of epochs is further ahead. One at the end of its range could not go on."""
 
 
-def fold(hubs: int) -> int:
-    folded = 0
-    while hubs:
-        folded, hubs = folded | hubs & 0xFFFFFFFFFFFFFFFF, hubs >> 64
-    return folded
+def marks_of(hubs: int) -> int:
+    """A Bloom filter of 160 bits. Whoever finds all three of its own marks there is taken to be in.
+
+    Among thousands, 10 hubs bring 0.5% of the others in with them, and 25 bring 5%.
+    """
+    marks = 0
+    for seat in seats_in(hubs):
+        marks |= 1 << seat % 51 | 1 << 51 + seat % 53 | 1 << 104 + seat % 56
+    return marks
 
 
 class Epoch:
@@ -124,11 +130,13 @@ class Presence:
         told: list[m.Epoch] = []
         room = _BYTES
         for e in self.epochs[: m.MAX_EPOCHS]:
-            hubs, age_ms = m.pack_seats(e.hubs), m.in_ms(now - e.began_at)
-            room -= len(hubs)
+            if told and room < e.hubs.bit_length() // 8:
+                break
+            hubs, owed, troubled = [m.pack_seats(bits) for bits in (e.hubs, e.owed, e.troubled)]
+            age_ms, lists = m.in_ms(now - e.began_at), (e.oldest_list, e.newest_list)
+            epoch = m.Epoch(e.number, age_ms, hubs, *lists, owed, troubled, e.other_maps)
+            room -= len(m.encode(epoch))
             if room < 0 and told:
                 break
-            lists, owed = (e.oldest_list, e.newest_list), m.pack_seats(e.owed)
-            troubled = m.pack_seats(e.troubled)
-            told.append(m.Epoch(e.number, age_ms, hubs, *lists, owed, troubled, e.other_maps))
+            told.append(epoch)
         return told
