@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
+from hivewise.lab.sim.wire import SimWire
 from hivewise.routing.interface import AlreadyInitialised
 from hivewise.routing.messages import Hello
 from hivewise.routing.params import (
@@ -304,7 +305,7 @@ def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
 
 
 @pytest.mark.long
-def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed):
+def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed, monkeypatch):
     story = Story(Peer, seed=seed)
     story.boxes(names := [f"f{n}" for n in range(FULL_MESH + 2)])
     story.settle()
@@ -312,11 +313,17 @@ def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed)
     seat_of = mesh.directory.seating.seat_of
     far = [name for name in names[3:-1] if not mesh.linking.wanted >> seat_of[name] & 1]
     story.kill(*far[:30])
-    for bridge in far[30:40]:
+    for bridge in far[30:33]:
         mend = story.sever([lone], [name for name in names[:-1] if name != bridge])
         story.run(PRESENT_S + 1)
         story.run_until(lambda: mesh.trust.has_supermajority, within_s=SWEEP_S + 1)
         mend()
+    story.partition(lone)
+    story.run(GRACE_S)
+    pinged = set()
+    monkeypatch.setattr(SimWire, "knock", lambda wire, to: pinged.add((wire.station.name, to)))
+    story.run(SWEEP_S + 0.2)
+    assert pinged >= {(lone, story.devices[name].address) for name in far}
 
 
 def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(seed):

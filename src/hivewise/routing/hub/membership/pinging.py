@@ -14,7 +14,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, TRUST_S
-from hivewise.routing.ring import VOLUNTEERS, seats_in
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, seats_in
 
 PINGS_A_SECOND: Final = 24
 """To its missing neighbours and seeds, and to a few other hubs."""
@@ -37,9 +37,8 @@ class Pinging:
         self._looked_up: tuple[int, set[Address]] = -1, set()
 
     def found_no_hub(self, address: Address) -> None:
-        """A seed may be a phone or a retired box, which every hub would otherwise keep calling."""
-        if address in self._seeds:
-            self._no_hub_until[address] = self._agenda.now + TRUST_S
+        """A seed or a former volunteer may be a mere phone, which every hub would keep calling."""
+        self._no_hub_until[address] = self._agenda.now + TRUST_S
 
     def tick(
         self, present: int, supermajority: bool, wanted: int, by_seat: dict[int, Neighbour]
@@ -61,6 +60,9 @@ class Pinging:
             self._sweep(absent & ~wanted & ~VOLUNTEERS)
         self._swept_at = now
 
+    def _may_be_hub(self, address: Address) -> bool:
+        return self._agenda.now >= self._no_hub_until.get(address, -inf)
+
     def _sweep(self, hubs: int) -> None:
         """Goes once round the seats in each `SWEEP_S`. Each hub begins at its own."""
         directory, now = self._directory, self._agenda.now
@@ -80,7 +82,10 @@ class Pinging:
         others = [*seats_in(absent & ~wanted)]
         most = PINGS_A_SECOND // 4 if supermajority and by_seat else PINGS_A_SECOND
         seats += self._random.sample(others, min(len(others), most))
-        addresses = [members[seat].address for seat in seats if seat in members]
+        hubs = [members[seat] for seat in seats if seat in members]
+        addresses = [
+            h.address for h in hubs if h.seat >= FIRST_LISTED or self._may_be_hub(h.address)
+        ]
         self._random.shuffle(addresses)
         return addresses
 
@@ -92,7 +97,6 @@ class Pinging:
         if (directory.digest, seeds) != self._looked_up:
             self._looked_up, members = (directory.digest, seeds), directory.members
             self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
-        seats, now = self._seat_at, self._agenda.now
-        if supermajority:
-            seeds = {to for to in seeds if now >= self._no_hub_until.get(to, -inf)}
+        seats = self._seat_at
+        seeds = {to for to in seeds if not supermajority or self._may_be_hub(to)}
         return sorted([to for to in seeds if to not in seats or not present >> seats[to] & 1])
