@@ -123,7 +123,7 @@ hundreds of boxes came three excuses, none of which touches replies, loops or la
 - A side is not judged as stable if a phone there cannot have heard of any of its boxes.
 - `alias_links_zones` is not judged where any device has another map. It should spare only that device.
 
-The warning `unexplained_ask` also allows for a query that a radio or a pause has held up for 0.6 s.
+On mobile links the warning `unexplained_ask` also allows for an ask that waits for a paging turn.
 
 ## Wrong guesses
 

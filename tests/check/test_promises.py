@@ -179,7 +179,9 @@ def test_a_stale_answer_tells_its_true_age_and_tags(run):
         (31.1, 60, None, {}),  # the same figures again
         (31.1, 70, (21.5, "pause", "b"), {"outdated_stale": 1}),
         (31.1, 70, (20.5, "pause", "b"), {}),
-        (31.1, 70, (19, "kill", "fog"), {}),
+        (44.9, 70, (19, "kill", "fog"), {}),
+        (45.1, 70, (19, "kill", "fog"), {"outdated_stale": 1}),
+        (31.1, 70, (25, "kill", "fog"), {"outdated_stale": 1}),
         (31.1, 70, (1, "partition", "c"), {"outdated_stale": 1}),
     ],
 )
@@ -189,8 +191,22 @@ def test_a_change_reaches_stale_answers_in_10_s(run, asked_s, seconds, event, ex
     run.publish("b", 0.8, at_s=20, count=6, seconds=seconds)
     if event:
         run.event(*event)
-    run.ask(asked_s, old, "stale", age_ms=15_000, waits=[0.35])
+    run.ask(asked_s, old, "stale", age_ms=int(1000 * (asked_s - 16)), waits=[0.35])
     assert faults(run.check()) == expected
+
+
+@pytest.mark.parametrize(("own", "expected"), [(0.71, {}), (0.72, {"needless_stale": 1})])
+def test_a_stale_answer_gives_way_to_the_askers_own_if_that_is_near(run, own, expected):
+    run.offer("a", own)
+    run.ask(6, run.offer("b", 0.8), "stale", age_ms=3000, waits=[0.35])
+    assert faults(run.check()) == expected
+
+
+def test_a_stale_answer_whose_expert_was_not_asked_is_warned_of(run):
+    answer = run.offer("b", 0.8)
+    run.ask(6, answer, "stale", path="a fog", age_ms=3000, waits=[0.35])
+    run.ask(16, answer, "stale", path="a fog b", age_ms=3000, waits=[0.35])
+    assert run.check()["warnings"]["unasked_stale"]["count"] == 1
 
 
 @pytest.mark.parametrize(("present", "expected"), [(0.75, {}), (0.7, {"poor_stable_period": 1})])

@@ -17,13 +17,15 @@ from hivewise.lab.check.links import Links
 from hivewise.lab.check.lookup import Bools, History, Section, mean, percentile
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, HOP_LIMIT, Run
 from hivewise.lab.check.scoring import Scores
+from hivewise.lab.citylinks import PAGING_S, RADIO_WAKE_S
+from hivewise.lab.world import Floats
 from hivewise.model.aliases import ALIAS_MARK
 
 _DRAINING_S: Final = 1.0
 """A link that has been closed may still deliver for a moment."""
 
-_HELD_UP_S: Final = 0.6
-"""A query can reach a keeper this long after its deadline, if a radio or a pause held it up."""
+_HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
+"""On mobile links, an ask can still be under way this long after the query that started it."""
 
 
 class Journeys:
@@ -130,7 +132,27 @@ class Journeys:
         return unlinked
 
     def warnings(self) -> Findings:
-        return {"unrecorded_visit": self._unrecorded(), "unexplained_ask": self._unexplained_asks()}
+        return {
+            "unrecorded_visit": self._unrecorded(),
+            "unexplained_ask": self._unexplained_asks(),
+            "unasked_stale": self._unasked_stale(),
+        }
+
+    def _alone(self, among: Bools, from_s: Floats, to_s: Floats) -> Finding:
+        """Those with no other question about their zone open between these times."""
+        scores, rows = self._scores, np.flatnonzero(among)
+        zones = self._run.zones(scores.asked.context)
+        questions = History(zones, scores.asked.due_s)
+        held_up_s = _HELD_UP_S * (self._run.info.links == "mobile")
+        before = questions.count(zones[rows], from_s[rows] - DEADLINE_S - held_up_s - CLOCK_ERROR_S)
+        among[rows] = questions.count(zones[rows], to_s[rows] + CLOCK_ERROR_S) - before == 1
+        return found(among, scores.describe)
+
+    def _unasked_stale(self) -> Finding:
+        """No sign that the expert was asked. The ask may have been lost, so this is no proof."""
+        scores = self._scores
+        unasked = self._from_afar & scores.stale & ~self._node_recorded
+        return self._alone(unasked, scores.asked.due_s, scores.column("replied_s"))
 
     def _unexplained_asks(self) -> Finding:
         """Repeats that seem to have started their own ask, under no id or another.
@@ -141,14 +163,8 @@ class Journeys:
         scores = self._scores
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
-        (due_s, _, contexts), rows = scores.asked, np.flatnonzero(unexplained)
-        zones = self._run.zones(contexts)
-        questions, age_s = History(zones, due_s), scores.age_s[rows]
-        from_s = due_s[rows] - age_s - DEADLINE_S - _HELD_UP_S - CLOCK_ERROR_S
-        to_s = scores.column("replied_s")[rows] - age_s + CLOCK_ERROR_S
-        others = questions.count(zones[rows], to_s) - questions.count(zones[rows], from_s) - 1
-        unexplained[rows] = others == 0
-        return found(unexplained, scores.describe)
+        due_s, replied_s = scores.asked.due_s, scores.column("replied_s")
+        return self._alone(unexplained, due_s - scores.age_s, replied_s - scores.age_s)
 
     def _unrecorded(self) -> Finding:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""

@@ -9,7 +9,7 @@ from hivewise.lab.check.lookup import Bools, Section, mean, percentile, take
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.reach import Reach
 from hivewise.lab.check.run import DEADLINE_S, TICK_S, Run
-from hivewise.lab.check.scoring import Scores
+from hivewise.lab.check.scoring import Scores, near
 from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS
 
@@ -28,6 +28,7 @@ def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
         "too_old": scores.answered & (scores.age_s > limit_s),
         "false_age": scores.answered & (scores.age_s < 0) | _could_not_be_asked(run, scores),
         "early_stale": scores.stale & (scores.wait_s < LAST_QUARTER_S - TICK_S),
+        "needless_stale": _asker_knew(offers, scores),
         "outdated_stale": _outdated(run, offers, scores),
     }
 
@@ -59,28 +60,36 @@ def _could_not_be_asked(run: Run, scores: Scores) -> Bools:
     return false
 
 
+def _asker_knew(offers: Offers, scores: Scores) -> Bools:
+    """Stale answers for an asker whose own fresh one was within 10% of them."""
+    rows = np.flatnonzero(scores.stale)
+    due_s, askers, contexts = scores.asked.only(rows)
+    own = [offers.present(askers, contexts, at_s) for at_s in (due_s, due_s + DEADLINE_S)]
+    needless = np.zeros(len(scores.stale), bool)
+    needless[rows] = near(np.minimum(*own), scores.confidence[rows])
+    return needless
+
+
 def _outdated(run: Run, offers: Offers, scores: Scores) -> Bools:
     """Stale answers that their expert had replaced, and a hub had known of that for over 10 s.
 
-    No record says when a hub learned of it. One must have if the expert was running, and no fog box
-    and no cut had an event from 15 s before the change until the question.
+    No record says when a hub learned of it. One must have by the end of the first second in which
+    the expert was running, and no fog box and no cut had had an event for 15 s.
     """
     timeline, rows = run.timeline, np.flatnonzero(scores.stale & (scores.node >= 0))
     (due_s, askers, contexts), nodes = scores.asked.only(rows), scores.node[rows]
     said = offers.named_by(nodes, contexts, scores.replies[rows])
     changed_s = np.minimum(take(offers.changed_s, said, inf), due_s)
-    upsets_s = [
-        event.at_s
-        for event in timeline.disturbances
-        if event.action in CUTS or run.is_fog[list(event.devices)].any()
-    ]
-    first, end = np.searchsorted(upsets_s, [changed_s - STABLE_AFTER_S, due_s])
-    told_s = changed_s + _TELLING_S
+    calm_s = changed_s.copy()
+    for event in timeline.disturbances if len(rows) else ():
+        if event.action in CUTS or run.is_fog[list(event.devices)].any():
+            upset = event.at_s < calm_s + _TELLING_S
+            calm_s[upset] = np.maximum(calm_s[upset], event.at_s + STABLE_AFTER_S)
+    told_s = calm_s + _TELLING_S
     outdated = np.zeros(len(scores.stale), bool)
     outdated[rows] = (
-        (first == end)
-        & (due_s > told_s + NEWS_S)
-        & (timeline.running_since(nodes, changed_s, told_s) < inf)
+        (due_s > told_s + NEWS_S)
+        & (timeline.running_since(nodes, calm_s, told_s) < inf)
         & timeline.reach.throughout(askers, nodes, changed_s, due_s)
     )
     return outdated
