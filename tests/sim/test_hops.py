@@ -59,3 +59,20 @@ def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(s
             longest[limit] = max(longest[limit], len(chain) - 1)
         story.run(0.1)
     assert longest[2] == 2 and longest[8] > 3
+
+
+def test_a_query_is_not_referred_back_for_an_offer_that_the_expert_s_answer_belies(seed):
+    story, road = Story(Peer, seed=seed, links="none"), Story.context(7)
+    story.boxes(f"f{n}" for n in range(12))
+    story.phone("ann", {road: 0.5})
+    story.settle()
+    box = min({*named(story, "f")} - {*keepers(story, road)})
+    story.publish(box, {road: 0.9})
+    story.run(2)
+    story.models[box].publish({road: 0})  # no keeper hears, as after a wipe
+    for keeper in keepers(story, road):
+        story.ask(keeper, road)
+    story.run(2 * LEASE_S)
+    said = listen(story)
+    assert story.ask(box, road).node == "ann"
+    assert not any(getattr(message, "referral", None) for _, _, message in said)

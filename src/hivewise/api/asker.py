@@ -17,6 +17,7 @@ from hivewise.api import endings, stream
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.frames import Frames
 from hivewise.api.lag import BEHIND_S, Lag
+from hivewise.api.outcomes import last_quarter, unless_early
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
 from hivewise.api.throttle import SLOW_S, Throttle
@@ -246,7 +247,7 @@ class Asker:
         self._throttle.replied(now, now - pending.asked > SLOW_S or reply.reason == "timeout")
         done = pending.done
         try:
-            done(reply)
+            done(unless_early(reply, now, last_quarter(pending.due, pending.deadline_ms)))
         except Exception as error:  # one app callback must not cost the others their replies
             asyncio.get_running_loop().call_exception_handler(
                 {"message": "a reply callback failed", "exception": error}

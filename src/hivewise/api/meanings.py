@@ -13,6 +13,7 @@ REASONS: Final[dict[Reason, str]] = {
     "expert_lost": "a more confident device has gone silent",
     "catching_up": "the keeper cannot yet tell what the best is",
     "disputed": "other devices contradict the answer of the most confident one",
+    "stale": "the device's radio did not wake in time, so this is its earlier answer",
     "unavailable": "this device's node is down, suspended or silent",
     "not_admitted": "this device's certificate is revoked or out of date, as its status explains",
     "invalid": "the question is malformed",

@@ -10,7 +10,7 @@ from hivewise.routing import interface as routing
 
 Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted"]
 WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
-    ("busy", "timeout", "no_route", "expert_lost", "catching_up", "unavailable")
+    ("busy", "timeout", "no_route", "expert_lost", "catching_up", "stale", "unavailable")
 )
 
 

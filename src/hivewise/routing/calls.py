@@ -2,6 +2,9 @@
 
 The caller alone resends, until it has the reply, so an untroubled call is two packets. It is resent
 on its own link only: a hub that stays silent is never replaced, since it may have passed it on.
+
+A keeper that waits for an idle radio sends an interim reply meanwhile. Only the asker ever gives
+that to an app, and only at its deadline, so no hub can repeat a `stale` answer as a fresh one.
 """
 
 from math import isfinite
@@ -15,6 +18,7 @@ from hivewise.routing.interface import Answer, Outcome, Reason, Step
 from hivewise.routing.labels import near, pass_on
 from hivewise.routing.messages import InformedQuery, Query, Reply, pack_seats
 from hivewise.routing.next_hop import Way
+from hivewise.routing.params import LAST_RESORT_S, LEASE_S
 
 MAX_TRIES: Final = 6
 SUSPECT_AT_TRY: Final = 4
@@ -27,6 +31,8 @@ _FAULT: Final = 0.1
 """How far one call moves its link's share of unanswered calls."""
 _FAILING: Final = 0.15
 """With more unanswered, the cause is no lost packet, and resends would only add to a queue."""
+_POLL_S: Final = 0.3
+"""Between the further resends of a query that waits for a radio, in case its reply is lost."""
 
 
 def resend_s(rtt_s: float, tries: int) -> float:
@@ -82,6 +88,9 @@ class Call:
         self.tries = self.ways = 0
         self.unbroken = True
         """Whether contact is unbroken with every hub that it was sent to."""
+        self.interim: Reply | None = None
+        self.interim_at = self.sent_at
+        self.expired = False
 
     def expire(self) -> None:
         raise NotImplementedError
@@ -109,7 +118,8 @@ class Call:
         agenda, link, context = self.agenda, way.link, self.context
         self.tries, self.transmitted_at = self.tries + 1, agenda.now
         when = self.deadline
-        if self.tries <= (MAX_TRIES if link.fault < _FAILING else 2) and link.open:
+        resending = self.tries <= (MAX_TRIES if link.fault < _FAILING else 2)
+        if (resending or self.interim is not None) and link.open:
             left_ms, explain = max(self._spare_ms(way), 0), self.steps is not None
             query = (Query if self.known is None else InformedQuery)(
                 self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited, explain
@@ -120,7 +130,8 @@ class Call:
                 query.avoid = pack_seats(self.avoid)
             link.cast(query)
             # The reply may be waiting in this node's own socket.
-            when = min(when, agenda.now + resend_s(link.rtt_s, self.tries) + agenda.lag_s)
+            wait_s = resend_s(link.rtt_s, self.tries) if self.interim is None else _POLL_S
+            when = min(when, agenda.now + wait_s + agenda.lag_s)
         cancel(self.timer)
         self.timer = agenda.at(when, self.on_timer)
 
@@ -141,10 +152,43 @@ class Call:
             self._transmit(way)
             return
         if way is not None:
-            way.link.fault += (1 - way.link.fault) * _FAULT
             self._hang_up(way)
-            self.silent = [*(self.silent or ()), self.visited[-1]]
+            if self.interim is None:
+                way.link.fault += (1 - way.link.fault) * _FAULT
+                self.silent = [*(self.silent or ()), self.visited[-1]]
+            else:  # the hub is not at fault, but it may have sent the query further since
+                self.visited += self.interim.reached[: self.hops_left]
+                self.hops_left = 0
+        self.expired = True
         self.expire()
+
+    def hold(self, interim: Reply) -> bool:
+        """Returns whether it is news."""
+        old, self.interim, self.interim_at = self.interim, interim, self.agenda.now
+        return old is None or old.answer != interim.answer
+
+    def interim_now(self) -> Reply | None:
+        """With its age as of now, and without an answer that has grown too old to give."""
+        if (interim := self.interim) is None:
+            return None
+        age_ms = interim.age_ms + int((self.agenda.now - self.interim_at) * 1000)
+        if age_ms > 1000 * (LAST_RESORT_S if interim.reason == "stale" else LEASE_S):
+            return Reply(0, 0, None, "timeout", interim=True)
+        return replace(interim, age_ms=age_ms if interim.age_ms else 0)
+
+    def last_word(self, reply: Reply) -> Reply | None:
+        """The asker's choice between this and the interim. None if it must wait to give that."""
+        interim = self.interim_now()
+        if interim is None or reply.reason not in ("timeout", "expert_lost", "busy"):
+            return reply
+        have = max(thousandths(reply.answer), thousandths(self.known))
+        if interim.reason != "disputed" and near(have, thousandths(interim.answer)):
+            return reply
+        if self.expired or interim.reason != "stale":
+            return interim
+        cancel(self.timer)
+        self.timer = self.agenda.at(self.deadline, self.on_timer)
+        return None
 
     def _hang_up(self, way: Way) -> None:
         self.way = None
@@ -190,7 +234,7 @@ class Call:
         outvoted = reply.reason == "disputed"
         if own is not None and not (outvoted or near(thousandths(reply.answer), thousandths(own))):
             reply.answer, reply.age_ms, reply.consensus, reply.nearby = own, 0, None, None
-            unbroken = False
+            reply.reason, unbroken = "timeout" if reply.reason == "stale" else reply.reason, False
         reply.reason = pass_on(reply.reason, unbroken and self.unbroken)
         reached, silent = self.visited[self.handed :], self.silent
         if reply.referral is not None and not (unbroken and self.unbroken):

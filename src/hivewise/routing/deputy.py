@@ -88,9 +88,9 @@ class _Deputising(Serving):
         else:
             self._end_here(query, reply or refusal("no_route"))
 
-    def finish(self, query: Served, reply: m.Reply) -> None:
+    def finish(self, query: Served, ending: m.Reply) -> None:
         self._mesh.catch_up_with_clock()
-        super().finish(query, reply)
+        super().finish(query, ending)
 
 
 class Deputy:

@@ -216,6 +216,8 @@ class Reply(Message, tag=2):
     """The last is whether it is disputed."""
     steps: list[Step] | None = None
     referral: Referral | None = None
+    interim: bool = False
+    """Whether the keeper still waits for an idle radio. The asker may fall back on this."""
 
 
 class Working(Message, tag=3):
@@ -243,6 +245,8 @@ class Ask(Message, tag=4):
     """The two ends, where a home stands between them."""
     alias_key: Key = b""
     """The expert's. A device that was enrolled again keeps its name, but is another."""
+    patient: bool = False
+    """Whether its query has the time to outwait an idle radio."""
 
 
 class AskReply(Message, tag=5):
@@ -253,7 +257,8 @@ class AskReply(Message, tag=5):
     beside: Annotated[list[tuple[int, Slot, int, Estimate]], Meta(max_length=MAX_BESIDE)] = []
     """Other answers in the zone, each as segment, slot, version and estimate."""
     keeper: Seat | None = None
-    refusal: Literal["busy", "absent"] | None = None
+    refusal: Literal["busy", "absent", "idle"] | None = None
+    """With `idle` a home has passed the ask on, but the expert's radio has yet to be paged."""
 
 
 # Between any two linked nodes, on the link's stream

@@ -15,6 +15,8 @@ ACTIVE_S: Final = 31.0
 """An asker answers for where it has been until this long after each question."""
 LEASE_S: Final = 1.0
 """The longest that an answer may be repeated after its expert was asked."""
+LAST_RESORT_S: Final = 180.0
+"""The same for a `stale` answer, which is given when the expert's radio does not wake in time."""
 OPINION_S: Final = GRACE_S - 2.0
 """The same for a second opinion, unless the expert's home would have told of any change."""
 

@@ -249,7 +249,9 @@ class Desk:
             with deadline.watched(left_s, done.set):
                 await done.wait()
         return {
-            context: replies.get(context) or Reply(query_id, "refusal", [self._name], "busy")
+            context: await deadline.release(
+                replies.get(context) or Reply(query_id, "refusal", [self._name], "busy")
+            )
             for context, query_id in ids.items()
         }
 

@@ -100,8 +100,8 @@ class Serving:
             return
         if (body := self.replied.get(query_id)) is not None:
             link.recast(body)
-        elif query_id in self.pending:
-            link.cast(Working(query_id))
+        elif (waiting := self.pending.get(query_id)) is not None:
+            link.cast((waiting.origin is link and self._interim(waiting)) or Working(query_id))
         elif not self._admit(link, message):
             self.busy += 1
             self._send(link, Reply(query_id, max(self._load.percent, 100), None, "busy"))
@@ -207,6 +207,9 @@ class Serving:
         query = self.pending.get(reply.id)
         if query is None or (way := query.way) is None or way.link is not link:
             return
+        if reply.interim:
+            self._hold(query, reply)
+            return
         query.replied(way, reply)
         if reply.referral is not None and self._consulting.take_over(query, reply.referral):
             self._consult(query)
@@ -234,12 +237,26 @@ class Serving:
         reply = self._consulting.consult(query, last)
         if reply is not None:
             self._end_here(query, reply)
-        elif not query.consulting:
+            return
+        if query.idle:
+            self._hold(query, self._consulting.interim(query))
+        if not query.consulting:
             self.pending[query.id], query.consulting = query, True
             # An answer in hand must leave in good time.
             spare_s = 0.0 if query.origin is None else 0.4 * query.origin.rtt_s
             cancel(query.timer)
             query.timer = self._agenda.at(query.deadline - spare_s, query.on_timer)
+
+    def _hold(self, query: Served, interim: Reply) -> None:
+        if query.hold(interim) and query.origin and (onward := self._interim(query)):
+            query.origin.cast(onward)
+
+    def _interim(self, query: Served) -> Reply | None:
+        if (reply := query.interim_now()) is not None:
+            reply.id = query.id
+            if query.way is not None:
+                reply.reached = [query.way.link.public(query.zone), *reply.reached]
+        return reply
 
     def _resume(self, query: Call, failure: Reason | None) -> None:
         if isinstance(query, Served) and query.open:
@@ -258,7 +275,9 @@ class Serving:
         kind = reply.answer is not None, reply.reason
         self.judged[kind] = self.judged.get(kind, 0) + 1
 
-    def finish(self, query: Served, reply: Reply) -> None:
+    def finish(self, query: Served, ending: Reply) -> None:
+        if (reply := ending if query.origin else query.last_word(ending)) is None:
+            return
         query.open = False
         self.pending.pop(query.id, None)
         own = self._answering.own(query.context) if query.context in self._estimates else None

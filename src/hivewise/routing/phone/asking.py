@@ -116,6 +116,9 @@ class Asking:
         question = self.pending.get(reply.id)
         if question is None or (way := question.way) is None or way.link is not link:
             return
+        if reply.interim:
+            question.hold(reply)
+            return
         question.replied(way, reply)
         if reply.reason == "busy":
             self._homes.want_advice()
@@ -132,9 +135,12 @@ class Asking:
                 return
         self.finish(question, reply)
 
-    def finish(self, question: Question, reply: Reply) -> None:
+    def finish(self, question: Question, ending: Reply) -> None:
+        if (reply := question.last_word(ending)) is None:
+            return
         del self.pending[question.id]
-        if question.ways and reply.answer is None and reply.reason in ("busy", "timeout"):
+        failed = reply.answer is None and reply.reason in ("busy", "timeout")
+        if question.ways and failed and question.interim is None:
             self._throttle.failed()
         own, name = self._answering.own(question.context), self._name
         # Overload can last, and a stable network must not give poor answers: better a retry.

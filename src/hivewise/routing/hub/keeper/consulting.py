@@ -6,17 +6,17 @@ from typing import Final
 from hivewise.model.consensus import weigh
 from hivewise.model.context import SLOTS, Context, slot_distance
 from hivewise.routing.answering import Answering
-from hivewise.routing.calls import Call, thousandths
+from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
-from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable, Row
+from hivewise.routing.hub.keeper.offers import EXPERTS, Expert, Holding, OfferTable, Row
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.labels import judge, near
-from hivewise.routing.messages import MAX_REFERRED, Referral, Reply, pack
+from hivewise.routing.messages import MAX_REFERRED, Referral, Reply, in_ms, pack
 from hivewise.routing.neighbour import public_name
-from hivewise.routing.params import LEASE_S, OPINION_S, REFRESH_S, SPREAD_S
+from hivewise.routing.params import LAST_RESORT_S, LEASE_S, OPINION_S, REFRESH_S, SPREAD_S
 
 OPINIONS: Final = 3
 _RENEW_FROM: Final = 0.7
@@ -42,6 +42,8 @@ class Consultation(Call):
     """What to say if the answer is not near the best."""
     referred: tuple[Referral, Row | None] | None = None
     """The row of a keeper further on, which could not reach its expert but through this hub."""
+    idle: list[Holding] | None = None
+    """Of the experts that it has had asked, those whose radios were idle."""
 
 
 class Consulting:
@@ -89,7 +91,7 @@ class Consulting:
 
     def consult(self, query: Consultation, last: bool = False) -> Reply | None:
         """None while it must wait for an expert. With `last`, there is no more time for that."""
-        row = self._rows.get(query.target) if query.referred is None else query.referred[1]
+        row = self._row(query)
         answer, have, hope = query.known, thousandths(query.known), 0
         source: Holding | None = None
         if row is None:
@@ -107,15 +109,19 @@ class Consulting:
                 held = self._answering.own(query.target)
             elif not alone and query.target in holding.answers and self._fresh(holding, query):
                 held = holding.answers[query.target]
+            elif query.idle and not near(offered, hope) and self._last_resort(query, row):
+                continue  # a poorer answer is not worth waking another radio for
             else:
                 tries = 0 if last else self._ask(query, holding, offered)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
                 refers = tries < 0 and not hope and not near(have, offered)
+                if query.target in holding.answers:  # its latest answer may belie its offer
+                    refers &= near(thousandths(holding.answers[query.target]), offered)
                 if refers and not self._runner_up_has_answered(query, row):
                     return self._refer(query, row, answer, source, best)
                 if tries == 1 or (tries > 0 and query.target != query.context):
                     break
-                continue  # it is late or lost, so a runner-up is asked too
+                continue  # it is idle, late or lost, so a runner-up is asked too
             delivered = thousandths(held)  # it corrects the offer, for as long as it is fresh
             best = max(best, delivered)
             if delivered > have:
@@ -126,6 +132,9 @@ class Consulting:
         if answer is None or alone:
             return self._reply(query, answer, source, best, None)
         return self._weigh(query, row, answer, source, best, last)
+
+    def _row(self, query: Consultation) -> Row | None:
+        return self._rows.get(query.target) if query.referred is None else query.referred[1]
 
     def _runner_up_has_answered(self, query: Consultation, row: Row) -> bool:
         """A referral would lose that answer, and nobody could ask for it again."""
@@ -146,6 +155,8 @@ class Consulting:
         """Under a lease, or told while this query waited."""
         if holding.asked_beside == query.id:
             return False
+        if holding.asked_for == query.id:  # it is no repeat, however long the radio took to wake
+            return True
         waited = holding.answered_at >= query.began_at
         return self._agenda.now - holding.asked_at < (LEASE_S if waited else self._lease_s)
 
@@ -174,7 +185,9 @@ class Consulting:
             return -1 if may_refer and self._reaching.is_behind(expert, query) else 0
         fetch.urgent = True
         fetch.waiters.append(query)
-        return fetch.tries + fetch.refused
+        if fetch.paged and holding not in (query.idle or ()):
+            query.idle = [*(query.idle or ()), holding]
+        return fetch.tries + fetch.refused + fetch.paged
 
     def _refer(
         self, query: Consultation, row: Row, answer: Answer | None, source: Holding | None,
@@ -189,7 +202,35 @@ class Consulting:
         rest = [-minus for minus, _, _ in row.entries[MAX_REFERRED : MAX_REFERRED + 1]]
         cut_off = max([row.fallen_cut_off(now), *rest])
         reply.referral = Referral(self._answering.public(zone), self._sure(query), cut_off, experts)
+        query.hops_left = 0  # they are the other hub's now, so no ask from here may go further
         return reply
+
+    # While a radio is being paged
+
+    def interim(self, query: Consultation) -> Reply:
+        """What the asker should fall back on, if the deadline comes first."""
+        row = self._row(query)
+        stale = None if row is None else self._last_resort(query, row)
+        reply = stale or self.consult(query, last=True) or refusal("timeout")
+        reply.interim = True
+        if reply.reason != "disputed" and stale is None:
+            reply.reason = "timeout"
+        return reply
+
+    def _last_resort(self, query: Consultation, row: Row) -> Reply | None:
+        """The best earlier answer of an idle expert, unless it may have changed or is disputed."""
+        context, now = query.context, self._agenda.now
+        for holding in query.idle or ():
+            held, expert = holding.answers.get(context), holding.expert
+            young = query.deadline + LEASE_S < holding.asked_at + LAST_RESORT_S
+            if held and young and expert.present and self._stands(holding, query.deadline):
+                answers = [held]
+                self._opinions(query, row, expert, answers, [holding], asking=False)
+                pooled, _, disputed = weigh([one.estimate for one in answers])
+                if not disputed:
+                    age_ms, best = in_ms(now - holding.asked_at) or 1, row.remembered(now)
+                    return Reply(0, 0, held, "stale", age_ms, "", pooled, best)
+        return None
 
     # Second opinions
 
@@ -202,7 +243,7 @@ class Consulting:
         awaited = self._opinions(query, row, expert, answers, sources)
         seconds = answer.estimate.seconds
         backed = any(a.estimate.low_s <= seconds <= a.estimate.high_s for a in answers[1:])
-        if awaited and not backed and self._agenda.now < query.deadline - _SPARE_S:
+        if awaited and not backed and not last and self._agenda.now < query.deadline - _SPARE_S:
             for fetch in awaited:
                 fetch.waiters.append(query)
             return None
@@ -216,21 +257,25 @@ class Consulting:
             if not last and self._ask(query, holding, thousandths(answers[lead])) > 0:
                 return None
             if self._agenda.now >= holding.asked_at + LEASE_S:  # too old to be an answer
-                lead = 0
+                return Reply(0, 0, None, "disputed")
         return self._reply(query, answers[lead], sources[lead], best, row)
 
     def _opinions(
         self, query: Consultation, row: Row, answering: Expert | None, answers: list[Answer],
-        sources: list[Holding | None],
+        sources: list[Holding | None], asking: bool = True,
     ) -> list[Fetch]:  # fmt: skip
-        """Adds those of the next experts. Returns the asks for others that are worth a wait."""
+        """Adds those of the next experts. Returns the asks for others that are worth a wait.
+
+        An opinion in hand from further down takes the place of one that has yet to come.
+        """
         context, leases, now = query.target, self._leases, self._agenda.now
         names = [] if answering is None else [answering.name]
         awaited: list[Fetch] = []
         wanted = OPINIONS
-        for _, _, holding in row.entries:
+        coming = 0
+        for place, (_, _, holding) in enumerate(row.entries):
             expert = holding.expert
-            if not wanted:
+            if wanted + coming * (place < EXPERTS) <= 0:
                 break
             if expert.name in names:
                 continue
@@ -242,15 +287,18 @@ class Consulting:
                 held = self._answering.own(context)
             elif not expert.present:
                 continue
-            elif context in holding.answers and self._still_stands(holding):
+            elif context in holding.answers and self._stands(holding, now):
                 held = holding.answers[context]
+            elif not asking or wanted <= 0:
+                continue
             elif query.may_ask and not expert.failing and now >= expert.busy_until:
                 held, fetch = None, leases.pending(holding, context)
                 if fetch is None and not self._agenda.behind:
                     fetch = leases.fetch(holding, context, query.zone, query, opinion=True)
                 if fetch is None:
                     continue
-                if fetch.tries <= 2:
+                coming += 1
+                if fetch.tries <= 2 and not fetch.paged:
                     awaited.append(fetch)
             else:
                 continue
@@ -261,14 +309,14 @@ class Consulting:
             wanted -= 1
         return awaited
 
-    def _still_stands(self, holding: Holding) -> bool:
+    def _stands(self, holding: Holding, at: float) -> bool:
         """Whether the expert was asked lately, or else its agent would have told of a change."""
         now, mesh = self._agenda.now, self._mesh
         if holding.asked_at < holding.changed_at:
             return False
         reported = mesh.prompt and now < holding.told_at + REFRESH_S + SPREAD_S
         watched = reported and mesh.has_unbroken_contact(holding.agent)
-        return watched or now < holding.asked_at + OPINION_S
+        return watched or at < holding.asked_at + OPINION_S
 
     # The reply
 

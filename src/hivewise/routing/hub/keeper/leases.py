@@ -6,13 +6,18 @@ it. A lease never spans zones: equal ages would show that two aliases are one ph
 
 An ask that a query starts and waits for is part of that query: every node on its way is a hop.
 Where the query has no such way left, the keeper asks for later queries' sake, and this one goes on.
+
+An expert whose radio is idle hears an ask only at its next paging turn. Until then its silence
+counts for nothing, and an answer that comes after all who waited have gone is held like any other.
 """
 
 from collections import deque
 from collections.abc import Callable
+from math import inf
 from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
+from hivewise.links.link import PAGING_S
 from hivewise.model.context import Context
 from hivewise.routing.calls import MAX_TRIES, SUSPECT_AT_TRY, Call, is_sound, resend_s
 from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable
@@ -20,6 +25,7 @@ from hivewise.routing.hub.keeper.reaching import Reaching, Route
 from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.messages import Ask, AskReply, Loan
 from hivewise.routing.neighbour import public_name
+from hivewise.routing.recent import Recent
 from hivewise.routing.ring import layout_of
 
 HELD_FOR_CAPACITY: Final = 40
@@ -34,8 +40,9 @@ class Fetch:
     """An ask that has yet to be answered."""
 
     __slots__ = (
-        "carried", "context", "expert", "first", "holding", "leases", "nonce", "opinion", "refused",
-        "route", "sent_at", "starter", "timer", "tried", "tries", "urgent", "waiters", "zone",
+        "carried", "context", "expert", "first", "holding", "leases", "nonce", "opinion",
+        "paged_by", "refused", "route", "sent_at", "starter", "timer", "tried", "tries", "urgent",
+        "waiters", "zone",
     )  # fmt: skip
 
     def __init__(
@@ -44,6 +51,8 @@ class Fetch:
         self.leases, self.holding, self.context, self.zone = leases, holding, context, zone
         self.expert, self.route = holding.expert, route
         self.sent_at = 0.0
+        self.paged_by = -inf
+        """When the expert's radio will have woken, if it was idle."""
         self.nonce = self.tries = self.tried = 0
         """The last is the homes that it has been sent to."""
         self.opinion = self.refused = self.carried = self.first = False
@@ -53,6 +62,10 @@ class Fetch:
         """The query that wanted it. That may wait only while the ask has `carried` it along."""
         self.timer: Timer | None = None
         self.waiters: list[Call] = []
+
+    @property
+    def paged(self) -> bool:
+        return self.paged_by > -inf
 
     def on_timer(self) -> None:
         self.leases.resend(self)
@@ -68,6 +81,7 @@ class Leases:
         self.on_end: Callable[[Fetch], None] = lambda fetch: None
         self._room = min(HELD_FOR_CAPACITY * host.settings.capacity, MAX_HELD)
         self._by_nonce: dict[int, Fetch] = {}
+        self._given_up: Recent[Fetch] = Recent()
         self._by_expert: dict[Expert, list[Fetch]] = {}
         self.held: deque[tuple[float, Holding, Context]] = deque()
         self.direct = self.via_home = self.opinions = 0
@@ -124,7 +138,12 @@ class Leases:
         ask = Ask(
             fetch.nonce, context >> 8, context & 255, self._layout, query, not fetch.urgent, first
         )
-        rtt_s = self._reaching.send(ask, fetch.expert, fetch.route)
+        calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
+        ask.patient = any(call.deadline > agenda.now + PAGING_S / 2 for call in calls)
+        route = fetch.route
+        rtt_s = self._reaching.send(ask, fetch.expert, route)
+        if route.home < 0 and route.link and self._reaching.radios.is_idle(route.link, ask):
+            fetch.paged_by = fetch.sent_at + PAGING_S
         cancel(fetch.timer)
         fetch.timer = agenda.at(
             agenda.now + resend_s(rtt_s, fetch.tries) + agenda.lag_s, fetch.on_timer
@@ -134,12 +153,15 @@ class Leases:
         """The second copy goes the same way, and later ones by another home if there is one."""
         route, expert = fetch.route, fetch.expert
         link = route.link
+        if fetch.tries > 1 and self._agenda.now < fetch.paged_by and not dead_end:
+            fetch.timer = self._agenda.at(fetch.paged_by, fetch.on_timer)
+            return
         if link is not None and link.heard_at <= fetch.sent_at:
-            if fetch.tries + 1 >= SUSPECT_AT_TRY:
+            if fetch.tries + 1 >= SUSPECT_AT_TRY and not link.paging:
                 link.suspect()
             elif fetch.tries > 1 and route.home < 0:  # it may have left, and its farewell been lost
                 link.probe()
-        if route.home >= 0 and fetch.tries == 1:
+        if route.home >= 0 and fetch.tries == 1 and not fetch.paged:
             expert.late_by = route.home
         silent = link is not None and not link.usable
         dead_end |= link is not None and not link.open
@@ -151,6 +173,7 @@ class Leases:
         if fetch.tries >= MAX_TRIES or dead_end:
             expert.failing, expert.failed_at = True, self._agenda.now
             self._table.recheck(expert)
+            self._given_up.new[fetch.nonce] = fetch
             self._end(fetch, "expert_lost")
             return
         self._transmit(fetch)
@@ -175,8 +198,16 @@ class Leases:
     def on_reply(self, reply: AskReply) -> None:
         fetch = self._by_nonce.get(reply.nonce)
         if fetch is None:
+            late = self._given_up.get(reply.nonce) if reply.refusal is None else None
+            if late is not None and late.sent_at > late.holding.asked_at:
+                self._hold(late, reply)
             return
         now, expert, starter, route = self._agenda.now, fetch.expert, fetch.starter, fetch.route
+        if reply.refusal == "idle":
+            if not fetch.paged:
+                fetch.paged_by = now + PAGING_S
+                self._wake(fetch, None)
+            return
         if reply.refusal == "absent":  # that home has no link to it
             self.resend(fetch, dead_end=True)
             return
@@ -187,7 +218,8 @@ class Leases:
         if route.link is not None and route.home < 0 and fetch.tries == 1:
             route.link.measured(max(now - fetch.sent_at, 0.001))
         if reply.refusal is None:
-            self._hold(fetch, reply, name)
+            expert.failing = False
+            self._hold(fetch, reply)
             self._end(fetch, None)
             return
         expert.busy_until = now + _BUSY_S
@@ -199,9 +231,9 @@ class Leases:
 
     def hold_own(self, holding: Holding, context: Context, zone: int, reply: AskReply) -> None:
         """This hub's own answers, so that it can lend them like any others."""
-        fetch, expert = Fetch(self, holding, context, zone, Route(None, -1)), holding.expert
+        fetch = Fetch(self, holding, context, zone, Route(None, -1))
         fetch.sent_at = self._agenda.now
-        self._hold(fetch, reply, public_name(expert.name, expert.alias_key, zone))
+        self._hold(fetch, reply)
 
     def borrow(self, loan: Loan) -> Holding | None:
         """Takes what a hub has fetched as if this node had. Returns whose answers they are."""
@@ -223,12 +255,14 @@ class Leases:
             holding.changed_at = min(holding.changed_at, asked_at)
         holding.asked_at = max(holding.asked_at, asked_at)
 
-    def _hold(self, fetch: Fetch, reply: AskReply, name: str) -> None:
+    def _hold(self, fetch: Fetch, reply: AskReply) -> None:
         holding, answer = fetch.holding, reply.answer
+        name = public_name(fetch.expert.name, fetch.expert.alias_key, fetch.zone)
         self._confirm(holding, reply.stamp, fetch.sent_at)
         starter = fetch.starter
         holding.asked_beside = -1 if fetch.carried or starter is None else starter.id
-        holding.answered_at, fetch.expert.failing = self._agenda.now, False
+        holding.asked_for = starter.id if fetch.carried and starter is not None else -1
+        holding.answered_at = self._agenda.now
         if answer is not None and answer.node != name:  # its own map has other zones
             answer = Answer(name, answer.version, answer.estimate)
         self._keep(holding, fetch.context, answer)
@@ -249,6 +283,7 @@ class Leases:
         holding.answers.pop(context, None)
 
     def tick(self) -> None:
+        self._given_up.turn()
         while self.held and self.held[0][0] < self._agenda.now:
             self._let_go()
 

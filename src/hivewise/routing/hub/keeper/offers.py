@@ -51,8 +51,9 @@ class Holding:
     """One expert's offers in one zone, and the lease on its answers there."""
 
     __slots__ = (
-        "agent", "answered_at", "answers", "asked_at", "asked_beside", "changed_at", "expert",
-        "offers", "reported", "shared_at", "since", "stamp", "told_at", "until", "version",
+        "agent", "answered_at", "answers", "asked_at", "asked_beside", "asked_for", "changed_at",
+        "expert", "offers", "reported", "shared_at", "since", "stamp", "told_at", "until",
+        "version",
     )  # fmt: skip
 
     def __init__(self, expert: Expert) -> None:
@@ -69,8 +70,8 @@ class Holding:
         """When a report last showed that the answers below are out of date."""
         # These answers all stood at some moment between `asked_at` and `answered_at`.
         self.answers: dict[Context, Answer | None] = {}
-        self.stamp = self.asked_beside = -1
-        """The last is the query that had it asked, if the ask was not part of that query."""
+        self.stamp = self.asked_for = self.asked_beside = -1
+        """The query that had it asked, by whether the ask was part of that query or not."""
         self.asked_at = self.answered_at = -inf
 
     def report(self, zone: int, offers: Offers, now: float) -> Report:

@@ -1,7 +1,10 @@
 """The way from a keeper to an expert: its own link, or by one of the expert's homes."""
 
+from functools import partial
+from math import inf
 from typing import Final
 
+from hivewise.links.link import PAGING_S
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call
 from hivewise.routing.hub.keeper.offers import Expert
@@ -16,6 +19,10 @@ from hivewise.routing.ring import FIRST_LISTED
 
 _BEYOND_RTT_S: Final = 0.06
 """What the expert's own link is taken to add, where a home stands between."""
+_SLOW_S: Final = 0.3
+"""A quiet link that first answers after this long was paged. Resends mend a loss sooner."""
+_SEEN_S: Final = 3600.0
+"""How long a hub goes on expecting idle radios after it last met one."""
 
 
 class Route:
@@ -28,6 +35,31 @@ class Route:
         """-1 if there is none between."""
 
 
+class Radios:
+    """Whether a quiet phone is idle. Where no radio sleeps, a silent one is more likely dead."""
+
+    def __init__(self, host: Host) -> None:
+        self._agenda = host.agenda
+        self._sleep_until = -inf
+
+    def is_idle(self, link: Neighbour, ask: Ask) -> bool:
+        """Call once the ask has been sent."""
+        if not link.paging:
+            return False
+        now = self._agenda.now
+        if now > self._sleep_until - _SEEN_S / 2:
+            self._agenda.at(now + _SLOW_S, partial(self._look, link))
+        return ask.patient or now < self._sleep_until
+
+    def _look(self, link: Neighbour) -> None:
+        if link.paging and not self._agenda.behind:
+            self._agenda.at(self._agenda.now + PAGING_S - _SLOW_S, partial(self._judge, link))
+
+    def _judge(self, link: Neighbour) -> None:
+        if not link.dozing:
+            self._sleep_until = self._agenda.now + _SEEN_S
+
+
 class Reaching:
     def __init__(
         self, host: Host, mesh: Mesh, paths: Paths, links: dict[str, Neighbour],
@@ -35,7 +67,7 @@ class Reaching:
     ) -> None:  # fmt: skip
         self._agenda, self._name = host.agenda, host.settings.name
         self._mesh, self._paths, self._links, self._answering = mesh, paths, links, answering
-        self.own_seat = mesh.seat
+        self.own_seat, self.radios = mesh.seat, Radios(host)
 
     def link_to(self, expert: Expert) -> Neighbour | None:
         link = self._links.get(expert.name)
@@ -162,5 +194,7 @@ class Reaching:
         else:
             ask.keeper, ask.expert, ask.alias_key = keeper, "", b""
             link.cast(ask, twice=ask.query is not None)  # a resend from afar would come late
+            if self.radios.is_idle(link, ask):
+                self._paths.send(keeper, AskReply(ask.nonce, 0, None, refusal="idle"))
             if not ask.first and self._agenda.now > link.heard_at + PROBE_S:
                 link.probe()
