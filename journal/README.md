@@ -53,6 +53,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [client](client.md) | The client, its stream and its throttle | In part, by lag |
 | [deadline](deadline.md) | Replying in time on a starved machine | In part, by lag |
 | [lag](lag.md) | One signal of pressure, and telling a freeze from it | |
+| [phones](phones.md) | NATs, freezes and what an app can tell its node | |
 | [installs](installs.md) | The node alone, and faults on other machines | |
 | [processor](processor.md) | What a question costs, and why | |
 | [hub](hub.md) | One hub on one core | |
