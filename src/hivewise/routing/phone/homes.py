@@ -351,8 +351,8 @@ class Homes:
         lacking = self._follow_advice(live, apart)
         lacking = lacking or not self.joined
         if not self.joined and self.search.roster:
-            # Its home knows too few hubs. It may soon know more, and so may another seed.
-            self.search.call_a_seed()
+            # Its home knows too few hubs. It may soon know more, and so may another.
+            self.search.call_another()
             self._advice_s = 0.0 if now < self._met_at + SEARCH_S else self._advice_s
             self._advice_at = min(self._advice_at, now + max(self._advice_s, PATIENCE_S / 2))
         lasting = apart if now > self._split_at + PATIENCE_S else []
@@ -440,6 +440,9 @@ class Homes:
         if not greeted:
             self._advice_at = now + STEP_S
             return
+        if not self.joined:  # it needs the longest roster
+            edition = max([home.view.edition for home in greeted])
+            greeted = [home for home in greeted if home.view.edition == edition]
         adviser = max(
             greeted, key=lambda h: (not h.view.retiring, h.view.supermajority, -h.link.cost())
         )

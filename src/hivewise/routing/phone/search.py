@@ -123,8 +123,9 @@ class Search:
             return now + STEP_S * (2 / 3 if now < self.alone_at + STEP_S else 3)
         return max(min(self._ping_at, now + PING_S), now + STEP_S)
 
-    def call_a_seed(self) -> None:
-        self._call_next([], list(self._host.settings.seeds))
+    def call_another(self) -> None:
+        """Its homes know too few hubs. When many nodes are new, the seeds are the busiest."""
+        self._call_next([], [*self._host.settings.seeds, *[to for _, to in self.known().hubs]])
 
     def may_step_up(self) -> bool:
         """Whether no hub is in reach, not even a busy one, and this phone is meant to be one."""

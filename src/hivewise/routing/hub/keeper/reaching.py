@@ -109,7 +109,7 @@ class Reaching:
         route, between = (Route(link, -1), []) if link is not None else (None, list[int]())
         for home in self.homes(expert, tried) if route is None else ():
             for link in self._paths.first_steps(home) if route is None else ():
-                if link.seat != home and not link.may_reach(home) and not mesh.is_late(home):
+                if not (self._paths.leads_to(link, home) or mesh.is_late(home)):
                     mesh.linking.want_shortcut(home)
                 # After a cut, two volunteers may claim one seat, and the hub between would choose.
                 unsure = home < FIRST_LISTED and not mesh.has_unbroken_contact(home)

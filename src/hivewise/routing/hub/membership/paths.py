@@ -75,6 +75,12 @@ class Paths:
         source = None if (relays := self._relays(seat)) else self._source(seat)
         return relays if source is None or source.seat < 0 else [source]
 
+    def leads_to(self, link: Neighbour, seat: int) -> bool:
+        """Whether it is that hub or has a link to it. On a long list, hubs do not say."""
+        if link.seat == seat or link.linked:
+            return link.seat == seat or link.may_reach(seat)
+        return link.seat in corners(self._mesh.seat, seat)
+
     def _relays(self, seat: int) -> list[Neighbour]:
         """The neighbours that say that they have a link to a hub, or else should have one."""
         mesh = self._mesh
