@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Deliver
-from hivewise.routing.params import OVERDUE_S
+from hivewise.routing.params import FULL_MESH, GRACE_S, OVERDUE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, keepers, listen, named
 
@@ -57,3 +57,18 @@ def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):
     assert not know(city, others, road)
     city.run_until(lambda: know(city, others, road) == others, within_s=OVERDUE_S / 2)
     assert not city.status("ann").settled
+
+
+@pytest.mark.long
+def test_a_keeper_dials_an_expert_when_both_hubs_between_them_are_dead():
+    story = Story(Peer)
+    story.boxes(f"f{n}" for n in range(2 * FULL_MESH + 2))
+    story.settle()
+    kept_by = keepers(story, ROADS[0])
+    near = {hub for keeper in kept_by for hub in story.status(keeper).neighbours}
+    expert = next(name for name in reversed(named(story, "f")) if name not in near)
+    story.kill(*near.intersection(story.status(expert).neighbours).difference(kept_by))
+    story.publish(expert, {ROADS[0]: 0.9})
+    story.run(GRACE_S)
+    story.load(kept_by, ROADS[:1], 8, 3)
+    assert {one.node for one in story.load(kept_by, ROADS[:1], 8, 2)} == {expert}

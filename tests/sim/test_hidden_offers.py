@@ -1,14 +1,16 @@
 """An offer that a hub's trouble, or another map, keeps from its keepers is found or allowed for."""
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
-from hivewise.routing.messages import Check, Deliver
+from hivewise.routing.messages import Check, Deliver, Query
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
-from tests.sim.town import agent_of, any_seed, lose, named, shares, vouched_for
+from tests.sim.town import agent_of, any_seed, listen, lose, named, shares, vouched_for
 
 pytestmark = any_seed
 ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
@@ -89,3 +91,23 @@ def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(s
     story.run(UNAIDED_S + GRACE_S)
     asked = story.load(boxes, ROADS, 50, 2)
     assert all(one.vouched and one.outcome.answer.estimate.confidence == 0.9 for one in asked)
+
+
+def test_an_asker_with_another_map_sends_no_query_back_to_a_volunteer_that_refused_it(seed):
+    """It would name that hub by an alias which the others do not know."""
+    story = Story(Peer, seed=seed)
+    roads = [Story.context(segment) for segment in range(256)]
+    for n in range(10):
+        story.phone(f"p{n}", dict.fromkeys(roads[n::10], 0.5), capacity=20, lease_s=0)
+    moved = CityMap(replace(road, x=road.x + 100_000) for road in grid_city().segments.values())
+    story.phone("bob", dialable=False, city=moved)
+    story.settle()
+    said = listen(story)
+    for _ in range(10):  # in bursts, so that it cannot tell from their loads which will refuse
+        asked = story.load(["bob", *named(story, "p")], roads, 2000, 0.1)
+        assert any(one.node for one in asked) and any(a.outcome.reason == "busy" for a in asked)
+        story.run(2)
+    assert any(to == "bob" and getattr(one, "reason", "") == "busy" for _, to, one in said)
+    for query in [one for by, _, one in said if by == "bob" and isinstance(one, Query)]:
+        zone = story.network.city.zone_of[query.segment]
+        assert set(query.visited) <= {alias(d.alias_key, zone) for d in story.devices.values()}

@@ -211,7 +211,9 @@ class Schedule:
         for promise in report["promises"].values():
             findings |= promise
         if self.old_maps or any(fault.kind == "other_map" for fault in self.happening):
-            findings.pop("alias_links_zones", None)  # a zone of that map can be two of the world's
+            # These two go by the world's zones, and a zone of that map can be two of them.
+            findings.pop("alias_links_zones", None)
+            findings.pop("unexplained_ask", None)
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()

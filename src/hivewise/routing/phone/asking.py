@@ -16,7 +16,7 @@ from hivewise.routing.next_hop import FULL, choose, load_of
 from hivewise.routing.params import GRID, LEASE_S
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.pressure import Throttle
-from hivewise.routing.ring import holds
+from hivewise.routing.ring import holds, layout_of
 
 
 class Question(Call):
@@ -46,7 +46,7 @@ class Asking:
     def __init__(self, host: Host, homes: Homes, answering: Answering) -> None:
         self._agenda, self._homes, self._name = host.agenda, homes, host.settings.name
         self._zone_of, self._random = host.city.zone_of, host.random.random
-        self._answering = answering
+        self._answering, self._layout = answering, layout_of(host.city)
         self.pending: dict[int, Question] = {}
         self.forwards, self._throttle = 0, Throttle()
         homes.on_home = self._send_waiting
@@ -85,6 +85,8 @@ class Asking:
         ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
         if self._homes.deputies.ways and not (self._homes.split or question.spent):
             ways += self._homes.deputies.toward(zone)
+        if question.visited and not question.spent:  # it names hubs by its own map's aliases
+            ways = [way for way in ways if way.link.layout == self._layout]
         way = choose(ways, question.visited, zone, now, self._random)
         if way is None or not way.link.usable:
             return False

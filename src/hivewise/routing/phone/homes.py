@@ -449,6 +449,7 @@ class Homes:
         self._failed = {name: until for name, until in self._failed.items() if until > now}
         appointed = [home.link.name for home in live if home.is_agent]
         names = sorted(self._advised_names(), key=lambda name: name not in appointed)
+        names = names if self.joined else []  # a hub that is behind advises only the homeless
         failed = list(self._failed)[-m.MAX_FAILED :]
         adviser.link.send(m.Advise(summary.weights(), names, failed, self.search.checksum))
         summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
