@@ -1,5 +1,7 @@
 """An offer that a hub's trouble, or another map, keeps from its keepers is found or allowed for."""
 
+from copy import deepcopy
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,7 +12,7 @@ from hivewise.routing.messages import Check, Deliver, Query
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
-from tests.sim.town import agent_of, any_seed, listen, lose, named, shares, vouched_for
+from tests.sim.town import agent_of, any_seed, lose, named, shares, vouched_for
 
 pytestmark = any_seed
 ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
@@ -102,7 +104,8 @@ def test_an_asker_with_another_map_sends_no_query_back_to_a_volunteer_that_refus
     moved = CityMap(replace(road, x=road.x + 100_000) for road in grid_city().segments.values())
     story.phone("bob", dialable=False, city=moved)
     story.settle()
-    said = listen(story)
+    said = []
+    story.on_sent = lambda *sent: said.append(deepcopy(sent)) if "bob" in sent[:2] else None
     for _ in range(10):  # in bursts, so that it cannot tell from their loads which will refuse
         asked = story.load(["bob", *named(story, "p")], roads, 2000, 0.1)
         assert any(one.node for one in asked) and any(a.outcome.reason == "busy" for a in asked)
