@@ -184,3 +184,21 @@ def test_an_outvoted_figure_is_never_given_because_time_ran_out(awake):
         asked = story.ask("bob", ROAD)
         assert asked.node != "ann" and asked.outcome.reason is not None
         story.run(2)
+
+
+def test_opinions_in_hand_take_the_place_of_those_that_idle_radios_owe():
+    story = street(cat=0.6, dan=0.55, eve=0.5, fay=0.45, gil=0.4)
+    story.models["ann"].seconds = 400.0
+    story.publish("ann", {ROAD: 0.8})
+    story.ask("f0", ROAD, deadline_ms=5000)
+    for name in "cat", "dan", "eve":  # the next two are asked in their place
+        story.publish(name, {ROAD: 0})
+    story.run(2)
+    assert story.ask("f0", ROAD, deadline_ms=5000).node == "fay"
+    for name, confidence in ("cat", 0.6), ("dan", 0.55), ("eve", 0.5):
+        story.publish(name, {ROAD: confidence})
+    doze(story, "cat", "dan", "eve")
+    for name in "ann", "fay":
+        story.devices[name].radio = None
+    asked = story.ask("f0", ROAD)
+    assert (asked.node, asked.outcome.reason) == ("fay", "disputed")

@@ -61,15 +61,19 @@ def test_the_ask_that_a_question_waits_for_keeps_to_its_limit_and_off_its_path(s
     assert longest[2] == 2 and longest[8] > 3
 
 
-def test_a_query_is_not_referred_back_for_an_offer_that_the_expert_s_answer_belies(seed):
+@pytest.mark.parametrize("outvoted", [False, True], ids=["belied", "outvoted"])
+def test_a_query_is_not_referred_back_to_an_expert_whose_answer_would_not_do(seed, outvoted):
     story, road = Story(Peer, seed=seed, links="none"), Story.context(7)
     story.boxes(f"f{n}" for n in range(12))
     story.phone("ann", {road: 0.5})
+    story.phone("bob", {road: 0.4})
     story.settle()
     box = min({*named(story, "f")} - {*keepers(story, road)})
+    story.models[box].seconds = 400.0
     story.publish(box, {road: 0.9})
     story.run(2)
-    story.models[box].publish({road: 0})  # no keeper hears, as after a wipe
+    if not outvoted:
+        story.models[box].publish({road: 0})  # no keeper hears, as after a wipe
     for keeper in keepers(story, road):
         story.ask(keeper, road)
     story.run(2 * LEASE_S)

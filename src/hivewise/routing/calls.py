@@ -182,7 +182,8 @@ class Call:
         if interim is None or reply.reason not in ("timeout", "expert_lost", "busy"):
             return reply
         have = max(thousandths(reply.answer), thousandths(self.known))
-        if interim.reason != "disputed" and near(have, thousandths(interim.answer)):
+        outvotes = interim.reason == "disputed" and reply.answer is None  # it may be this node
+        if not outvotes and near(have, thousandths(interim.answer)):
             return reply
         if self.expired or interim.reason != "stale":
             return interim
@@ -255,6 +256,8 @@ def outcome(reply: Reply, name: str, public: str) -> Outcome:
         Step(name, s.chose, s.expected, s.why) if s.node == public else s for s in reply.steps
     ]
     if answer is None or not is_sound(answer):
+        if reason == "disputed":  # the expert that outvotes the best was not heard in time
+            reason = "timeout"
         refused = Outcome(path, None, reason or "no_route", 0, None, steps)
         if nearby is not None and is_sound(nearby[1]):
             slot, other, refused.nearby_disputed = nearby

@@ -3,7 +3,7 @@
 from functools import cache
 from typing import Final
 
-from hivewise.model.consensus import weigh
+from hivewise.model.consensus import Consensus, weigh
 from hivewise.model.context import SLOTS, Context, slot_distance
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, refusal, thousandths
@@ -115,8 +115,10 @@ class Consulting:
                 tries = 0 if last else self._ask(query, holding, offered)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
                 refers = tries < 0 and not hope and not near(have, offered)
-                if query.target in holding.answers:  # its latest answer may belie its offer
-                    refers &= near(thousandths(holding.answers[query.target]), offered)
+                if refers and query.target in holding.answers:
+                    # The other hub would not know that its answer belies its offer or is disputed.
+                    refers = near(thousandths(holding.answers[query.target]), offered)
+                    refers = refers and self._upheld(query, row, holding) is not None
                 if refers and not self._runner_up_has_answered(query, row):
                     return self._refer(query, row, answer, source, best)
                 if tries == 1 or (tries > 0 and query.target != query.context):
@@ -209,28 +211,35 @@ class Consulting:
 
     def interim(self, query: Consultation) -> Reply:
         """What the asker should fall back on, if the deadline comes first."""
-        row = self._row(query)
+        row, steps, query.steps = self._row(query), query.steps, None
+        reply, query.steps = self.consult(query, last=True) or refusal("timeout"), steps
         stale = None if row is None else self._last_resort(query, row)
-        reply = stale or self.consult(query, last=True) or refusal("timeout")
-        reply.interim = True
-        if reply.reason != "disputed" and stale is None:
+        if stale is not None and not near(thousandths(reply.answer), thousandths(stale.answer)):
+            reply = stale
+        elif reply.reason != "disputed":
             reply.reason = "timeout"
+        reply.interim = True
         return reply
 
     def _last_resort(self, query: Consultation, row: Row) -> Reply | None:
         """The best earlier answer of an idle expert, unless it may have changed or is disputed."""
-        context, now = query.context, self._agenda.now
+        now = self._agenda.now
         for holding in query.idle or ():
-            held, expert = holding.answers.get(context), holding.expert
             young = query.deadline + LEASE_S < holding.asked_at + LAST_RESORT_S
-            if held and young and expert.present and self._stands(holding, query.deadline):
-                answers = [held]
-                self._opinions(query, row, expert, answers, [holding], asking=False)
-                pooled, _, disputed = weigh([one.estimate for one in answers])
-                if not disputed:
-                    age_ms, best = in_ms(now - holding.asked_at) or 1, row.remembered(now)
-                    return Reply(0, 0, held, "stale", age_ms, "", pooled, best)
+            stands = holding.expert.present and self._stands(holding, query.deadline)
+            if young and stands and (pooled := self._upheld(query, row, holding)):
+                held, age_ms = holding.answers[query.context], in_ms(now - holding.asked_at)
+                return Reply(0, 0, held, "stale", age_ms or 1, "", pooled, row.remembered(now))
         return None
+
+    def _upheld(self, query: Consultation, row: Row, holding: Holding) -> Consensus | None:
+        """Its latest answer, pooled with the opinions in hand. None if they dispute it."""
+        if (held := holding.answers.get(query.context)) is None:
+            return None
+        answers = [held]
+        self._opinions(query, row, holding.expert, answers, [holding], asking=False)
+        pooled, _, disputed = weigh([one.estimate for one in answers])
+        return None if disputed else pooled
 
     # Second opinions
 
