@@ -1,0 +1,29 @@
+"""The operator can update the boxes but not riders' phones, so volunteers follow the boxes' map."""
+
+import pytest
+
+from hivewise.lab.sim.story import grid_city
+from hivewise.routing.params import GRACE_S, UNAIDED_S
+from tests.sim.town import any_seed, named, road, town
+
+pytestmark = any_seed
+
+
+@pytest.mark.parametrize("first", ["f", "p"], ids=["boxes first", "phones first"])
+def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(seed, first):
+    story, larger = town(fog=2, phones=4, seed=seed), grid_city(20)
+    phones = named(story, "p")
+
+    def volunteers():
+        return [name for name in phones if story.status(name).role == "volunteer"]
+
+    assert len(volunteers()) == 3
+    for name in named(story, first):
+        story.remap(name, larger)
+    story.run(UNAIDED_S + 2 * GRACE_S)
+    assert all(one.vouched for one in story.load(phones, [road(name) for name in phones], 20, 2))
+    assert not volunteers()
+
+    for name in named(story, "p" if first == "f" else "f"):
+        story.remap(name, larger)
+    story.run_until(lambda: len(volunteers()) == 3, within_s=60)
