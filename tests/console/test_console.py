@@ -4,17 +4,21 @@ import asyncio
 import gc
 import re
 import shutil
+from collections import Counter
 from dataclasses import replace
 
 import aiohttp
+import msgspec
 import pytest
 import pytest_asyncio
 from playwright.async_api import async_playwright, expect
 
 from hivewise.api.meanings import REASONS
 from hivewise.api.replies import Reply, Step
+from hivewise.cli.show import describe_reply
 from hivewise.lab.console import serve
-from hivewise.lab.console.journey import hops_of
+from hivewise.lab.console.journey import describe, hops_of
+from hivewise.lab.console.narration import about_labels
 from hivewise.lab.console.show import FRESH_S
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
@@ -26,6 +30,9 @@ pytestmark = pytest.mark.asyncio(loop_scope="module")
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 OFFLINE = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
 MARKUP = "<b>phone</b>"
+DESKTOP = {"viewport": {"width": 1280, "height": 800}}
+PHONE = {"viewport": {"width": 390, "height": 720}, "has_touch": True, "is_mobile": True}
+ANSWER = re.compile(r"[\d.]+ s to drive")
 QUESTION = {"segment": "8812", "time": "08:10", "weather": "rain"}
 
 
@@ -50,9 +57,9 @@ async def browser():
 
 
 @pytest_asyncio.fixture(loop_scope="module")
-async def page(console, browser):
-    url = console[1]
-    page = await browser.new_page(reduced_motion="reduce", viewport={"width": 1280, "height": 800})
+async def page(console, browser, request):
+    url, screen = console[1], getattr(request, "param", DESKTOP)
+    page = await browser.new_page(reduced_motion="reduce", **screen)
     errors, fetched = [], []
     page.on("pageerror", lambda error: errors.append(error))
     page.on("request", lambda request: fetched.append(request.url))
@@ -62,6 +69,26 @@ async def page(console, browser):
     await page.close()
     assert errors == []
     assert all(address.startswith(url) for address in fetched)
+
+
+async def road_at(page, known):
+    """A road that is known, or is not, and far from any of the other kind: its id and middle."""
+    await expect(page.locator("#good")).to_contain_text(re.compile(r"good \d+%"))
+    script = """async (wanted) => {
+        const { city, map } = await import("/static/main.js");
+        const request = { method: "POST", headers: { "Content-Type": "application/json" } };
+        const body = JSON.stringify({ time: "08:10", weather: "clear" });
+        const { known } = await (await fetch("/api/state", { ...request, body })).json();
+        const roads = city.roads.map(({ id, line: [a, b, c, d] }, n) => (
+            { id, known: known[n] > 0, at: map.project([(a + c) / 2, (b + d) / 2]) }));
+        const gap = ({ at: [x, y] }) => Math.min(...roads.filter((road) => road.known)
+            .map(({ at: [u, v] }) => Math.hypot(x - u, y - v)));
+        const fits = (road) => (wanted ? road.known : gap(road) > 25 && gap(road) < 60);
+        const { at: [x, y] } = roads.find(fits);
+        const same = roads.filter(({ at: [u, v] }) => Math.hypot(x - u, y - v) < 0.01);
+        return [same.map(({ id }) => id), { x, y }];
+    }"""
+    return await page.evaluate(script, known)
 
 
 async def post(url, **request):
@@ -131,7 +158,7 @@ async def test_a_reply_says_what_it_is_and_leaves_with_its_question(console, pag
     await page.select_option("#weather", "rain")
     await page.fill("#time", "8:10")
     await page.click("#ask")
-    await expect(page.locator("#headline")).to_have_text(re.compile(r"[\d.]+ s to drive"))
+    await expect(page.locator("#headline")).to_have_text(ANSWER)
     await expect(page.locator("#asked")).to_have_text("Segment 8812 at 08:10, rain")
     await expect(page.locator("#facts")).to_contain_text(MARKUP)
     await page.locator("#path").evaluate("list => list.style.height = '900px'")
@@ -149,7 +176,7 @@ async def test_a_reply_says_what_it_is_and_leaves_with_its_question(console, pag
 
 
 async def test_a_click_finds_a_known_road_even_after_the_map_was_dragged_away(console, page):
-    await expect(page.locator("#good")).to_contain_text(re.compile(r"refused \d+%"))
+    ids, place = await road_at(page, known=True)
     for _ in range(3):
         await page.mouse.move(850, 300)
         await page.mouse.down()
@@ -159,9 +186,105 @@ async def test_a_click_finds_a_known_road_even_after_the_map_was_dragged_away(co
         .getImageData(0, 0, canvas.width, canvas.height).data.filter(Boolean).length)"""
     assert await page.locator("#map").evaluate(painted) > 10_000
     await page.click("#fit")
-    await page.click("#map")
-    await expect(page.locator("#headline")).to_have_text(re.compile(r"[\d.]+ s to drive"))
-    assert int(await page.input_value("#segment")) != 8812
+    await page.click("#map", position=place)
+    await expect(page.locator("#headline")).to_have_text(ANSWER)
+    assert await page.input_value("#segment") in ids
+
+
+async def test_a_grey_road_is_asked_about_once_and_a_green_one_is_offered(page):
+    ids, place = await road_at(page, known=False)
+    asked = []
+    page.on("request", lambda sent: asked.append(sent) if sent.url.endswith("/ask") else None)
+    await page.dblclick("#map", position=place, delay=60)
+    await expect(page.locator("#headline")).to_have_text("No answer")
+    (only,) = asked
+    assert only.post_data_json["segment"] in ids
+    await page.click("text=nearest green road")
+    await expect(page.locator("#headline")).to_have_text(ANSWER)
+    await expect(page.locator("#nearest")).to_be_hidden()
+
+
+@pytest.mark.parametrize(
+    ("verdict", "reason", "words"),
+    [
+        ("catching_up", "catching_up", "replies, and marks it degraded"),
+        ("stale", "stale", "replies, and marks it degraded"),
+        ("vouched for", "catching_up", "marked degraded on the way back"),
+    ],
+)
+async def test_a_degraded_answers_path_is_in_words_and_never_vouches(page, verdict, reason, words):
+    steps = [
+        Step("ann", MARKUP, 0.9, "keeps the zone"),
+        Step(MARKUP, "", 0.5, f"replies: {verdict}"),
+    ]
+    told = {"seconds": 60.0, "low_s": 50.0, "high_s": 70.0, "confidence": 0.5, "count": 9}
+    told |= {"node": "bob", "degraded": True, "reason": reason, "age_ms": 95_000, "steps": steps}
+    reply = Reply(1, "answer", ["ann", MARKUP], **told)
+    body = describe(reply, "ann", str) | {"question": QUESTION, "wait_ms": 40, "best": 0.5}
+    await page.route("**/api/ask", lambda route: route.fulfill(body=msgspec.json.encode(body)))
+    await page.click("#ask")
+    await expect(page.locator("#label")).to_have_text("degraded")
+    await expect(page.locator("#facts")).to_contain_text("from 95 s ago")
+    await expect(page.locator("#meaning")).to_contain_text(REASONS[reason], ignore_case=True)
+    for text in (await page.inner_text("#path"), describe_reply(reply).partition("path:")[2]):
+        assert words in text and MARKUP in text
+        assert "vouch" not in text and reason not in text
+
+
+async def test_the_figures_and_the_words_are_explained(page):
+    await expect(page.locator("#replies")).to_contain_text(re.compile(r"refused \d+%"))
+    shares = re.findall(r"(\d+)%", await page.inner_text("#replies figcaption"))
+    assert len(shares) == 3 and abs(sum(map(int, shares)) - 100) <= 1
+    for note in await page.locator("figure p").all():
+        assert await note.evaluate("p => p.textContent && p.scrollHeight <= p.clientHeight")
+    await page.click("text=What is this?")
+    for word in ("keeper", "degraded", "refused", "good"):
+        await expect(page.locator("dialog dt", has_text=word)).to_be_visible()
+
+
+@pytest.mark.parametrize(
+    ("reason", "since_s", "ending"),
+    [
+        ("catching_up", None, "may be on the other side."),
+        ("catching_up", 40, "usually ends within 100 s, at worst 266 s."),
+        ("catching_up", 206, "to catch up from. That should end within 100 s."),
+        ("catching_up", 400, f"{REASONS['catching_up']}."),
+        ("disputed", 40, f"{REASONS['disputed']}."),
+    ],
+)
+async def test_no_end_to_labels_is_promised_that_is_past_or_unknown(reason, since_s, ending):
+    said = about_labels(Counter({reason: 49, "expert_lost": 1}), 100, since_s)
+    assert said.startswith("50% of replies") and said.endswith(ending)
+
+
+@pytest.mark.parametrize("page", [PHONE], ids=["390x720"], indirect=True)
+async def test_on_a_phone_the_answer_and_the_end_are_in_view_and_a_pinch_zooms(page):
+    area, legend = [await page.locator(part).bounding_box() for part in ("#map", "#legend")]
+    assert legend["y"] >= area["y"] + area["height"]
+    assert await page.evaluate("document.documentElement.scrollWidth") == 390
+    await page.tap("#map", position=(await road_at(page, known=True))[1])
+    await expect(page.locator("#headline")).to_have_text(ANSWER)
+    for part in ("#map", "#gist"):
+        await expect(page.locator(part)).to_be_in_viewport(ratio=0.99)
+
+    scale = """async () => {
+        await new Promise(requestAnimationFrame);
+        const { map } = await import("/static/main.js");
+        return map.project([1000, 0])[0] - map.project([0, 0])[0];
+    }"""
+    before, touch = await page.evaluate(scale), await page.context.new_cdp_session(page)
+    for kind, gap in (("touchStart", 30), ("touchMove", 60), ("touchMove", 90), ("touchEnd", 0)):
+        points = [{"x": 195 + side * gap, "y": 200, "id": side + 1} for side in (-1, 1) if gap]
+        await touch.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
+    assert await page.evaluate(scale) == pytest.approx(3 * before, rel=0.02)
+
+    await page.locator("#load").scroll_into_view_if_needed()
+    await page.tap("#ask")
+    await expect(page.locator("#gist")).to_be_in_viewport(ratio=0.99)
+    await page.locator("#load").scroll_into_view_if_needed()
+    await page.route("**/api/state", lambda route: route.abort())
+    await expect(page.locator("#problem")).to_contain_text("It has stopped")
+    await expect(page.locator("#problem")).to_be_in_viewport(ratio=1)
 
 
 async def test_a_phone_is_drawn_beside_the_nearest_hub_that_it_links_to(page):
@@ -190,20 +313,23 @@ async def test_a_frozen_city_looks_frozen_and_another_run_replaces_it(page):
 async def test_a_reader_watches_the_city_and_makes_trouble(console, page):
     cluster, _ = console
     await expect(page.locator("#good")).to_contain_text(re.compile(r"good (9\d|100)%"))
-    await expect(page.locator("#wait")).to_contain_text(re.compile(r"p50 \d+ ms"))
+    await expect(page.locator("#wait")).to_contain_text(re.compile(r"typical \d+ ms"))
     await expect(page.locator("#load")).to_contain_text(re.compile(r"busiest [1-9]"))
 
-    await page.click("text=Start rain")
+    await page.dblclick("text=Start rain", delay=150)
     await expect(page.locator("[data-button=rain]")).to_have_text("Stop rain")
-    await page.click("text=Kill a hub")
+    await page.dblclick("text=Kill a hub", delay=150)
     await expect(page.locator("#summary")).to_contain_text("7 devices running")
-    assert len(cluster.running) == 7
+    (killed,) = cluster.nodes.keys() - cluster.running
+    await expect(page.locator("#story")).to_contain_text(f"You killed {killed},")
     await page.click("text=Restart it")
     await expect(page.locator("#summary")).to_contain_text("8 devices running")
-    await page.click("text=Partition")
+    await page.click("[data-button=partition]")
     await expect(page.locator("[data-button=heal]")).to_be_enabled()
     assert len(set(cluster.board.side)) == 2
-    await page.click("text=Heal")
+    await expect(page.locator("#labels")).to_contain_text("on the other side")
+    await page.click("[data-button=heal]")
+    await expect(page.locator("#story")).to_contain_text(re.compile(r"healed.* within \d+ s"))
     await expect(page.locator("[data-button=partition]")).to_be_enabled()
     assert len(set(cluster.board.side)) == 1
 

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from hivewise.api.replies import Reason
+from hivewise.api.replies import Reason, Reply, Step
 
 REASONS: Final[dict[Reason, str]] = {
     "unknown": "no device offers this segment at this hour and weather",
@@ -11,7 +11,7 @@ REASONS: Final[dict[Reason, str]] = {
     "timeout": "the deadline came first",
     "no_route": "no hub leads toward that part of the map",
     "expert_lost": "a more confident device has gone silent",
-    "catching_up": "the keeper cannot yet tell what the best is",
+    "catching_up": "after a restart or a break in contact, a better offer cannot yet be ruled out",
     "disputed": "other devices contradict the answer of the most confident one",
     "stale": "the device's radio did not wake in time, so this is its earlier answer",
     "unavailable": "this device's node is down, suspended or silent",
@@ -33,3 +33,13 @@ REPLY_FIELDS: Final = {
     "age_ms": "Above 0 for a repeated answer: how long ago its device was last asked.",
     "nearby": "Beside a refusal: an answer for other days, another hour or other weather.",
 }
+
+
+def step_in_words(step: Step, reply: Reply) -> str:
+    """A keeper notes its own verdict, and a node on the way back may still add a label."""
+    verdict = step.why.removeprefix("replies: ")
+    if verdict in REASONS:
+        return "replies, and marks it degraded"
+    if verdict == "vouched for" and reply.reason:
+        return "replies, and it is marked degraded on the way back"
+    return step.why

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from hivewise.api.meanings import REASONS
+from hivewise.api.meanings import REASONS, step_in_words
 from hivewise.api.replies import Leg, Reply, Trip
 from hivewise.model.aliases import ALIAS_MARK
 
@@ -40,7 +40,7 @@ def describe_reply(reply: Reply) -> str:
         lines.append(f"  path: {' -> '.join(reply.path)}")
     for step in reply.steps or ():
         action = f"chose {step.chose}, expecting {step.expected:.2f}: it " if step.chose else ""
-        lines.append(f"    {step.node} {action}{step.why}")
+        lines.append(f"    {step.node} {action}{step_in_words(step, reply)}")
     return "\n".join(map(printable, lines))
 
 

@@ -1,12 +1,20 @@
 """A query's way through the city, with devices' names in place of aliases."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Final
 
-from hivewise.api.meanings import REASONS
-from hivewise.api.replies import Reply
+from hivewise.api.meanings import REASONS, step_in_words
+from hivewise.api.replies import Reply, Step
 
 Resolve = Callable[[str], str]
+
+_PLAINER: Final = {
+    "is the most promising home": "is the most promising of its hubs",
+    "keeps the zone": "looks after this part of the map",
+    "leads toward the zone's keepers": "is linked to a hub for this part of the map",
+    "is the best left": "knows the road best of those in reach",
+    "replies: vouched for": "replies, and vouches for the answer",
+}
 
 
 def hops_of(reply: Reply, resolve: Resolve) -> list[tuple[str, str]]:
@@ -18,13 +26,33 @@ def hops_of(reply: Reply, resolve: Resolve) -> list[tuple[str, str]]:
     return [(senders[name], name) for name in map(resolve, reply.path[1:]) if name in senders]
 
 
-def describe(reply: Reply, resolve: Resolve) -> dict[str, Any]:
+def stops_of(reply: Reply, asker: str, resolve: Resolve) -> list[dict[str, str]]:
+    """Each device that received the query, and what it did."""
+
+    def did(step: Step) -> str:
+        words = step_in_words(step, reply)
+        words = _PLAINER.get(words, words)
+        return f"asks {resolve(step.chose)}, which {words}" if step.chose else words
+
+    stops = []
+    for shown in reply.path or [asker]:
+        name = resolve(shown)
+        deeds = [did(step) for step in reply.steps or () if resolve(step.node) == name]
+        if not deeds and reply.node and name == resolve(reply.node):
+            deeds = ["answers from its own trips"]
+        elif not deeds and reply.outcome == "refusal":
+            deeds = ["has no answer"]
+        stops.append({"name": name, "alias": shown * (shown != name), "did": "; ".join(deeds)})
+    return stops
+
+
+def describe(reply: Reply, asker: str, resolve: Resolve) -> dict[str, Any]:
     """What the page needs beside the reply itself."""
-    shown = {*reply.path, reply.node, reply.vouched_by, reply.nearby and reply.nearby.node}
-    shown.update(name for step in reply.steps or () for name in (step.node, step.chose))
     return {
         "reply": reply,
-        "names": [(name, resolve(name)) for name in shown if name],
+        "answered_by": reply.node and resolve(reply.node),
+        "vouched_by": reply.vouched_by and resolve(reply.vouched_by),
+        "stops": stops_of(reply, asker, resolve),
         "hops": hops_of(reply, resolve),
         "meaning": reply.reason and REASONS[reply.reason],
         "worth_a_retry": reply.worth_a_retry,

@@ -4,11 +4,12 @@ import asyncio
 import gc
 import secrets
 import time
-from collections import deque
+from collections import Counter, deque
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import cycle
+from math import inf
 from typing import Any, Final, Literal, TypeAlias
 
 import msgspec
@@ -16,9 +17,10 @@ import numpy as np
 
 from hivewise.api.errors import BadRequest, HivewiseError
 from hivewise.api.questions import DEADLINE_MS, time_of_day
-from hivewise.api.replies import Reply
+from hivewise.api.replies import Reason, Reply
 from hivewise.lab.console.journey import describe, hops_of
 from hivewise.lab.console.layout import Layout
+from hivewise.lab.console.narration import about_labels, about_trouble
 from hivewise.lab.console.survey import Survey
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.model.context import WEATHERS, Context, Weather, context_of, slot_of, split
@@ -35,6 +37,8 @@ _TICKS_A_SECOND: Final = 20
 _RATE_A_DEVICE: Final = 5
 _MAX_RATE: Final = 500
 _CUT_SHARE: Final = 0.3
+_TOLD_S: Final = 3
+"""The page's words cover this many seconds, so that they do not flicker."""
 
 
 class Seen(msgspec.Struct, frozen=True):
@@ -48,7 +52,7 @@ class Seen(msgspec.Struct, frozen=True):
 class _Tally:
     answerable: int = 0
     good: int = 0
-    degraded: int = 0
+    labels: Counter[Reason] = field(default_factory=Counter)
     refused: int = 0
     waits_ms: list[float] = field(default_factory=list)
     journeys: list[list[tuple[str, str]]] = field(default_factory=list)
@@ -65,7 +69,10 @@ class Show:
         self._west = {self._world.devices[device].name for device in west}
         self._raining = self._parted = False
         self._killed: list[str] = []
+        self._trouble: tuple[Button | None, float] = None, -inf
+        """The button that last broke or mended something, and when."""
         self._tally = _Tally()
+        self._latest: deque[_Tally] = deque(maxlen=_TOLD_S)
         self._journeys: list[list[tuple[str, str]]] = []
         self._seconds: deque[dict[str, Any]] = deque(maxlen=HISTORY_S)
         self._pressed: list[str] = []
@@ -109,9 +116,19 @@ class Show:
             "known": self._known(clock, weather),
             "raining": self._raining,
             "killed": self._killed,
+            "story": self._story(),
             "seconds": list(self._seconds),
             "journeys": self._journeys,
         }
+
+    def _story(self) -> list[str]:
+        labels = sum((tally.labels for tally in self._latest), Counter[Reason]())
+        replies = sum(len(tally.waits_ms) for tally in self._latest)
+        (button, at), cut_off = self._trouble, len(self._west) * self._parted
+        return [
+            about_trouble(self._killed, cut_off, button == "heal", self._raining),
+            about_labels(labels, replies, None if cut_off else time.monotonic() - at),
+        ]
 
     def _known(self, clock: str, weather: Weather) -> list[float] | None:
         """None while the time is only half typed."""
@@ -136,8 +153,8 @@ class Show:
         reply = await self._survey.clients[asker].ask(segment, clock, weather, explain=True)
         wait_ms = round((time.monotonic() - started) * 1000)
         question = {"segment": str(segment), "time": f"{when:%H:%M}", "weather": weather}
-        told = describe(reply, partial(self._cluster.resolve, segment=segment))
-        return told | {"question": question, "asker": asker, "wait_ms": wait_ms, "best": best}
+        told = describe(reply, asker, partial(self._cluster.resolve, segment=segment))
+        return told | {"question": question, "wait_ms": wait_ms, "best": best}
 
     async def press(self, button: Button, seen: Seen) -> None:
         """A press that waited, as in the socket of a frozen process, must not act later."""
@@ -146,6 +163,8 @@ class Show:
                 raise BadRequest("that press was ignored, since the page was out of date")
             if note := await self._act(button):
                 self._pressed.append(note)
+                if button != "rain":
+                    self._trouble = button, time.monotonic()
 
     async def _act(self, button: Button) -> str | None:
         """Returns a note for the plots, or None if there was nothing to do."""
@@ -191,7 +210,8 @@ class Show:
     def _score(self, asker: str, context: Context, best: float, due: float, reply: Reply) -> None:
         tally, wait_ms = self._tally, (time.monotonic() - due) * 1000
         tally.waits_ms.append(wait_ms)
-        tally.degraded += bool(reply.degraded)
+        if reply.degraded and reply.reason:
+            tally.labels[reply.reason] += 1
         tally.refused += reply.outcome == "refusal"
         if hops := hops_of(reply, partial(self._cluster.resolve, segment=split(context)[0])):
             tally.journeys.append(hops)
@@ -207,12 +227,14 @@ class Show:
             tally, self._tally = self._tally, _Tally()
             loads = [self._survey.loads.get(name, 0) for name in self._survey.hubs()]
             waits_ms = np.percentile(tally.waits_ms, [50, 99]).tolist() if tally.waits_ms else None
+            replies, degraded = len(tally.waits_ms), tally.labels.total()
+            counts = replies - degraded - tally.refused, degraded, tally.refused
+            self._latest.append(tally)
             self._seconds.append(
                 {
-                    "rate": len(tally.waits_ms) / (time.monotonic() - started),
+                    "rate": replies / (time.monotonic() - started),
                     "good": tally.good / tally.answerable if tally.answerable else None,
-                    "degraded": tally.degraded / max(1, len(tally.waits_ms)),
-                    "refused": tally.refused / max(1, len(tally.waits_ms)),
+                    "shares": [count / replies for count in counts] if replies else None,
                     "waits_ms": waits_ms,
                     "loads": [max(loads), sum(loads) / len(loads)] if loads else None,
                     "note": ", ".join(self._pressed),

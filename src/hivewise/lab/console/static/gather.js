@@ -6,8 +6,8 @@ const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 export const distance = ([x, y], [u, v]) => Math.hypot(x - u, y - v);
 
 // Moves apart hubs that stand too close to have phones around them.
-function spread(points, hubs) {
-  const room = ROOM_PX * Math.min(1, Math.sqrt(24 / hubs.length));
+function spread(points, hubs, side) {
+  const room = Math.min(ROOM_PX, side / 6) * Math.min(1, Math.sqrt(24 / hubs.length));
   for (let round = 0; round < 20; round++) {
     for (const one of hubs) {
       for (const other of hubs) {
@@ -21,9 +21,10 @@ function spread(points, hubs) {
 }
 
 // Returns each device's point, and for each phone the nearest of its homes, beside which it stands.
-export function gather(places, roles, links, fogs, spacing) {
+// `side` is the shorter side of the map, so that hubs are not pushed off a small one.
+export function gather(places, roles, links, fogs, spacing, side = Infinity) {
   const points = [...places];
-  spread(points, [...places.keys()].filter((n) => roles[n] === "hub" || fogs[n]));
+  spread(points, [...places.keys()].filter((n) => roles[n] === "hub" || fogs[n]), side);
   const nearest = new Map();
   for (const [phone, hub] of links.flatMap(([a, b]) => [[a, b], [b, a]])) {
     if (roles[phone] !== "leaf" || roles[hub] !== "hub") continue;

@@ -28,29 +28,33 @@ async function call(name, body = {}, patience = PATIENCE_MS) {
 function setSilent(error) {
   if (error || document.body.classList.contains("offline")) $("problem").textContent = error?.message ?? "";
   document.body.classList.toggle("offline", Boolean(error));
-  for (const part of document.querySelectorAll("main, aside")) part.inert = Boolean(error);
+  for (const part of document.querySelectorAll("main, aside, #legend")) part.inert = Boolean(error);
 }
 
 const plots = [
   plot($("good"), {
     unit: "%",
     top: 100,
-    series: [
-      { name: "good", colour: "known", value: ({ good }) => (good === null ? null : 100 * good) },
-      { name: "degraded", colour: "cut", value: ({ degraded }) => 100 * degraded },
-      { name: "refused", colour: "down", value: ({ refused }) => 100 * refused },
-    ],
+    round: Math.floor, // so that 100% means all
+    series: [{ name: "good", colour: "known", value: ({ good }) => (good === null ? null : 100 * good) }],
+  }),
+  plot($("replies"), {
+    unit: "%",
+    top: 100,
+    series: [["vouched", "known"], ["degraded", "cut"], ["refused", "down"]].map(([name, colour], n) => (
+      { name, colour, value: ({ shares }) => shares && 100 * shares[n] }
+    )),
   }),
   plot($("wait"), {
     unit: " ms",
     top: 400,
     series: [
-      { name: "p50", colour: "rain", value: (second) => second.waits_ms?.[0] },
-      { name: "p99", colour: "leaf", value: (second) => second.waits_ms?.[1] },
+      { name: "typical", colour: "rain", value: (second) => second.waits_ms?.[0] },
+      { name: "slowest 1%", colour: "leaf", value: (second) => second.waits_ms?.[1] },
     ],
   }),
   plot($("load"), {
-    unit: " q/s",
+    unit: "",
     series: [
       { name: "busiest", colour: "hub", value: (second) => second.loads?.[0] },
       { name: "mean", colour: "leaf", value: (second) => second.loads?.[1] },
@@ -58,9 +62,9 @@ const plots = [
   }),
 ];
 
-let city = null;
+export let city = null;
 while (!(city = await call("city", {}, PRESS_MS).catch(setSilent))) await pause(POLL_MS);
-const map = new CityMap($("map"), city, { onRoad: askAbout, onHover: showTip });
+export const map = new CityMap($("map"), city, { onRoad: askAbout, onHover: showTip, onMove: () => ($("fit").hidden = false) });
 let state = null;
 let questions = 0;
 let pressing = false;
@@ -94,9 +98,10 @@ async function ask() {
   const number = dropReply();
   const told = await call("ask", { segment, time, weather }).catch((error) => error);
   if (number !== questions) return;
+  const nearest = !told.best && told.reply?.outcome === "refusal" && map.nearestKnown(told.question.segment);
+  Object.assign($("nearest"), { hidden: !nearest, onclick: () => askAbout(nearest.id) });
   if (told instanceof Error) return showFailure({ segment, time, weather }, told.message);
-  const names = new Map(told.names);
-  map.follow(told.question.segment, [told.asker, ...told.reply.path.slice(1).map((name) => names.get(name))], told.hops);
+  map.follow(told.question.segment, told.stops.map(({ name }) => name), told.hops);
   showReply(told);
 }
 
@@ -115,9 +120,9 @@ async function refresh() {
   $("summary").textContent = [
     `${count(running.length, "device")} running`,
     count(hubs.length, "hub"),
-    count(state.links.length, "link"),
     `${count(Math.round(state.seconds.at(-1)?.rate ?? 0), "question")} a second`,
   ].join("  ·  ");
+  [$("trouble").textContent, $("labels").textContent] = state.story;
   showButtons();
 }
 
@@ -154,7 +159,19 @@ $("question").onsubmit = (event) => {
   event.preventDefault();
   ask();
 };
-$("fit").onclick = () => map.fit();
+// The second click of a double click is not a second wish.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.matches("button, canvas")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
+$("fit").onclick = () => {
+  map.fit();
+  $("fit").hidden = true;
+};
+$("explain").onclick = () => $("words").showModal();
 $("gather").onchange = () => state && map.show(state, $("gather").checked);
 for (const one of document.querySelectorAll("[data-button]")) one.onclick = () => press(one.dataset.button);
-for (;;) await Promise.all([refresh().catch(setSilent), pause(POLL_MS)]);
+(async () => {
+  for (;;) await Promise.all([refresh().catch(setSilent), pause(POLL_MS)]);
+})();

@@ -6,8 +6,11 @@ import { blank, colour, dot, stroke } from "./paint.js";
 const HOP_MS = 420;
 const SHADES = 6;
 const REACH_PX = 14;
-const KNOWN_REACH_PX = 70;
+const KNOWN_PX = 2; // a known road is drawn about this much wider
+const CLICK_PX = 5;
+const MAX_ZOOM = 40;
 const calm = matchMedia("(prefers-reduced-motion: reduce)").matches;
+const between = ([x, y], [u, v]) => [(x + u) / 2, (y + v) / 2];
 
 export class CityMap {
   #still = document.createElement("canvas");
@@ -21,7 +24,7 @@ export class CityMap {
   #points = new Map();
   #pointed = {};
 
-  constructor(canvas, city, { onRoad, onHover }) {
+  constructor(canvas, city, listeners) {
     Object.assign(this, { canvas, city });
     this.byName = new Map(city.devices.map((device) => [device.name, device]));
     const extent = (axis) => {
@@ -29,7 +32,7 @@ export class CityMap {
       return { middle: (values[0] + values.at(-1)) / 2, size: values.at(-1) - values[0] + 1 };
     };
     this.extent = [extent(0), extent(1)];
-    this.#listen(onRoad, onHover);
+    this.#listen(listeners);
     new ResizeObserver(() => (this.#stale = true)).observe(canvas);
     requestAnimationFrame((now) => this.#frame(now));
   }
@@ -47,6 +50,14 @@ export class CityMap {
   follow(segment, stops, hops) {
     this.#road = this.city.roads.find((road) => road.id === segment);
     this.#query = { ...this.#flight(hops, calm ? -Infinity : performance.now()), stops: this.#named(stops) };
+  }
+
+  nearestKnown(segment) {
+    const middle = (road) => between(...this.#ends(road));
+    const { roads } = this.city;
+    const from = middle(roads.find(({ id }) => id === segment));
+    const known = roads.filter(({ id }, n) => this.#known(n) && id !== segment);
+    return known.sort((a, b) => distance(from, middle(a)) - distance(from, middle(b)))[0];
   }
 
   forget() {
@@ -83,38 +94,53 @@ export class CityMap {
     return [this.project(line), this.project(line.slice(2))];
   }
 
-  #listen(onRoad, onHover) {
+  #listen({ onRoad, onHover, onMove }) {
+    const { canvas } = this;
+    const pressed = new Map();
     let dragged = 0;
     const at = (event) => [event.offsetX, event.offsetY];
-    const move = (dx, dy, factor = 1) => {
+    // Takes what is under one point to another, and zooms about it.
+    const move = (from, to, wanted = 1) => {
       const { zoom, x, y } = this.#view;
-      this.#view = { zoom: zoom * factor, x: x * factor + dx, y: y * factor + dy };
+      const factor = Math.min(MAX_ZOOM, Math.max(1, zoom * wanted)) / zoom;
+      const shifted = (offset, axis, size) => to[axis] - size / 2 + (offset + size / 2 - from[axis]) * factor;
+      this.#view = { zoom: zoom * factor, x: shifted(x, 0, canvas.clientWidth), y: shifted(y, 1, canvas.clientHeight) };
       this.#stale = true;
+      onMove();
     };
-    this.canvas.onpointerdown = () => (dragged = 0);
+    const grip = () => {
+      const [one, other = one] = pressed.values();
+      return { middle: between(one, other), span: distance(one, other) || 1 };
+    };
     const point = (where) => {
       const device = where && this.#deviceAt(where);
       const road = where && this.#roadAt(where);
       this.#pointed = { device, road };
       onHover({ device, road, confidence: this.#known(this.city.roads.indexOf(road)) }, where);
     };
-    this.canvas.onpointerleave = () => point(null);
-    this.canvas.onpointermove = (event) => {
-      point(event.buttons ? null : at(event));
-      if (!event.buttons) return;
-      dragged += Math.hypot(event.movementX, event.movementY);
-      move(event.movementX, event.movementY);
+    canvas.onpointerdown = (event) => {
+      canvas.setPointerCapture(event.pointerId);
+      pressed.set(event.pointerId, at(event));
+      dragged = pressed.size > 1 ? Infinity : 0;
     };
-    this.canvas.onclick = (event) => {
-      const road = dragged < 5 && this.#roadAt(at(event));
+    canvas.onlostpointercapture = (event) => pressed.delete(event.pointerId);
+    canvas.onpointerleave = () => point(null);
+    canvas.onpointermove = (event) => {
+      point(pressed.size ? null : at(event));
+      if (!pressed.has(event.pointerId)) return;
+      const before = grip();
+      pressed.set(event.pointerId, at(event));
+      const after = grip();
+      dragged += distance(before.middle, after.middle);
+      if (dragged >= CLICK_PX) move(before.middle, after.middle, after.span / before.span);
+    };
+    canvas.onclick = (event) => {
+      const road = dragged < CLICK_PX && this.#roadAt(at(event));
       if (road) onRoad(road.id);
     };
-    this.canvas.onwheel = (event) => {
+    canvas.onwheel = (event) => {
       event.preventDefault();
-      const { zoom } = this.#view;
-      const factor = Math.min(40, Math.max(1, zoom * 1.0015 ** -event.deltaY)) / zoom;
-      const [x, y] = [event.offsetX - this.canvas.clientWidth / 2, event.offsetY - this.canvas.clientHeight / 2];
-      move(x * (1 - factor), y * (1 - factor), factor);
+      move(at(event), at(event), 1.0015 ** -event.deltaY);
     };
   }
 
@@ -126,16 +152,12 @@ export class CityMap {
     return this.#state?.known[n] ?? 0;
   }
 
-  // Most roads are unknown, so a known one is picked from further away. The two directions of a
-  // street lie on one line: the better known comes first, then the other.
+  // The road under the pointer, known or not. The two directions of a street lie on one line: the
+  // better known comes first, then the other.
   #roadAt(point) {
-    const gaps = this.city.roads.map((road) => distanceToLine(point, ...this.#ends(road)));
-    const nearest = (reach, eligible) => {
-      const least = gaps.reduce((best, gap, n) => (eligible(n) ? Math.min(best, gap) : best), reach);
-      return [...gaps.keys()].filter((n) => eligible(n) && gaps[n] < least + 0.01);
-    };
-    const known = nearest(KNOWN_REACH_PX, (n) => this.#known(n) > 0);
-    const found = known.length ? known : nearest(REACH_PX, () => true);
+    const gaps = this.city.roads.map((road, n) => distanceToLine(point, ...this.#ends(road)) - (this.#known(n) && KNOWN_PX));
+    const least = gaps.reduce((best, gap) => Math.min(best, gap), REACH_PX);
+    const found = [...gaps.keys()].filter((n) => gaps[n] < least + 0.01);
     const roads = found.sort((a, b) => this.#known(b) - this.#known(a)).map((n) => this.city.roads[n]);
     return roads[(roads.indexOf(this.#road) + 1) % roads.length];
   }
@@ -176,7 +198,7 @@ export class CityMap {
   }
 
   #paintStill() {
-    const { pen } = blank(this.#still, this.canvas);
+    const { pen, width, height } = blank(this.#still, this.canvas);
     const { roads, devices } = this.city;
     const lines = roads.map((road) => this.#ends(road));
     const weight = Math.min(2.2, Math.max(1, 60 / Math.sqrt(roads.length))) * this.#view.zoom ** 0.4;
@@ -189,15 +211,15 @@ export class CityMap {
     const size = Math.min(3.5, Math.max(1.6, 36 / Math.sqrt(devices.length)));
     const places = devices.map(({ at }) => this.project(at));
     const fogs = devices.map(({ kind }) => kind === "fog");
-    const { points, nearest = [] } = this.#gathered ? gather(places, roles, links, fogs, 2 * size) : { points: places };
+    const { points, nearest = [] } = this.#gathered ? gather(places, roles, links, fogs, 2 * size, Math.min(width, height)) : { points: places };
     this.#points = new Map(devices.map((device, n) => [device, points[n]]));
     if (!this.#state) return;
 
-    const between = (pairs) => [...pairs].map((pair) => pair.map((n) => points[n]));
+    const joining = (pairs) => [...pairs].map((pair) => pair.map((n) => points[n]));
     const homes = links.filter((link) => link.some((n) => roles[n] !== "hub"));
     const alpha = Math.min(0.4, Math.max(0.05, 4 / Math.sqrt(homes.length + 1)));
-    stroke(pen, between(homes), "hub", 0.7, this.#gathered ? alpha / 2 : alpha);
-    stroke(pen, between(nearest), "hub", 1, 0.6);
+    stroke(pen, joining(homes), "hub", 0.7, this.#gathered ? alpha / 2 : alpha);
+    stroke(pen, joining(nearest), "hub", 1, 0.6);
     const parted = new Set(cut);
     const inks = Object.fromEntries(["hub", "leaf", "cut", "down", "ground"].map((name) => [name, colour(name)]));
     for (const n of [...devices.keys()].reverse()) {
@@ -207,11 +229,21 @@ export class CityMap {
       dot(pen, points[n], size + (large ? 4.5 : 1), inks.ground);
       dot(pen, points[n], size + (large ? 3 : 0), ink);
     }
+    for (const device of this.#named(this.#state.killed)) this.#write(pen, device.name, this.#points.get(device), "down");
+  }
+
+  // Beside a point, on whichever side has room.
+  #write(pen, text, [x, y], ink) {
+    Object.assign(pen, { font: "600 12px system-ui, sans-serif", strokeStyle: colour("ground"), fillStyle: colour(ink), lineWidth: 5 });
+    const { width } = pen.measureText(text);
+    const place = [x + 12 + width > this.canvas.clientWidth ? x - 12 - width : x + 12, Math.max(12, y - 9)];
+    pen.strokeText(text, ...place);
+    pen.fillText(text, ...place);
   }
 
   #paintQuery(pen, now) {
     const ends = this.#ends(this.#road);
-    dot(pen, ends[0].map((value, axis) => (value + ends[1][axis]) / 2), 18, colour("rain"), 0.3);
+    dot(pen, between(...ends), 18, colour("rain"), 0.3);
     stroke(pen, [ends], "rain", 6);
 
     const { stops, hops, start } = this.#query;
@@ -219,17 +251,13 @@ export class CityMap {
     const lines = hops.slice(0, Math.ceil(done)).map((hop, n) => [0, Math.min(1, done - n)].map((share) => this.#along(hop, share)));
     stroke(pen, lines, "ground", 6, 0.7);
     stroke(pen, lines, "text", 2);
-    pen.font = "600 12px system-ui, sans-serif";
     const reached = stops.filter((stop) => !hops.slice(Math.floor(done)).some(([, to]) => to === stop));
     const trail = reached.map((device) => this.#points.get(device));
     reached.forEach(({ name }, n) => {
       const [x, y] = trail[n];
       dot(pen, [x, y], 4.5, colour("text"));
-      Object.assign(pen, { strokeStyle: colour("ground"), lineWidth: 5 });
       const crowd = trail.slice(0, n).filter(([u, v]) => Math.abs(u - x) < 70 && Math.abs(v - y) < 16);
-      const place = [x + 12, y - 9 + 28 * crowd.length];
-      pen.strokeText(name, ...place);
-      pen.fillText(name, ...place);
+      this.#write(pen, name, [x, y + 28 * crowd.length], "text");
     });
   }
 }

@@ -7,7 +7,7 @@ const LEFT = 38;
 const TOP = 14;
 
 // A series is { name, colour, value(second) }. `top` fixes the axis; without it the data does.
-export function plot(figure, { unit, top, series }) {
+export function plot(figure, { unit, top, series, round = Math.round }) {
   const captions = series.map(({ colour: name }) => {
     const caption = element("span", "");
     caption.style.color = colour(name);
@@ -39,7 +39,7 @@ export function plot(figure, { unit, top, series }) {
       const steps = values[s].slice(1).map((value, n) => [[x(n), y(values[s][n])], [x(n + 1), y(value)]]);
       stroke(pen, steps.filter((step) => step.flat().every(Number.isFinite)), ink, 1.75);
       const latest = values[s].at(-1);
-      captions[s].textContent = `${name} ${Number.isFinite(latest) ? Math.floor(latest) + unit : "–"}`;
+      captions[s].textContent = `${name} ${Number.isFinite(latest) ? round(latest) + unit : "–"}`;
     });
   };
 }
