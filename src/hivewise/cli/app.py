@@ -42,7 +42,7 @@ _PANELS: dict[str, list[Any]] = {
     "Try it": [demo.demo],
     "Use a node": [ask.ask, ask.trip, observe.observe],
     "The rider's controls": [rider.shared, rider.private, rider.erase, rider.control],
-    "Operate": [node, status.init, status.status, status.reload],
+    "Operate": [node, status.init, status.status, status.wait, status.reload],
 }
 _NEGATIVE_IDS = {"ignore_unknown_options": True}  # or a segment such as -5 is taken for an option
 for panel, commands in _PANELS.items():

@@ -11,6 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
+from hivewise.cli.batches import Plan, plan_new_map, plan_restart
 from hivewise.cli.local import find_config
 from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
@@ -197,6 +198,47 @@ def hubs(authority: AuthorityFolder, as_json: AsJson = False) -> None:
     typer.echo(f"List number {contents.number}" if rows else "No hub is listed.")
     for row in rows:
         typer.echo("{seat:4}  {state:7}  {name}".format_map(row))
+
+
+@app.command()
+def batches(
+    authority: AuthorityFolder,
+    map: Annotated[Path, typer.Option(help="The map that the boxes have now.")],
+    new_map: Annotated[Path | None, typer.Option(help="The map to give them.")] = None,
+    down: Annotated[
+        list[str] | None, typer.Option(help="A listed box that is not running. Repeat for each.")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Work out which hubs may restart, or load a new map, together: a line for each batch."""
+    with _authority(authority) as signer:
+        city, listed = read_map(map), signer.hubs()
+        if new_map is None:
+            plan = plan_restart(city, listed, down or ())
+        else:
+            plan = plan_new_map(city, read_map(new_map), listed, down or ())
+    if as_json:
+        return typer.echo(json.dumps(plan._asdict(), indent=2))
+    for batch in plan.batches:
+        typer.echo(" ".join(batch))
+    typer.echo(_advice(plan), err=True)
+
+
+def _advice(plan: Plan) -> str:
+    count, hubs = len(plan.batches), sum(map(len, plan.batches))
+    wait = f"wait {plan.wait_s:.0f} s, or until `hivewise wait` returns on each of its hubs"
+    if count == 1 and hubs > 1:
+        return (
+            "This map changes the zones, and every answer is labelled while hubs differ on those. "
+            f"So copy it to all {hubs} hubs first, and then reload them together. Labels end "
+            f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns."
+        )
+    advice = f"Once a batch is running again, {wait}. In all: {count * plan.wait_s / 60:.0f} min."
+    if not plan.vouches:
+        return f"{advice}\nwarning: too few hubs stay up to vouch, so answers will be labelled"
+    if not plan.supermajority:
+        return f"{advice}\nwarning: under three quarters stay up, so idle phones may be woken"
+    return advice
 
 
 @app.command()

@@ -41,24 +41,33 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 @contextmanager
-def connect(
-    config: Path | None, api: str | None, token: str | None, trust: Path | None = None
-) -> Iterator["BlockingClient"]:
+def errors_reported() -> Iterator[None]:
     """Exits with 2 if the request is wrong, and with 1 if the node cannot serve it."""
     try:
-        if config is not None and api is not None:
-            raise BadRequest("give --config or --api, not both (look for HIVEWISE_ variables too)")
-        if api is None:
-            client = hivewise.Client.from_config(config or find_config())
-        elif token is None:
-            raise BadRequest("--api needs --token, or HIVEWISE_TOKEN")
-        else:
-            client = hivewise.Client(api, token.strip(), trust=trust)
-        with hivewise.BlockingClient(client) as blocking:
-            yield blocking
+        yield
     except (HivewiseError, ValueError) as error:
         typer.echo(f"error: {error}", err=True)
         raise typer.Exit(2 if isinstance(error, ValueError) else 1) from None
+
+
+def open_client(
+    config: Path | None, api: str | None, token: str | None, trust: Path | None = None
+) -> "BlockingClient":
+    if config is not None and api is not None:
+        raise BadRequest("give --config or --api, not both (look for HIVEWISE_ variables too)")
+    if api is None:
+        return hivewise.BlockingClient(hivewise.Client.from_config(config or find_config()))
+    if token is None:
+        raise BadRequest("--api needs --token, or HIVEWISE_TOKEN")
+    return hivewise.BlockingClient(hivewise.Client(api, token.strip(), trust=trust))
+
+
+@contextmanager
+def connect(
+    config: Path | None, api: str | None, token: str | None, trust: Path | None = None
+) -> Iterator["BlockingClient"]:
+    with errors_reported(), open_client(config, api, token, trust) as client:
+        yield client
 
 
 def print_json(value: object, encode: Callable[[object], bytes] = encode) -> None:

@@ -1,21 +1,26 @@
-"""`hivewise status`, `init` and `reload`."""
+"""`hivewise status`, `wait`, `init` and `reload`."""
 
-from typing import Final
+import time
+from typing import Annotated, Final
 
 import typer
 
-from hivewise.api.device import Controls
+from hivewise.api.device import Controls, Status
+from hivewise.api.errors import Unavailable
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
     JsonOption,
     TokenOption,
     connect,
+    errors_reported,
+    open_client,
     print_json,
 )
 from hivewise.cli.show import printable
 
 NEIGHBOURS_SHOWN: Final = 12
+_POLL_S: Final = 0.5
 
 
 def status(
@@ -35,6 +40,7 @@ def status(
     rows = {
         "node": f"{now.node} ({', '.join(dict.fromkeys((now.kind, now.role)))})",
         "ready": "yes" if now.ready else "no",
+        "vouching": _why_not_vouching(now) or ("yes" if "steady" in now.gauges else "it is no hub"),
         "dialled at": now.advertised or "nowhere: it only dials out",
         "neighbours": f"{len(names)}  {' '.join(names[:NEIGHBOURS_SHOWN])}{more}",
         "observations": f"{now.observations:,}{held_back}",
@@ -48,6 +54,40 @@ def status(
         typer.echo(f"{name:14}{value}")
     for warning in now.warnings:
         typer.echo(f"{'warning':14}{printable(warning)}")
+
+
+def wait(
+    seconds: Annotated[float, typer.Option(min=0, help="Exit 1 after this long.")] = 600,
+    config: ConfigOption = None,
+    api: ApiOption = None,
+    token: TokenOption = None,
+) -> None:
+    """Wait until a node is ready and, if it is a hub, vouches for all its zones again."""
+    until, told = time.monotonic() + seconds, ""
+    with errors_reported():
+        while True:
+            try:
+                with open_client(config, api, token) as client:
+                    why = _why_not_vouching(client.status())
+            except Unavailable as error:  # it may still be starting
+                why = f"not yet: {error}"
+            if not why:
+                return
+            if time.monotonic() >= until:
+                raise Unavailable(f"after {seconds:g} s, {why}")
+            if why != told:
+                typer.echo(told := why, err=True)
+            time.sleep(_POLL_S)
+
+
+def _why_not_vouching(now: Status) -> str:
+    gauges = now.gauges
+    if not now.ready:
+        return "not yet: it is not ready"
+    if not gauges.get("steady", 1):
+        missing = f"{gauges['hubs_missing']:.0f} of {gauges['hubs']:.0f} hubs are missing"
+        return f"not yet: it has lately started, been cut off or heard of trouble; {missing}"
+    return "not yet: it is catching up on some zones" if gauges.get("zones_catching_up") else ""
 
 
 def init(config: ConfigOption = None, api: ApiOption = None, token: TokenOption = None) -> None:
