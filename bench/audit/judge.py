@@ -2,7 +2,6 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from itertools import pairwise
 from math import inf
 from typing import NamedTuple
@@ -319,13 +318,6 @@ def _witnesses(
     return {question.device: asking[question.device]} | {n: _running(n, record) for n in names}
 
 
-def _best(offers: Iterable[Offer], from_s: float, to_s: float) -> Offer | None:
-    for offer in offers:
-        if offer.from_s <= from_s and to_s <= offer.to_s:
-            return offer
-    return None
-
-
 def _quality(
     question: Question,
     offers: list[Offer],
@@ -340,15 +332,16 @@ def _quality(
         return any(a <= from_s and to_s <= b for a, b in spans)
 
     from_s, to_s = question.due_s, question.due_s + WINDOW_S
+    offers = [offer for offer in offers if offer.from_s <= from_s and to_s <= offer.to_s]
     for _, answer in question.replies[:1]:
         if answer.outcome == "answer" and not answer.degraded:
             witnesses = _witnesses(question, answer, record, asking)
             better = (offer for offer in offers if answer.confidence < 0.9 * offer.confidence)
             known = (offer for offer in better if offer.is_known(from_s, witnesses, record))
-            missed = _best(known, from_s, to_s)
+            missed = next(known, None)
             counts["unlabelled"] += 1
             verdicts.expect("quality: a worse answer is labelled", not missed, (question, missed))
-    if (best := _best(filter(in_reach, offers), from_s, to_s)) is None:
+    if (best := next(filter(in_reach, offers), None)) is None:
         return
     counts["answerable"] += 1
     counts["stable_answerable"] += stable
