@@ -211,6 +211,9 @@ def _true_tags(
     question: Question, replied_s: float, reply: Reply, record: Record, verdicts: Verdicts
 ) -> None:
     device = record.aliases.get(reply.node, reply.node)
+    withheld_s = (ban.from_s - NEWS_S - 1 for ban in record.bans if ban.device == device)
+    if device == question.device and min(withheld_s, default=inf) <= replied_s:
+        return  # its own app is told what it withholds, which no survey shows
     history, ends_s = record.surveys.get(device, []), []
     for n, survey in enumerate(history):
         offer = survey.offers.get(question.context)
@@ -218,8 +221,7 @@ def _true_tags(
             ends_s.append(history[n + 1].sure_s if n + 1 < len(history) else inf)
     verdicts.expect("one reply: that node and version offered that", bool(ends_s), question)
     if ends_s:
-        own = reply.node == question.device  # its app is told what it has since withheld
-        fresh = own or question.due_s - reply.age_ms / 1000 <= max(ends_s)
+        fresh = question.due_s - reply.age_ms / 1000 <= max(ends_s)
         verdicts.expect("leases: an answer is no older than it says", fresh, question)
         if reply.reason == "stale":
             known = _was_told(max(ends_s), question.due_s, device, record)
