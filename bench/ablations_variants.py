@@ -94,8 +94,8 @@ def _copies(twice):
 _ASKED_AT: Final = {}
 
 
-def _hold_one(self, fetch, reply, name):
-    _hold(self, fetch, reply, name)
+def _hold_one(self, fetch, reply):
+    _hold(self, fetch, reply)
     for context in (fetch.context, *[segment << 8 | slot for segment, slot, *_ in reply.beside]):
         _ASKED_AT[fetch.holding, context] = fetch.sent_at, self._agenda.now
 
