@@ -23,5 +23,14 @@ and the second has the new routing. Its remaining dips came while other clusters
 The chosen view would look gathered whatever homes a phone had, so it is no evidence of clustering.
 The checker's measure of shared roads is.
 
-Of 40 clicks at random on the demo's map, 34 had been refused. Preferring a known road within 45
-pixels made it 14, and within 70 pixels 7. Pointing shows beforehand which road a click would ask about.
+# A click on a grey road
+
+Of 40 clicks at random on the demo's map, 34 were refused. Preferring a known road within 45 pixels
+made it 14, and within 70 pixels 7, but the page then answered about a road that the reader had not
+picked. So a click asks about the road under it, and a refusal offers the nearest known one with a button.
+
+# How long labels last
+
+The page first counted down 140 s from Heal. With one of the demo's two boxes killed before the cut, 93% of
+replies were labelled for that long, and then 55% until 300 s, since the side with no box had lost its quorum.
+No gauge tells the two cases apart beforehand, so the page gives both times.

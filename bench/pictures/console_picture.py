@@ -30,11 +30,11 @@ async def photograph(folder: Path, devices: int, out: Path) -> None:
     ):
         chromium = shutil.which("chromium")
         browser = await playwright.chromium.launch(executable_path=chromium, args=OFFLINE)
-        page = await browser.new_page(viewport={"width": 1280, "height": 860})
+        page = await browser.new_page(viewport={"width": 1280, "height": 900})
         await page.goto(url)
         for button, wait_s in STORY:
             await asyncio.sleep(wait_s)
-            await page.click(f"text={button}")
+            await page.click(f"button:text('{button}')")
         await asyncio.sleep(20)
         await page.click("#ask")
         await asyncio.sleep(2.5)

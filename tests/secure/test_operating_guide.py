@@ -1,4 +1,4 @@
-"""Runs the commands of docs/operating.md, with a folder and a loopback address for each machine."""
+"""Runs the commands of the operators' pages, with a folder and a loopback address a machine."""
 
 import json
 import re
@@ -14,7 +14,11 @@ from pathlib import Path
 
 import pytest
 
-GUIDE = Path(__file__).parents[2] / "docs" / "operating.md"
+DOCS = Path(__file__).parents[2] / "docs"
+GUIDE = "".join(
+    (DOCS / f"{page}.md").read_text() for page in ("operating", "restarts", "certificates")
+)
+READY = re.search(r"curl .*/readyz", GUIDE)[0]
 PROGRAMS = Path(sys.executable).parent
 ADDRESSES = {"admin": "127.0.0.5", "fog-a": "127.0.0.2", "fog-b": "127.0.0.3", "van-1": "127.0.0.4"}
 NODES = ("fog-a", "fog-b", "van-1")
@@ -55,7 +59,10 @@ class Machines:
         }
         for name in ADDRESSES:
             (root / name / "etc/systemd/system").mkdir(parents=True)
-        sections = re.split(r"^## (.*)\n", GUIDE.read_text(), flags=re.M)[1:]
+        (root / "bin").mkdir()
+        (root / "bin/ssh").write_text(f'#!/bin/sh\necho "$*" >> {root}/ssh\n')
+        (root / "bin/ssh").chmod(0o755)
+        sections = re.split(r"^## (.*)\n", GUIDE, flags=re.M)[1:]
         self.unread = dict(zip(sections[::2], sections[1::2], strict=True))
 
     def follow(self, heading, until="\0"):
@@ -79,7 +86,17 @@ class Machines:
             done = subprocess.run(command, capture_output=True, text=True, **self.shell(name))
             assert done.returncode == 0, f"{name}: {part}\n{done.stdout}{done.stderr}"
             output += done.stdout
+        self.run_remote_commands(name)
         return output
+
+    def run_remote_commands(self, caller):
+        """`ssh` only notes them. Here a hub need only be ready, as vouching would take minutes."""
+        noted = self.root / "ssh"
+        lines = noted.read_text().splitlines() if noted.exists() else []
+        noted.unlink(missing_ok=True)
+        for name, command in (line.split(" ", 1) for line in lines):
+            command = command.replace(f"{self.root}/{caller}/", "/").replace(" && ", "\n")
+            self.run(name, command.replace("hivewise wait", READY))
 
     def localise(self, name, script):
         script = re.sub(r":(7400|7401|7443)\b", lambda port: f":{self.ports[port[1]]}", script)
@@ -97,7 +114,7 @@ class Machines:
     def shell(self, name):
         home = self.root / name
         variables = {
-            "PATH": f"{PROGRAMS}:/usr/local/bin:/usr/bin:/bin",
+            "PATH": f"{self.root}/bin:{PROGRAMS}:/usr/local/bin:/usr/bin:/bin",
             "HOME": str(home),
             "MACHINE": name,
             "HIVEWISE_CONFIG": str(home / "etc/hivewise/hivewise.toml"),
@@ -119,7 +136,7 @@ class Machines:
 
     def restart_all(self):
         for name in NODES:
-            self.run(name, re.search(r"systemctl restart .*\ncurl .*\n", GUIDE.read_text())[0])
+            self.run(name, f"systemctl restart hivewise\n{READY}")
 
     def log(self, name):
         return (self.root / name / "journal").read_text()
@@ -165,7 +182,7 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     for heading in ("Enrol the devices", "Configure", "Run under systemd"):
         machines.follow(heading)
     assert not list((machines.root / "admin").rglob("device.key"))
-    example = re.search(r"```python\n(.*?)```", GUIDE.read_text(), flags=re.S)[1]
+    example = re.search(r"```python\n(.*?)```", GUIDE, flags=re.S)[1]
     assert "d-81f3" in machines.run(
         "admin", f"python -c {shlex.quote(example)}; hivewise ca show ca"
     )
@@ -200,11 +217,18 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     machines.follow("Renew a certificate")
     assert machines.expiry("van-1") > before + 360 * 86_400
 
-    machines.follow("Restart or upgrade")
+    starts = machines.starts.copy()
+    machines.follow("Restart the boxes")
+    assert machines.starts - starts == {"fog-a": 1, "fog-b": 1}
+    waited = machines.run("fog-b", "hivewise wait --seconds 1 2>&1 || echo failed; hivewise status")
+    assert re.search("after 1 s, not yet: it has lately started.*\nfailed\n", waited)
+    assert re.search("vouching +not yet", waited)
+    machines.follow("Upgrade")
     machines.hear_from_the_van()
     eventually(lambda: machines.ask("fog-a").get("reason") == "catching_up")
 
     machines.follow("Update the map")
+    assert (machines.root / "admin/batches").read_text() == "fog-a fog-b\n"
     machines.run("van-1", "sed s/^8812/8814/ trips.csv > new.csv; hivewise observe new.csv")
     machines.hear_from_the_van(8814)
 
