@@ -71,6 +71,8 @@ async def test_only_the_rider_s_own_questions_use_what_is_withheld(town, box, ri
         for client, sources in ((rider, {"answer"}), (stranger, {"free_flow"})):
             trip = await client.trip([60], "08:10", "rain", deadline_ms=3000)
             assert {leg.source for leg in trip.legs} == sources
+        assert (await rider.ask(60, "08:10", "snow")).nearby.node == "ann"
+        assert (await stranger.ask(60, "08:10", "snow")).nearby is None
     words = ["shared", "--config", str(town.folder / "ann/node.toml")]
     assert (
         "at the ends of trips: 60 "
@@ -93,7 +95,8 @@ def test_the_rider_gets_the_better_answer_and_an_honest_label(found, reason, is_
     def answer(name, confidence):
         return confidence and Answer(name, 1, Estimate(60, 50, 70, confidence, 3, 0.1, 0.1))
 
-    outcome = better_of(Outcome(["ann"], answer("bob", found), reason), answer("ann", 0.5))
+    own = Outcome([], answer("ann", 0.5))
+    outcome = better_of(Outcome(["ann"], answer("bob", found), reason), own)
     assert (outcome.answer.node == "ann", outcome.reason) == (is_own, label)
 
 

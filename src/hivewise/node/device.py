@@ -156,12 +156,15 @@ class Device:
     async def withheld(self) -> list[Withheld]:
         return await self.archive.call(self._store.withheld)
 
-    def _withheld_answer(self, context: Context) -> routing.Answer | None:
+    def _withheld_answer(self, context: Context) -> routing.Outcome | None:
         """Under the device's own name, since no other device sees it."""
         if (own := self._store.withheld_model(context)) is None:
             return None
-        name = self.peering.credentials.name
-        return routing.Answer(name, own.version_of(context), own.estimates[context])
+        ((known, estimate),) = own.estimates.items()
+        answer = routing.Answer(self.peering.credentials.name, own.version_of(known), estimate)
+        if known == context:
+            return routing.Outcome([], answer)
+        return routing.Outcome([], nearby=(split(known)[1], answer))
 
     async def shared_json(self) -> msgspec.Raw:
         """A list of `Shared`. A fog box's is so long that it is written off the event loop."""

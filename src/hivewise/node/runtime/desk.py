@@ -33,7 +33,6 @@ from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.withheld import better_of
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
-    Answer,
     Observer,
     Outcome,
     Router,
@@ -59,7 +58,7 @@ class _Asked:
         self, desk: "Desk", query_id: int, began: float, done: Callable[[Reply], None]
     ) -> None:
         self.began = began
-        self.own: Answer | None = None
+        self.own: Outcome | None = None
         """From trips that are withheld from everyone but the rider who asks."""
         self._desk = desk
         self._query_id = query_id
@@ -91,7 +90,7 @@ class Desk:
         self.driver = driver
         self.router: Router | None = None
         """None while the node is not in the network, or is leaving it."""
-        self.withheld: Callable[[Context], Answer | None] = lambda context: None
+        self.withheld: Callable[[Context], Outcome | None] = lambda context: None
         self.admitted: Callable[[], bool] = lambda: True
         """Whether this device's own certificate is in order."""
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)

@@ -4,16 +4,21 @@ The question goes into the network like any other, and its outcome is improved o
 the app. So routing never holds anything private, and nothing outside shows that the phone knew.
 """
 
-from hivewise.routing.interface import Answer, Outcome
+from msgspec.structs import replace
+
+from hivewise.routing.interface import Outcome
 
 
-def better_of(outcome: Outcome, own: Answer) -> Outcome:
+def better_of(outcome: Outcome, withheld: Outcome) -> Outcome:
     """The rider's own answer keeps the network's reason, as something better may have been missed.
 
     It never replaces a disputed one, for which several others agree.
     """
+    own, found = withheld.answer, outcome.answer
+    if own is None:
+        is_bare = found is None and outcome.nearby is None
+        return replace(outcome, nearby=withheld.nearby) if is_bare else outcome
     confidence, reason = own.estimate.confidence, outcome.reason
-    found = outcome.answer
     if reason == "disputed" or (found is not None and found.estimate.confidence >= confidence):
         return outcome
     if reason in (None, "unknown"):

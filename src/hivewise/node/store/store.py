@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, date, tzinfo
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -18,7 +19,7 @@ from hivewise.api.device import Erased, Erasure, Switches, Withheld
 from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context, split
+from hivewise.model.context import SLOTS, Context, context_of, slot_distance, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
@@ -172,12 +173,15 @@ class Store:
         ]
 
     def withheld_model(self, context: Context) -> Snapshot | None:
-        """That one context, if it is known and withheld. Any thread may call this."""
-        model, segment = self._stored.model, split(context)[0]
+        """Of a withheld road, that one context or the nearest known. Any thread may call this."""
+        model, (segment, slot) = self._stored.model, split(context)
         if not model.private(segment) or not self._may_use(segment) or self.wishes.lost:
             return None
-        estimate = model.estimate_of(context)
-        return Snapshot(model.version, {context: estimate}, model.secret) if estimate else None
+        held = [other for other in range(SLOTS) if context_of(segment, other) in model.cells]
+        for other in sorted(held, key=partial(slot_distance, slot)):
+            if estimate := model.estimate_of(near := context_of(segment, other)):
+                return Snapshot(model.version, {near: estimate}, model.secret)
+        return None
 
     def _may_use(self, segment: int) -> bool:
         doomed = self._to_erase
