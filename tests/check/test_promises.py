@@ -264,11 +264,16 @@ def test_a_version_may_not_move_by_one_or_two_observations(run, new, expected):
     assert faults(run.check()) == (expected and {"small_step": 1})
 
 
-@pytest.mark.parametrize(("road", "at_s", "excused"), [(1, 6, True), (0, 6, False), (1, 3, False)])
-def test_a_backlog_on_other_roads_may_move_a_version_at_that_moment(run, road, at_s, excused):
+@pytest.mark.parametrize(
+    ("fresh_s", "road", "at_s", "excused"),
+    [(2, 1, 6, True), (2, 0, 6, False), (2, 1, 3, False), (6, 1, 6, False)],
+)
+def test_a_backlog_on_other_roads_may_move_a_version_at_that_moment(
+    run, fresh_s, road, at_s, excused
+):
     run.observe("b", 10)
     run.publish("b", 0.7, count=6)
-    run.observe("b", 1, at_s=2)
+    run.observe("b", 1, at_s=fresh_s)
     run.observe("b", 1, at_s=at_s, road=road)
     run.publish("b", 0.6, at_s=6, count=6)
     world = run.finish()

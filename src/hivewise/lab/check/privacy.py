@@ -70,15 +70,16 @@ def _beside_a_backlog(run: Run, offers: Offers, rows: Ints) -> Bools:
     Those renew its usual spread in every context, whether or not a fresh trip is held back there.
     """
     given = run.world.observations[~run.world.observations.is_history]
-    given = given[given.time < np.datetime64(run.world.today)]
     devices, at_s = given.device.astype(np.int64), offers.at_s[rows]
     holdings = run.holdings(devices, run.contexts(given.segment, given.slots()), given.at_s)
+    is_old = given.time < np.datetime64(run.world.today)
 
-    def lately(keys: Ints, own: Ints) -> Bools:
-        due = History(keys, given.at_s)
-        return due.count(own, at_s + SAME_COMMIT_S) > due.count(own, at_s - OFFER_WITHIN_S)
+    def lately(due: History, keys: Ints, within_s: float) -> Bools:
+        return due.count(keys, at_s + SAME_COMMIT_S) > due.count(keys, at_s - within_s)
 
-    return lately(devices, offers.device[rows]) & ~lately(holdings, offers.holding[rows])
+    backlogs = History(devices[is_old], given.at_s[is_old])
+    own = lately(History(holdings, given.at_s), offers.holding[rows], SAME_COMMIT_S)
+    return lately(backlogs, offers.device[rows], OFFER_WITHIN_S) & ~own
 
 
 def _after_losses(run: Run, offers: Offers, observed: Observed, rows: Ints) -> Bools:

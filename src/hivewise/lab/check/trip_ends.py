@@ -145,9 +145,10 @@ class TripEnds:
             second = self._links[inward]
             beyond = take(second, np.where(second < 0, -1, second ^ 1), -1)
             sides = np.flatnonzero((beyond >= 0) & ~self._crowded[outward].repeat(2))
-            # Where another leg leads to the far side of one, it may be of another trip.
-            rivals = self._links[outward][np.stack((second[sides], beyond[sides])) ^ 1]
-            sides = sides[(rivals < 0).all(axis=0)]
+            # Where one of the three could be joined to a fourth instead, they may be no trip.
+            joined = np.stack((second[sides], beyond[sides]))
+            rivals = [*self._links[outward][joined ^ 1], *self._links[inward][joined]]
+            sides = sides[np.max([*rivals, self._links[inward][sides ^ 1]], axis=0) < 0]
             outer += [sides // 2]
             inner += [second[sides] // 2]
             third += [beyond[sides] // 2]
