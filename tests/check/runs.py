@@ -108,7 +108,7 @@ class Script:
         self.log.disks(self.held)
         self.log.close()
         self.replies.close()
-        roads = [Segment(id_, 0, 1, 0.0, 0.0, 100.0, 10.0) for id_ in SEGMENTS]
+        roads = [Segment(id_, 0, 1, 0.0, 0.0, 500.0, 36.0) for id_ in SEGMENTS]
         observed, asked = len(self.observations), len(self.questions)
         when = np.full(observed, np.datetime64("2027-01-04T08:10:00"))
         observations = Observations(*_columns(self.observations), when, np.full(observed, 60.0))

@@ -121,6 +121,16 @@ def test_slow_offers_and_slow_starts_are_warned_of(run):
     assert [example[0] for example in warnings["late_ready"]["examples"]] == ["g", "h"]
 
 
+def test_no_offer_is_demanded_of_walks(run):
+    for name in "bcd":
+        run.observe(name, 3, at_s=5)
+    run.publish("b", 0.5, at_s=5)
+    world = run.finish()
+    world.observations.seconds[6:] = 400
+    late = check_run(run.folder, world)["warnings"]["late_offer"]
+    assert {example[0] for example in late["examples"]} == {"c"}
+
+
 def test_an_offer_that_comes_well_before_its_acknowledgement_is_not_late(run):
     for name, published_s, count in (("b", 5.1, 6), ("c", 5.1, 3), ("d", 4.9, 6)):
         run.observe(name, 3)

@@ -16,6 +16,9 @@ from hivewise.lab.world import Floats, Ints, Observations
 ENOUGH: Final = 3
 """Observations that it takes to publish a context, or to move it."""
 _ABSURD_RATIO: Final = 5
+# A model withholds what is under 8 km/h and over 3 times free flow, after rounding by up to 17%.
+_WALK_KMH: Final = 9.4
+_WALK_PACE: Final = 2.55
 _SLICE_ROWS: Final = 1 << 21
 _SLICES_AT_ONCE: Final = 6
 SAME_COMMIT_S: Final = 0.25
@@ -74,7 +77,7 @@ class Observed:
         )
 
     def has_absurd(self, holdings: Ints) -> Bools:
-        """Where trips differ so much that some may not count toward publishing."""
+        """Where trips differ so much, or are so like walks, that some may not be published."""
         return self._absurd[search(self._known, holdings)]
 
     def at_least(self, holdings: Ints, at_s: Floats) -> Ints:
@@ -112,7 +115,10 @@ class Observed:
         That count is missing from some runs, and is never believed beyond what was due.
         """
         believed = np.minimum(np.nan_to_num(declared), self.at_most(holdings, published_s))
-        return np.maximum(self.acknowledged_with(holdings, published_s), believed.astype(np.int64))
+        each = np.maximum(self.acknowledged_with(holdings, published_s), believed.astype(np.int64))
+        # A withdrawal declares no count, but has taken in all that came before it.
+        so_far = pl.DataFrame({"holding": holdings, "each": each})
+        return so_far.select(pl.col("each").cum_max().over("holding")).to_series().to_numpy()
 
 
 def _holdings(run: Run, rows: Observations) -> Ints:
@@ -122,28 +128,36 @@ def _holdings(run: Run, rows: Observations) -> Ints:
 
 
 def _tally(run: Run, holdings: Ints) -> tuple[Ints, Bools]:
-    """For each of these sorted holdings, the size of its history and whether a trip is absurd.
+    """For each of these sorted holdings, the size of its history and whether some may not count.
 
     A large world has hundreds of millions of observations, so they are taken a slice at a time.
     """
+    roads = sorted(run.world.segments, key=lambda road: road.segment)
+    segments = np.array([road.segment for road in roads])
+    walk_s = np.array(
+        [max(3.6 * r.length_m / _WALK_KMH, _WALK_PACE * r.free_flow_s) for r in roads]
+    )
 
     def summarise(first: int) -> pl.DataFrame:
         rows = run.world.observations[first : first + _SLICE_ROWS]
         trips = pl.DataFrame(
             {"holding": _holdings(run, rows), "past": rows.is_history, "seconds": rows.seconds}
-        )
+        ).with_columns(slow=rows.seconds > walk_s[position(segments, rows.segment)])
         sums = trips.group_by("holding").agg(
-            pl.col("past").sum(), least=pl.col("seconds").min(), most=pl.col("seconds").max()
+            pl.col("past", "slow").sum(),
+            least=pl.col("seconds").min(),
+            most=pl.col("seconds").max(),
         )
         rank = position(holdings, sums["holding"].to_numpy())
         return sums.with_columns(holding=rank).filter(rank >= 0)
 
-    history = np.zeros(len(holdings), np.int64)
+    history, slow = np.zeros((2, len(holdings)), np.int64)
     least_s, most_s = np.full(len(holdings), np.inf), np.zeros(len(holdings))
     with ThreadPoolExecutor(_SLICES_AT_ONCE) as pool:
         for sums in pool.map(summarise, range(0, len(run.world.observations), _SLICE_ROWS)):
-            rank, past, least, most = (column.to_numpy() for column in sums)
+            rank, past, walks, least, most = (column.to_numpy() for column in sums)
             history[rank] += past
+            slow[rank] += walks
             least_s[rank] = np.minimum(least_s[rank], least)
             most_s[rank] = np.maximum(most_s[rank], most)
-    return history, most_s / least_s > _ABSURD_RATIO
+    return history, (most_s / least_s > _ABSURD_RATIO) | (slow >= 2)
