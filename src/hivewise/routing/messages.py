@@ -218,6 +218,8 @@ class Reply(Message, tag=2):
     referral: Referral | None = None
     interim: bool = False
     """Whether the keeper still waits for an idle radio. The asker may fall back on this."""
+    gap_ms: Milliseconds = 0
+    """The time that the sender wants between this phone's questions."""
 
 
 class Working(Message, tag=3):

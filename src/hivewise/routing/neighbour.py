@@ -13,6 +13,8 @@ UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
 """An answer that must be labelled counts as this much less confident."""
 _RETEST_S: Final = 2.0
+_PACED_S: Final = 5.0
+"""A share holds for this long after the latest reply."""
 _JITTER_S: Final = 0.02
 _FORGIVING: Final = 0.7
 _FORGIVEN: Final = 0.005
@@ -25,9 +27,9 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "hello",
-        "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at", "seat",
-        "spares", "steady", "trusted", "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "gap_s",
+        "hello", "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at",
+        "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -58,6 +60,8 @@ class Neighbour(Link):
         """Queries sent to it that await their replies."""
         self.load = 0
         self.load_at = -inf
+        self.gap_s, self.turn_at = 0.0, -inf
+        """The time that it wants between this phone's questions, and when the next may go."""
         self.fault = 0.0
         """The share of recent calls to it that drew no reply."""
         self.usual_rtt_s, self.retest_at = self.rtt_s, -inf
@@ -76,6 +80,19 @@ class Neighbour(Link):
 
     def told_load(self, percent: int) -> None:
         self.load, self.load_at = percent, self._endpoint.agenda.now
+
+    @property
+    def is_paced(self) -> bool:
+        return self.gap_s > 0 and self._endpoint.agenda.now < self.load_at + _PACED_S
+
+    def take_turn(self) -> bool:
+        """Whether one more question is within this phone's share. It may be a turn early."""
+        now = self._endpoint.agenda.now
+        if self.is_paced:
+            if now < self.turn_at - self.gap_s:
+                return False
+            self.turn_at = max(self.turn_at, now) + self.gap_s
+        return True
 
     def public(self, zone: int) -> str:
         return public_name(self.name, self.alias_key, zone)

@@ -8,7 +8,7 @@ from math import exp, inf
 from random import Random
 from typing import Final
 
-from hivewise.links.agenda import Agenda
+from hivewise.links.agenda import BEHIND_S, Agenda
 from hivewise.links.wire import Wire
 from hivewise.routing.params import EPOCH_S, OVERDUE_S, RETRY_S, SEARCH_S
 
@@ -21,6 +21,13 @@ _WINDOW_S: Final = 0.5
 _THROTTLE_S: Final = 2.0
 _ALWAYS_SENT: Final = 3
 """A phone judges by about this long, and sends this many in that time whatever came of them."""
+_QUEUE_S: Final = 0.015
+"""The wait that shares are steered to. A question may wait at hubs six times."""
+_GROWTH: Final = 0.5
+"""Of shares, in a second with no wait. Phones hear of a change late, so more would overshoot."""
+_LEAST: Final = 0.2
+"""Of a hub's capacity is shared out however far behind it is."""
+_SAMPLE: Final = 64
 MAX_WAIT_S: Final = 0.15
 """What has waited longer for the processor is refused, since its reply would be late. Work with
 a reserve is refused sooner."""
@@ -103,6 +110,54 @@ class Throttle:
 
     def failed(self) -> None:
         self._served = max(self._served - 1, 0.0)
+
+    def met_room(self) -> None:
+        """An answer from a hub with room counts twice, so that a phone soon asks freely again."""
+        self._served = min(self._served + 1, self._asked)
+
+
+class Shares:
+    """The pace at which a hub lets each phone ask, once their questions fill its processor.
+
+    A refusal costs nearly as much as an answer, so the surplus must not be sent at all.
+    """
+
+    def __init__(self, agenda: Agenda, capacity: int) -> None:
+        self._agenda, self._capacity = agenda, capacity
+        self._asked: dict[str, int] = {}
+        """By each phone, since questions began to wait."""
+        self._count, self._since, self._askers = 0, -inf, 1.0
+        self._rate = inf
+        """Questions a second, for all of them together."""
+
+    @property
+    def gap_ms(self) -> int:
+        """Between one phone's questions."""
+        return int(1000 * self._askers / self._rate)
+
+    def note(self, phone: str) -> None:
+        waited_s = self._agenda.waited_s
+        came_at = self._agenda.now - waited_s
+        if self._rate < inf:
+            span_s, self._since = min(came_at - self._since, 1.0), came_at
+            rate = self._rate * exp(_GROWTH * max(1 - waited_s / _QUEUE_S, -1.0) * span_s)
+            self._rate = max(rate, _LEAST * self._capacity) if rate < self._capacity else inf
+        elif waited_s > BEHIND_S:
+            self._since = self._since if self._count else came_at
+            self._asked[phone], self._count = self._asked.get(phone, 0) + 1, self._count + 1
+            if waited_s > 4 * BEHIND_S and self._count >= _SAMPLE:
+                self._begin(came_at)
+        elif self._count:
+            self._asked, self._count = {}, 0
+
+    def _begin(self, came_at: float) -> None:
+        """A few phones may ask most of the questions, so they are counted by their pairs."""
+        count, rate = self._count, self._count / max(came_at - self._since, 1e-3)
+        if rate > _LEAST * self._capacity:  # else something other than questions is the cause
+            pairs = sum([asked * (asked - 1) for asked in self._asked.values()])
+            self._askers = count * (count - 1) / max(pairs, 2)
+            self._rate, self._since = min(0.7 * rate, 0.4 * self._capacity), came_at
+        self._asked, self._count = {}, 0
 
 
 class Door:

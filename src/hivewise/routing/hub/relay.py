@@ -25,7 +25,7 @@ from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Host, Outc
 from hivewise.routing.messages import InformedQuery, Query, Reply, Working, unpack_seats
 from hivewise.routing.neighbour import UNTRUSTED, Neighbour
 from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way, choose, score
-from hivewise.routing.pressure import NEW, PASSED_ON, RELAYED
+from hivewise.routing.pressure import NEW, PASSED_ON, RELAYED, Shares
 from hivewise.routing.recent import Recent
 
 _FELLOW_RTTS: Final = 3.5
@@ -65,7 +65,7 @@ class Serving:
         self._name, self._lease_s = host.settings.name, host.settings.lease_s
         self._zone_of, self._estimates = host.city.zone_of, host.model.estimates
         self._mesh, self._keeper, self._answering = mesh, keeper, answering
-        self._load = answering.load
+        self._load, self._shares = answering.load, Shares(host.agenda, host.settings.capacity)
         self._consulting, self._paths = consulting, paths
         self.pending: dict[int, Served] = {}
         self.replied: Recent[bytes] = Recent()
@@ -135,6 +135,7 @@ class Serving:
         self.delegable += kept and not link.deputy
         if link.member is not None or link.deputy:
             return self._answering.admit(message.id, PASSED_ON)
+        self._shares.note(link.name)
         return self._answering.admit(message.id, NEW if kept else RELAYED)
 
     def _begin(self, query: Served, origin: Neighbour | None) -> None:
@@ -292,6 +293,7 @@ class Serving:
             self._send(query.origin, reply)
 
     def _send(self, link: Neighbour, reply: Reply) -> None:
+        reply.gap_ms = self._shares.gap_ms
         self.replied.new[reply.id] = link.cast(reply)
 
     def turn(self) -> None:

@@ -4,6 +4,7 @@ Where its homes cannot reach each other, it asks each side in turn and takes the
 """
 
 from collections.abc import Callable
+from typing import Final
 
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
@@ -12,11 +13,14 @@ from hivewise.routing.calls import Call, outcome, refusal, thousandths
 from hivewise.routing.interface import Host, Outcome
 from hivewise.routing.messages import Reply
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.next_hop import FULL, choose, load_of
+from hivewise.routing.next_hop import FILLING, FULL, choose, load_of
 from hivewise.routing.params import GRID, LEASE_S
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.pressure import Throttle
 from hivewise.routing.ring import holds, layout_of
+
+_CROWD: Final = 3
+"""Questions that are already waiting for one hub."""
 
 
 class Question(Call):
@@ -26,6 +30,7 @@ class Question(Call):
     spent = 0
     """The hubs that its present try may visit, and those that earlier tries may have."""
     layout = -1
+    in_a_crowd = False
     best: Reply | None = None
     best_at = 0.0
 
@@ -37,6 +42,18 @@ class Question(Call):
             reply = best if best.age_ms <= 1000 * LEASE_S else reply
         self.best, self.best_at = reply, now
         return reply
+
+    def on_timer(self) -> None:
+        """A hub that gives out shares has a queue, which a resend would only lengthen. So may
+        one that is silent, and the first few questions' resends will tell whether it is there.
+        """
+        now, link = self.agenda.now, None if self.way is None else self.way.link
+        if link is not None and now < self.deadline and (
+            link.is_paced or (self.in_a_crowd and link.heard_at <= self.sent_at)
+        ):  # fmt: skip
+            self.timer = self.agenda.at(min(now + link.rtt_s, self.deadline), self.on_timer)
+        else:
+            super().on_timer()
 
     def expire(self) -> None:
         self.asking.finish(self, self.or_best(refusal("timeout" if self.ways else "no_route")))
@@ -69,8 +86,6 @@ class Asking:
         question.known = self._answering.own(context)
         if not hop_limit:
             self.finish(question, refusal("hop_limit"))
-        elif not self._throttle.admits(agenda.now, self._random()):
-            self.finish(question, refusal("busy"))
         elif not self._send(question):
             if self._homes.hopeful:  # a link may open in time
                 question.timer = agenda.at(question.deadline, question.on_timer)
@@ -94,10 +109,13 @@ class Asking:
             self.finish(question, question.or_best(refusal("timeout")))
             return True
         relays = any(way is home.elsewhere for home in homes)
-        if (question.ways or relays) and load_of(way.link, now) > FULL:  # it would only say so
+        full = bool(question.ways or relays) and load_of(way.link, now) > FULL  # it would say so
+        if full:
             self._homes.want_advice()
+        if full or not way.link.take_turn() or not (question.ways or self._admits()):
             self.finish(question, question.or_best(refusal("busy")))
             return True
+        question.in_a_crowd = way.link.calls >= _CROWD
         self.forwards += 1
         if self._homes.split or question.spent:  # each try keeps to hubs that no other may use
             home = next(home for home in homes if home.link is way.link)
@@ -109,6 +127,9 @@ class Asking:
             question.note(self._name, way.link.public(zone), expected, "is the most promising home")
         question.send(way)
         return True
+
+    def _admits(self) -> bool:
+        return self._throttle.admits(self._agenda.now, self._random())
 
     def _send_waiting(self) -> None:
         for question in [q for q in self.pending.values() if not q.ways]:
@@ -122,8 +143,13 @@ class Asking:
             question.hold(reply)
             return
         question.replied(way, reply)
+        if reply.gap_ms and not link.is_paced:  # or all phones' turns would come together
+            link.turn_at = self._agenda.now + reply.gap_ms / 1000 * (1 + self._random())
+        link.gap_s = reply.gap_ms / 1000
         if reply.reason == "busy":
             self._homes.want_advice()
+        elif reply.answer is not None and reply.load < FILLING and not reply.gap_ms:
+            self._throttle.met_room()
         if reply.answer is None and question.may_retry(reply):
             # A deputy's refusal does not say whether it could have vouched for a path through it.
             question.unbroken &= link not in self._homes.deputies.acting
@@ -147,6 +173,7 @@ class Asking:
         own, name = self._answering.own(question.context), self._name
         # Overload can last, and a stable network must not give poor answers: better a retry.
         overloaded = reply.answer is None and (reply.reason == "busy" or self._throttle.holds_back)
+        overloaded |= reply.answer is None and any(h.link.is_paced for h in self._homes.all)
         if overloaded and not question.ways and self._throttle.is_modest:
             # Its homes may have died instead, which does not last.
             overloaded = all(home.link.usable for home in self._homes.all)
