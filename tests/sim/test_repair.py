@@ -273,7 +273,8 @@ def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed):
     story.impair(hub, delay_s=0.05)  # so that it is the last to answer
     story.partition("bob", hub, *idle)
     heal()
-    story.run_until(lambda: hub in story.status("bob").neighbours, within_s=SEARCH_S)
+    within_s = PING_S + PROBE_S / 2 + 0.3  # one long round, and the handshake
+    story.run_until(lambda: hub in story.status("bob").neighbours, within_s=within_s)
 
 
 def test_no_phone_steps_up_while_a_busy_hub_answers_its_pings(seed):

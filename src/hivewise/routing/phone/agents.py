@@ -1,12 +1,16 @@
 """Which of a phone's homes hold its summary. One will do, but each side needs its own."""
 
 from math import inf
+from typing import Final
 
 from hivewise.links.agenda import Agenda
 from hivewise.routing.messages import MAX_HOMES, SummaryAck
 from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, UNSEEN, Home
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.summary import OwnSummary
+
+_FORMER: Final = 3
 
 
 class Agents:
@@ -14,8 +18,8 @@ class Agents:
 
     def __init__(self, agenda: Agenda, summary: OwnSummary, homes: list[Home]) -> None:
         self._agenda, self._summary, self._homes = agenda, summary, homes
-        self._former: dict[str, tuple[int, int]] = {}
-        """The version and stamp that its last few agents have acknowledged."""
+        self._former: dict[str, Home] = {}
+        """Its last few agents, the latest last, as they were when they last acknowledged."""
         self._delivered = -1
         """The latest such stamp."""
         self._hurry_s = PATIENCE_S / 2
@@ -38,7 +42,7 @@ class Agents:
 
     def _begin(self, home: Home) -> None:
         summary, former = self._summary, self._former.get(home.link.name)
-        base, stamp = former or (0, -1)
+        base, stamp = (0, -1) if former is None else (former.settled, former.settled_stamp)
         home.relieved, home.resumed = False, former is not None
         zones = [zone for zone, changed in summary.stamps.items() if changed > stamp]
         parts = summary.parts(zones)
@@ -53,12 +57,24 @@ class Agents:
             self._former.pop(name, None)
             self._begin(home)
         elif ack.version == home.sent:
-            home.settled, self._hurry_s = home.sent, PATIENCE_S / 2
+            home.settled, home.settled_stamp = home.sent, home.sent_stamp
+            self._hurry_s = PATIENCE_S / 2
             self._former.pop(name, None)
-            self._former = dict([*self._former.items(), (name, (home.sent, home.sent_stamp))][-3:])
+            self._former[name] = home
+            if len(self._former) > _FORMER:  # a box is more likely to be there next time
+                earlier = list(self._former.values())[:-1]
+                del self._former[min(earlier, key=lambda h: h.seat >= FIRST_LISTED).link.name]
             if home.is_agent:
                 self._delivered = home.sent_stamp
                 self._summary.stands(ack, self._agenda.now)
+
+    def latest(self, advised: list[str]) -> Home | None:
+        """The last of these to have been its agent."""
+        former = [home for name, home in self._former.items() if name in advised]
+        return former[-1] if former else None
+
+    def has_it_all(self, agent: Home) -> bool:
+        return agent.settled_stamp == self._summary.stamp
 
     def appoint(self, advised: list[str], apart: list[Home], patience_s: float) -> None:
         """Sees that the phone has the agents that it needs, and that they know its other homes.
@@ -88,8 +104,8 @@ class Agents:
             for home in new:
                 self._begin(home)
             self.tell([], older)
-        elif not apart and len(spare := [home for home in live if home.is_agent][1:]) > 0:
-            for home in spare:
+        elif not apart and len(agents := [home for home in live if home.is_agent]) > 1:
+            for home in sorted(agents, key=lambda home: home not in staying)[1:]:
                 home.relieved = True
             self.tell([])
         elif (

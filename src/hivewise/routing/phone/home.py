@@ -5,7 +5,7 @@ from typing import Final
 from hivewise.routing.messages import View, unpack_seats
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import HOP, KEEPS, Way
-from hivewise.routing.ring import NOTHING
+from hivewise.routing.ring import FIRST_LISTED, NOTHING
 
 UNSEEN: Final = View(NOTHING, steady=True, supermajority=False, list_number=1 << 62)
 """An advised home is believed until it speaks, since it labels its own replies."""
@@ -18,7 +18,7 @@ PATIENCE_S: Final = 1.0
 class Home:
     __slots__ = (
         "absent", "elsewhere", "kept", "link", "relieved", "resumed", "sent", "sent_stamp",
-        "settled", "view", "zones",
+        "settled", "settled_stamp", "view", "zones",
     )  # fmt: skip
 
     def __init__(self, link: Neighbour) -> None:
@@ -29,7 +29,7 @@ class Home:
         self.kept = Way(link, KEEPS)
         self.elsewhere = Way(link, KEEPS - HOP)
         """The phone's table: one entry for the zones that this home keeps, one for the rest."""
-        self.sent = self.settled = self.sent_stamp = 0
+        self.sent = self.settled = self.sent_stamp = self.settled_stamp = 0
         """The latest versions of the phone's summary that it was sent, and has delivered."""
         self.relieved = False
         """Whether another agent has taken over, so that this one is sent no more."""
@@ -49,6 +49,15 @@ class Home:
     @property
     def seat(self) -> int:
         return 0 if self.link.member is None else self.link.member.seat
+
+    @property
+    def is_stranded(self) -> bool:
+        """A volunteer that is cut off from the listed hubs."""
+        return self.seat < FIRST_LISTED and not self.view.supermajority
+
+    def merit_as_adviser(self) -> tuple[bool, bool, bool, float]:
+        view = self.view
+        return not view.retiring, view.supermajority, not self.is_stranded, -self.link.cost()
 
     def misses(self, other: "Home") -> bool:
         return other.link.member is not None and bool(self.absent >> other.seat & 1)

@@ -21,8 +21,10 @@ from hivewise.routing.params import ACTIVE_S, BREAK_S, HOMES, PROBE_S, SEARCH_S,
 from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
 from hivewise.routing.phone.referrals import Referrals
+from hivewise.routing.phone.returning import Returning
 from hivewise.routing.phone.search import Search
 from hivewise.routing.phone.watch import Watch, homes_apart
+from hivewise.routing.pressure import Backoff
 from hivewise.routing.summary import OwnSummary
 
 _ADVICE_S: Final = 2.0
@@ -34,10 +36,9 @@ _ADVICE_IDLE_S: Final = 1800.0
 class Homes:
     __slots__ = (
         "_advice_at", "_advice_s", "_agenda", "_agents", "_confirmed", "_dial_at", "_dialled",
-        "_due", "_ease_until", "_edition", "_failed", "_host", "_links", "_met_at",
-        "_patience_s", "_questions", "_saved", "_split_at", "_step_up", "_summary",
-        "_timer", "_trust", "_unanswered", "advised", "all", "deputies", "joined", "on_home",
-        "search", "watch",
+        "_due", "_edition", "_failed", "_host", "_links", "_met_at", "_patience_s", "_questions",
+        "_returning", "_saved", "_split_at", "_step_up", "_summary", "_timer", "_trust",
+        "_unanswered", "advised", "all", "deputies", "joined", "on_home", "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -46,7 +47,7 @@ class Homes:
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links = host, host.agenda, links
         self._summary, self._step_up, self._saved = summary, step_up, memory
-        now = self._due = self._dial_at = self._ease_until = host.agenda.now
+        now = self._due = self._dial_at = host.agenda.now
         self.all: list[Home] = []
         self.advised = memory.homes
         self.search = Search(host, links, memory.roster)
@@ -54,6 +55,7 @@ class Homes:
         self._trust = AskerTrust(now, memory.recently_partitioned, oldest_list)
         self.watch = Watch(host.agenda, self.all, self._trust, host.random.random())
         self._agents = Agents(host.agenda, summary, self.all)
+        self._returning = Returning(host, self.search, self._agents, memory.homes)
         self.deputies = Referrals(host, links)
         self._patience_s = PROBE_S + SEARCH_S * host.random.random()
         """How long a silent home keeps its place. It differs, so phones do not move together."""
@@ -65,7 +67,7 @@ class Homes:
         self._advice_at, self._advice_s, self._edition = now, _ADVICE_S / 2, -1
         self._confirmed = self._unanswered = False
         """Whether the latest advice was to stay."""
-        self._dialled: dict[Address, float] = {}
+        self._dialled: dict[Address, Backoff] = {}
         self._failed: dict[str, float] = {}
         self._timer: Timer | None = host.agenda.at(now, self._tick)
 
@@ -265,6 +267,7 @@ class Homes:
             self._trust.introduce(link.name, advice.trusted, self._agenda.now)
         if link.member is not None and advice.homes:
             self._confirmed, self.advised = set(advice.homes) == set(self.advised), advice.homes
+            self._returning.advised(advice.homes)
         self.wake()
 
     def _is_expert(self) -> bool:
@@ -344,10 +347,9 @@ class Homes:
             watch.judge(bool(apart) or self.search.kept_out)
         if not live:
             return self._look_for_a_home()
-        if self.search.alone_at < now - PATIENCE_S:  # many may be coming back with it
-            spread_s = min(now - self.search.alone_at, ACTIVE_S / 2)
-            self._ease_until = now + spread_s * self._host.random.random()
-        self.search.alone_at = inf
+        returning = self._returning
+        if returning.found(live):
+            self.advised, self._failed, self._dialled = returning.usual, {}, {}
         lacking = self._follow_advice(live, apart)
         lacking = lacking or not self.joined
         if not self.joined and self.search.roster:
@@ -360,8 +362,11 @@ class Homes:
         self._met_at = min(self._met_at, now)
         early = not summary.version and now < self._met_at + PATIENCE_S
         lacking = lacking or (early and not self.advised)
-        if not (early and lacking):
-            self._agents.appoint(self._advised_names(), lasting, self._patience_s)
+        names = self._advised_names()
+        waits = returning.awaits_agent(names, live, bool(lasting))
+        lacking = lacking or waits
+        if not (waits or (early and lacking)):
+            self._agents.appoint(names, lasting, self._patience_s)
         may_sleep = self.delivered and any(home.view.may_sleep and home.is_agent for home in live)
         vigilant = watch.active or not may_sleep
         due = watch.keep_alive(live, vigilant, bool(apart))
@@ -369,9 +374,9 @@ class Homes:
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
             due = min(due, self.search.for_missing_hubs(missing))
-        if now < self._ease_until and self.advised:
-            due = min(due, self._ease_until)
-            self._advice_at = max(self._advice_at, self._ease_until)
+        if now < returning.ease_until and self.advised:
+            due = min(due, returning.ease_until)
+            self._advice_at = max(self._advice_at, returning.settles_at)
         if now >= self._advice_at:
             self._ask_advice(live)
         if lacking or apart or len(live) < len(self.all):
@@ -379,7 +384,8 @@ class Homes:
         return min(due, self._trust.active_until, self._advice_at) if watch.active else due
 
     def _look_for_a_home(self) -> float:
-        due = self.search.for_a_home([address for _, address in self.advised], bool(self.all))
+        self._returning.guide_search()
+        due = self.search.for_a_home(self._returning.agent_first(self.advised), bool(self.all))
         self._dialled = {}
         if self.search.may_step_up():
             self._step_up(self.search.strangers())
@@ -388,31 +394,33 @@ class Homes:
     def _follow_advice(self, live: list[Home], apart: list[Home]) -> bool:
         """Dials the advised homes and leaves the others. Returns whether any is still lacking."""
         now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
+        random = self._host.random
         for home in self.all:
             gone = not home.link.usable and any(other.misses(home) for other in live)
-            if (
-                gone or home.link.silent_s > self._patience_s
-            ) and home.link.name not in self._failed:
+            excused = self._returning.excuses(home.link.session.address)
+            silent = home.link.silent_s > self._patience_s and not excused
+            if (gone or silent) and home.link.name not in self._failed:
                 self._fail(home.link.name)
         # A rider who asks once in a while is served by one link.
         wanted = self.advised if self._is_expert() or self._questions > 1 else []
-        wanted = wanted if now >= self._ease_until else []
+        wanted = self._returning.to_call(wanted)
         names = {home.link.name for home in live}
         lacking = [(name, address) for name, address in wanted if name not in names]
         self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
         for name, address in lacking:
-            if address not in self._dialled:
-                if len(live) >= HOMES or self._agenda.behind:  # it is served meanwhile
-                    if now < self._dial_at:
-                        continue
-                    self._dial_at = now + _ADVICE_S * self._host.random.random()
-                self._dialled[address] = now
-                if name not in links.all:
-                    links.dial(address, brief=True)
-            elif address not in dialling and (
-                self._agenda.listened_s(self._dialled[address]) > self._patience_s
-            ):
+            tries = self._dialled.setdefault(address, Backoff(now, PATIENCE_S))
+            if address in dialling or now < tries.at:
+                continue
+            if tries.pause_s >= ACTIVE_S:  # it may only be busy, and another would be too
                 self._fail(name)
+            elif name in links.all:  # it is silent, and is being probed
+                continue
+            elif now >= self._dial_at or not (len(live) >= HOMES or self._agenda.behind):
+                self._dial_at = now + _ADVICE_S * random.random()  # it is served meanwhile
+                if tries.pause_s == SEARCH_S:  # an adviser would know if it is gone
+                    self.want_advice()
+                tries.allows(now, random, ACTIVE_S)
+                links.dial(address, brief=True)
         advised = set(self._advised_names())
         if self.joined and len(names & advised) >= max(min(len(wanted), 2), 1):
             self._leave_others(advised, apart)
@@ -443,9 +451,7 @@ class Homes:
         if not self.joined:  # it needs the longest roster
             edition = max([home.view.edition for home in greeted])
             greeted = [home for home in greeted if home.view.edition == edition]
-        adviser = max(
-            greeted, key=lambda h: (not h.view.retiring, h.view.supermajority, -h.link.cost())
-        )
+        adviser = max(greeted, key=Home.merit_as_adviser)
         self._failed = {name: until for name, until in self._failed.items() if until > now}
         appointed = [home.link.name for home in live if home.is_agent]
         names = sorted(self._advised_names(), key=lambda name: name not in appointed)

@@ -32,7 +32,8 @@ def _round_s(searched_s: float) -> float:
 class Search:
     __slots__ = (
         "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_kept_out", "_links",
-        "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials", "alone_at", "roster",
+        "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials", "_usual_dials",
+        "_usual_heard_at", "alone_at", "roster", "usual",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
@@ -40,10 +41,14 @@ class Search:
         self.roster = roster
         self.alone_at = inf
         """Since when the phone has had no home that answers."""
+        self.usual: list[Address] = []
+        """The homes to go back to, its agent first. Any other costs a handshake and a summary."""
+        self._usual_heard_at: dict[Address, float] = {}
         self._ping_at = self._hub_heard_at = -inf
         self._pinged, self._round_s, self._missed_at = 0, PING_S, inf
         self._kept_out: dict[Address, Backoff] = {}
         self._dials, self._standby_dials = Backoff(-inf), Backoff(-inf)
+        self._usual_dials = Backoff(-inf, PATIENCE_S)
         self._called_at: dict[Address, float] = {}
         self._answered: dict[Address, float] = {}
 
@@ -62,13 +67,22 @@ class Search:
         self._answered.setdefault(address, now)
         if address not in self.known().standbys:
             if now > self._hub_heard_at + self._round_s + PING_S:  # so it was cut off till now
-                self._dials = Backoff(-inf)
+                self._dials, self._usual_dials = Backoff(-inf), Backoff(-inf, PATIENCE_S)
             self._hub_heard_at = now
+        if address in self.usual:
+            heard = self._usual_heard_at | {address: now}
+            self._usual_heard_at = {to: at for to, at in heard.items() if to in self.usual}
+            if self.alone_at < inf:
+                self._ping_at = max(self._ping_at, now + PING_S)
         for link in list(self._links.all.values()):
             if link.session.address == address and not link.usable:
                 link.nudge()
         if self.alone_at < inf:
             self._dial_one(0.0)
+
+    def is_there(self, address: Address) -> bool:
+        """Whether this usual home has lately answered a ping, if only to say that it is busy."""
+        return self._host.agenda.now < self._usual_heard_at.get(address, -inf) + _SLOWEST_ROUND_S
 
     @property
     def kept_out(self) -> bool:
@@ -90,11 +104,12 @@ class Search:
                 backoff = self._kept_out.setdefault(called, Backoff(-inf, SEARCH_S))
                 backoff.allows(now, random, USUAL_KEEP_ALIVE_S)
         if not missing:
-            self._dials, self._missed_at = Backoff(-inf), inf
+            self._dials, self._missed_at = Backoff(-inf, PING_S), inf
             return inf
         self._missed_at = min(self._missed_at, now)
         if now >= self._ping_at:
             waiting = [to for to, backoff in self._kept_out.items() if now < backoff.at]
+            waiting += self._answered
             self._ping([to for to in missing if to not in waiting], _round_s(now - self._missed_at))
         return min(self._ping_at, now + PATIENCE_S / 2) if self._answered else self._ping_at
 
@@ -106,6 +121,7 @@ class Search:
         now, links = self._host.agenda.now, self._links
         if self.alone_at == inf:
             self._standby_dials = Backoff(now + PROBE_S)
+            self._usual_dials = Backoff(-inf, PATIENCE_S)
             self.alone_at, self._called_at, self._answered, self._pinged = now, {}, {}, -1
             self._ping_at, self._dials = (
                 now + (0 if hurry else 2 * STEP_S / 3),
@@ -184,20 +200,28 @@ class Search:
 
     def _dial_one(self, after_s: float) -> Address | None:
         """A hub that was only slow is given a moment to be heard on its old link."""
-        now, links = self._host.agenda.now, self._links
+        now, links, random = self._host.agenda.now, self._links, self._host.random
         if not self._answered or links.endpoint.dialling - self._called_at.keys():
             return None
         linked = {link.session.address: link for link in links.all.values()}
         standbys = self.known().standbys  # they answer pings whether or not they are hubs yet
-        for address, at in sorted(self._answered.items(), key=lambda one: one[0] in standbys):
-            link = linked.get(address)
+        usual = [address for address in dict.fromkeys(self.usual) if address in self._answered]
+        others = sorted([to for to in self._answered if to not in usual], key=standbys.__contains__)
+        # Where all were silent for a while, its own homes will probably be back with the others.
+        strangers_s = STEP_S * (bool(self.usual) and now > self.alone_at + PATIENCE_S)
+        hopeful = any(self.is_there(address) for address in self.usual)
+        strangers_s = PATIENCE_S if hopeful else strangers_s
+        for address in usual + others:
+            link, at = linked.get(address), self._answered[address]
+            wait_s = 0.0 if address in usual else strangers_s
             if (link is not None and link.usable) or now > at + after_s + 2 * PING_S:
                 del self._answered[address]
-            elif now >= at + max(after_s, 0.0 if link is None else STEP_S):
+            elif now >= at + max(after_s, wait_s, 0.0 if link is None else STEP_S):
                 backoff = self._standby_dials if address in standbys else self._dials
-                if backoff.allows(now, self._host.random):
+                if (self._usual_dials if address in usual else backoff).allows(now, random):
                     del self._answered[address]
-                    links.dial(address)
+                    links.dial(address, brief=hopeful or self.alone_at == inf)
                     return address
-                break
+                if address not in usual:
+                    break
         return None
