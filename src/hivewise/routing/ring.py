@@ -158,7 +158,14 @@ class Ring:
     def has_place(self, seat: int) -> bool:
         """A listed hub that a volunteer has relieved only votes."""
         volunteer = seat - FIRST_LISTED
-        return not (0 <= volunteer < ENOUGH_HUBS and self.present >> volunteer + IN_CHARGE & 1)
+        return not (self._is_open(seat) and self.present >> volunteer + IN_CHARGE & 1)
+
+    def _is_open(self, seat: int) -> bool:
+        """Whether a volunteer may serve at this listed seat. Where boxes are enough, one that is
+        left over from a cut gives way at once, or every offer would move to it and back.
+        """
+        spare = self.seating.count > ENOUGH_HUBS and self.present >> seat & 1
+        return 0 <= seat - FIRST_LISTED < ENOUGH_HUBS and not spare
 
     def nearest(self, zone: int) -> Iterator[int]:
         """The list's seats, going outward from a zone."""
@@ -193,7 +200,7 @@ class Ring:
         for seat in self.nearest(zone):
             volunteer, relieved = seat - FIRST_LISTED, False
             deciding |= 1 << seat
-            if volunteer < ENOUGH_HUBS:
+            if self._is_open(seat):
                 deciding |= (1 << IN_CHARGE | 1) << volunteer
                 if present >> volunteer & 1:
                     keepers.append(volunteer)
