@@ -252,7 +252,7 @@ def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoi
     story, boxes, phones = wrongly_split(seed)
     roads = [road(phone) for phone in phones]
     said = listen(story)
-    asked = story.load(phones, ROADS + roads, 200, 5)  # a second visit would raise
+    asked = story.load(phones, ROADS + roads, 600, 5)  # a second visit would raise
     listed, allowed = story.devices["f0"].router.hub.mesh.directory.seating.listed, {}
     refused = {(one.id, by) for by, _, one in said if isinstance(one, Reply) and not one.reached}
     for by, to, query in said:  # a try that went no further has used no other hub

@@ -74,13 +74,15 @@ def test_resuming_opens_once_under_loss_duplication_and_reordering(network, phon
 
 
 def test_a_hub_that_is_behind_still_resumes(network, phone, fog, met):
-    network.agenda.waited_s = 0.05
+    network.agenda.waited_s = 0.155
     assert ask(network, phone, fog) == RESUMED and fog.sessions
 
 
 def test_a_hub_that_is_far_behind_takes_no_caller(network, phone, fog, met):
-    network.agenda.waited_s = 1.0
-    assert RESUMED[-1] not in ask(network, phone, fog)
+    network.agenda.waited_s = 0.165
+    assert RESUMED[-1] not in ask(network, phone, fog, 4) and not fog.sessions
+    network.agenda.waited_s = 0
+    assert ask(network, phone, fog) == RESUMED and fog.sessions
 
 
 def test_a_hub_that_has_lost_its_disk_is_met_afresh_in_the_same_dial(network, phone, fog, met):

@@ -46,6 +46,12 @@ behind_or_full = pytest.mark.parametrize(
 """A hub that is behind still takes the callers that it has met. One that is full labels."""
 
 
+def assert_bob_is_found_once_there_is_room(story):
+    swamp(story, "f0", waited_s=0)
+    story.run(GRACE_S)
+    assert shares(story.load(["f0"], [SPARE], 5, 2))["bob"] == 1
+
+
 @behind_or_full
 def test_an_expert_that_a_busy_keeper_has_met_is_let_in_or_allowed_for(waited_s, vouched):
     story = swamped_town()
@@ -58,6 +64,7 @@ def test_an_expert_that_a_busy_keeper_has_met_is_let_in_or_allowed_for(waited_s,
     story.run(10)
     asked = story.load(["f0"], [SPARE], 5, 20)
     assert vouched_for(asked) == vouched and all(one.node for one in asked)
+    assert_bob_is_found_once_there_is_room(story)
 
 
 def test_turning_a_caller_away_once_costs_no_label():
@@ -147,6 +154,7 @@ def test_an_expert_that_ends_its_link_but_stays_is_still_allowed_for(waited_s, v
     story.network.call(bob, lambda peer: peer.links.close(peer.links.all["f0"]))
     asked = story.load(["f0"], [SPARE], 10, 3)
     assert vouched_for(asked) == vouched and all(one.node for one in asked)
+    assert_bob_is_found_once_there_is_room(story)
 
 
 def test_a_long_wait_in_the_queue_does_not_put_off_a_resend_once_it_is_over():

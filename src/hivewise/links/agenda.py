@@ -57,7 +57,7 @@ class Agenda:
     @property
     def full(self) -> bool:
         """Whether it is so far behind that it takes no caller, who would bring more repair."""
-        return self.waited_s > 4 * BEHIND_S or self.chores_late_s > _STALL_S
+        return self.waited_s > 8 * BEHIND_S or self.chores_late_s > _STALL_S
 
     @property
     def chores_late_s(self) -> float:

@@ -45,7 +45,7 @@ RUN_BYTES: Final = 12
 NOTE: Final = Struct(f"!{RUN_BYTES}sI")
 """From the dialler: the random id of its run, and the session that this one rekeys, or 0."""
 SEALED_NOTE_BYTES: Final = NOTE.size + TAG_BYTES
-BEHIND_S: Final = 0.15
+BEHIND_S: Final = 0.08
 """A hub whose input waits this long takes no new full handshake, which would only time out."""
 MAX_ANSWERING: Final = 512
 """Handshakes that await their FINISH. Each holds 55 KiB of OpenSSL's state."""

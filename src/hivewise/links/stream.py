@@ -25,7 +25,7 @@ _encode: Final = msgspec.msgpack.Encoder().encode
 class Stream:
     __slots__ = (
         "_acked", "_backlog", "_early", "_endpoint", "_expected", "_flight", "_inbox", "_numbered",
-        "name", "open", "session",
+        "name", "open", "session", "window",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -33,6 +33,8 @@ class Stream:
         self.session = session
         self.name = session.name
         self.open = True
+        self.window = WINDOW
+        """The chunks that it may have in flight. Its owner may lower it."""
         self._numbered = self._acked = self._expected = 0
         # Most links are idle, so these exist only while they hold something.
         self._backlog: bytearray | None = None
@@ -87,7 +89,7 @@ class Stream:
         backlog = self._backlog
         if backlog and len(backlog) > MAX_BACKLOG_BYTES:
             return
-        while backlog and self._numbered < self._acked + WINDOW:
+        while backlog and self._numbered < self._acked + self.window:
             self._launch(bytes(backlog[:_CHUNK_BYTES]))
             del backlog[:_CHUNK_BYTES]
         if not backlog:

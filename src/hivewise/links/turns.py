@@ -10,7 +10,7 @@ from math import inf
 from typing import Final
 
 from hivewise.links.handshake import Host
-from hivewise.links.wire import DIAL_TIMEOUT_S, Address
+from hivewise.links.wire import Address
 
 BURST: Final = 64
 BURST_S: Final = 0.064
@@ -30,6 +30,7 @@ class Turns:
         self._last_at = self._refused_at = -inf
         self._refusal_s = 0.0
         self._turns: dict[Address, float] = {}
+        self._told_at: dict[Address, float] = {}
 
     @property
     def burst_is_spent(self) -> bool:
@@ -39,9 +40,9 @@ class Turns:
         self._begun_at.append(self._host.agenda.now)
 
     def was_told(self, caller: Address) -> bool:
-        """Whether this packet has waited so long that its sender knows its turn by now."""
+        """Whether its sender has been answered while this packet waited."""
         agenda = self._host.agenda
-        return agenda.waited_s > DIAL_TIMEOUT_S and self._turns.get(caller, -inf) > agenda.now
+        return self._told_at.get(caller, -inf) > agenda.now - agenda.waited_s
 
     def wait_s(self, caller: Address) -> float:
         """Until this caller's turn. It keeps that turn if it asks again."""
@@ -60,6 +61,8 @@ class Turns:
             self._last_at = max(self._last_at, turn_at)
             if len(self._turns) < _MAX_TURNS:
                 self._turns[caller] = turn_at
+        if caller in self._turns:
+            self._told_at[caller] = agenda.now
         return turn_at - agenda.now
 
     def _time_refusal(self) -> None:
@@ -72,7 +75,7 @@ class Turns:
     def _tick(self) -> None:
         agenda = self._host.agenda
         if self._last_at <= agenda.now:
-            self._refusal_s = 0.0
-            return self._turns.clear()
+            self._refusal_s, self._turns, self._told_at = 0.0, {}, {}
+            return
         self._host.count("callers_waiting", next(iter(self._turns)))
         agenda.at(agenda.now + 1, self._tick)

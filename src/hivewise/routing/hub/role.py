@@ -265,6 +265,7 @@ class Hub:
             return
         self._answering.load.advance()
         mesh.load, mesh.phones = self._answering.load.percent, len(self.riders.all)
+        self.adviser.tick()
         mesh.troubled = self._door.is_shut()
         mesh.tick()
         # A hub with another map files offers under other zones.

@@ -11,7 +11,7 @@ from hivewise.routing.labels import is_quorum, is_supermajority
 from hivewise.routing.messages import MAX_HOMES, Advice, Advise, Member, Roster, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING
-from hivewise.routing.params import EPOCH_S, HOMES, ROSTER_HUBS
+from hivewise.routing.params import EPOCH_S, HOMES, ROSTER_HUBS, TRUST_S
 from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
 
 EARNS_A_LINK: Final = 15_000
@@ -26,6 +26,9 @@ _FIT: Final = 0.1
 """A home with less than this share of the best merit is left in any case."""
 _LUCK: Final = 0.05
 """Ties fall differently for each phone, or all would go to the same hub."""
+_QUERIES_A_HOME: Final = 300
+"""After trouble a hub advises one new home for this much of its capacity. A handshake costs as
+much as 13 queries, so fewer would keep hubs behind after a loss."""
 _ADVISERS: Final = 8
 _SAMPLE: Final = 24
 _STANDBYS: Final = 32
@@ -35,6 +38,8 @@ class Adviser:
     def __init__(self, host: Host, mesh: Mesh) -> None:
         self._agenda, self._random, self._zones = host.agenda, host.random, host.city.zones
         self._mesh = mesh
+        self._trouble_at = self._add_at = -inf
+        self._gap_s = _QUERIES_A_HOME / host.settings.capacity
         self.deputised = False
         """Whether this hub would be full but for its deputies."""
         self._rosters: dict[int, bytes] = {}
@@ -44,6 +49,9 @@ class Adviser:
         self._crowd, self._load, self._mostly_phones = 0.0, 0, False
         self._sent: dict[int, int] = {}
         """The phones that each is expected to have gained since."""
+
+    def tick(self) -> None:
+        self._trouble_at = self._trouble_at if self._mesh.prompt else self._agenda.now
 
     def on_advise(self, link: Neighbour, advise: Advise) -> None:
         """A hub that is behind moves no phone that has homes. The phone will ask again."""
@@ -77,7 +85,7 @@ class Adviser:
         self, weights: dict[int, int], advise: Advise, budget: int, phone: str
     ) -> list[Member]:
         """The phone stays where it is unless a fresh choice is clearly better."""
-        mesh = self._mesh
+        mesh, now = self._mesh, self._agenda.now
         full = self._load > FILLING or self.deputised
         if self._mostly_phones or full:
             # A detour through a phone takes a quarter of the deadline, and one through a full hub
@@ -87,13 +95,17 @@ class Adviser:
             weights.update({zone: weights.get(zone, 0) + EARNS_A_LINK for zone in sample})
             budget = 2 * HOMES
         had = [mesh.seat_of(name) for name in advise.homes]
+        left = [seat for seat in had if seat in mesh.directory.members and mesh.is_present(seat)]
+        rationed = now < self._trouble_at + TRUST_S and not (self._mostly_phones or full)
+        if rationed and left and now < self._add_at:
+            return [mesh.directory.members[seat] for seat in left]
         merits = self._candidates(list(weights), had, advise.failed, phone)
         least = _FIT * max(merits.values(), default=0.0)
         # A new agent delivers everything again, and full hubs can do without that.
         agent = [seat for seat in had[:1] if self._load > FILLING and seat in merits]
         staying = [seat for seat in had if merits.get(seat, 0.0) > least] + agent
         homes, worth = self._cover(weights, merits, budget, staying, agent)
-        if staying:
+        if staying and not rationed:
             fresh, fresh_worth = self._cover(weights, merits, budget, agent, agent)
             if fresh_worth > (1 + _WORTH_A_MOVE * max(len(merits), 15)) * worth:
                 homes = fresh
@@ -101,6 +113,7 @@ class Adviser:
             homes = self._fill_out([seat for seat in had if seat in merits], homes, merits)
         for seat in homes:  # until its next heartbeat, expect that other hubs advise the same
             if seat not in had:
+                self._add_at = max(self._add_at, now) + self._gap_s * bool(rationed and left)
                 self._sent[seat] = self._sent.get(seat, 0) + min(len(self._near), _ADVISERS)
         return [mesh.directory.members[seat] for seat in homes]
 

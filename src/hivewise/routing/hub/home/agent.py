@@ -26,6 +26,9 @@ _GATHER_S: Final = 0.02
 """Changes wait this long for others that can share their packets."""
 _UNKNOWN: Final = b"\0"
 """Stands for what another agent has shown, until this one has checked the zone."""
+_SWEEP_BYTES: Final = 800
+_SWEEP_LEAVES: Final = 15 / 16
+"""In a tick the sweep sends about a packet to each keeper, or more if this share would be left."""
 _LAPS_A_CHECK: Final = int((REST_S - REFRESH_S - GRACE_S) // REFRESH_S)
 
 
@@ -47,6 +50,8 @@ class Agent:
         self._gathering = False
         self._phase = host.random.random()
         self._swept = self._sweep_due()
+        self._sweeping: deque[tuple[Registration, int, bool]] = deque()
+        """The offers that it has passed and has yet to refresh, each with whether to check it."""
         self._review_at = self._forget_at = self._rejoined_at = -inf
         self._recheck_at = inf
 
@@ -281,13 +286,20 @@ class Agent:
         return int((self._agenda.now / REFRESH_S + self._phase) * len(self._city.zones))
 
     def _sweep(self) -> None:
-        """Experts are refreshed and checked along the ring, so that a keeper's share packets."""
-        zones, due = self._city.zones, self._sweep_due()
+        """Experts are refreshed and checked along the ring, so that a keeper's share packets.
+
+        A zone that many know is spread over ticks, or questions would wait behind it.
+        """
+        zones, due, sweeping = self._city.zones, self._sweep_due(), self._sweeping
         for step in range(max(self._swept, due - _LAPS_A_CHECK * len(zones)), due):
             zone, checking = zones[step % len(zones)], step // len(zones) % _LAPS_A_CHECK == 0
-            for r in self._in_zone.get(zone, ()):
-                if r.shown.get(zone, b"") not in (b"", _UNKNOWN):
-                    self._courier.post_zone(r, zone, changed=False)
-                if checking and any(r.shown.values()):
-                    self._checks.add(r, zone)
-        self._swept = due
+            sweeping.extend([(r, zone, checking) for r in self._in_zone.get(zone, ())])
+        self._swept, size, most_left = due, 0, len(sweeping) * _SWEEP_LEAVES
+        while sweeping and (size < _SWEEP_BYTES or len(sweeping) > most_left):
+            r, zone, checking = sweeping.popleft()
+            if r.lost_at == inf and r.shown.get(zone, b"") not in (b"", _UNKNOWN):
+                self._courier.post_zone(r, zone, changed=False)
+                size += 50 + len(r.shown[zone])
+            if r.lost_at == inf and checking and any(r.shown.values()):
+                self._checks.add(r, zone)
+                size += len(r.offers[zone]) // 2
