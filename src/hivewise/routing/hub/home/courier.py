@@ -147,6 +147,9 @@ class Courier:
         for keeper, outbox in sorted(ready, key=lambda one: one[1].turn_at):
             if len(self._under_way) >= window:
                 break
+            link = mesh.link_to(keeper)
+            if outbox.flight and link is not None and not link.delivered:
+                continue  # a probe would overtake a long batch, which would then be sent again
             if now >= outbox.retry_at and (mesh.is_present(keeper) or mesh.link_to(keeper)):
                 self._send(keeper, outbox)
 
