@@ -172,8 +172,11 @@ class Asking:
             self._throttle.failed()
         own, name = self._answering.own(question.context), self._name
         # Overload can last, and a stable network must not give poor answers: better a retry.
-        overloaded = reply.answer is None and (reply.reason == "busy" or self._throttle.holds_back)
-        overloaded |= reply.answer is None and any(h.link.is_paced for h in self._homes.all)
+        overloaded = reply.answer is None and reply.reason != "hop_limit" and (
+            reply.reason == "busy"
+            or self._throttle.holds_back
+            or any(home.link.is_paced for home in self._homes.all)
+        )  # fmt: skip
         if overloaded and not question.ways and self._throttle.is_modest:
             # Its homes may have died instead, which does not last.
             overloaded = all(home.link.usable for home in self._homes.all)
