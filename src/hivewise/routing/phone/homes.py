@@ -407,11 +407,14 @@ class Homes:
         names = {home.link.name for home in live}
         lacking = [(name, address) for name, address in wanted if name not in names]
         self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
+        # Where hubs are in trouble it may only be busy, and another would be too.
+        crowded = not any(home.view.steady for home in live)
         for name, address in lacking:
             tries = self._dialled.setdefault(address, Backoff(now, PATIENCE_S))
             if address in dialling or now < tries.at:
                 continue
-            if tries.pause_s >= ACTIVE_S:  # it may only be busy, and another would be too
+            patient = crowded or self._returning.excuses(address)
+            if tries.pause_s >= (ACTIVE_S if patient else SEARCH_S):
                 self._fail(name)
             elif name in links.all:  # it is silent, and is being probed
                 continue
