@@ -14,6 +14,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [repair](repair.md) | Pressure, and repair that is bounded | |
 | [deputies](deputies.md) | Strong phones that stand in for a full hub | |
 | [labels](labels.md) | When to vouch for an answer, and how that is checked | |
+| [label-holes](label-holes.md) | Short outages, lone bridges and boxes that never met | |
 | [leases](leases.md) | A lease of one second, for a zone at a time | |
 | [learning](learning.md) | What each way of learning is for | In part, by repair |
 | [second-copy](second-copy.md) | No second copy of a query | In part, by stricter counting of hops |
