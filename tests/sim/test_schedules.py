@@ -77,3 +77,14 @@ def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):
 
     found = (line for seed in range(10) for line in wrongs(seed, tmp_path / str(seed), Unlabelled))
     assert any(line.startswith("missing_label") for line in found)
+
+
+def test_a_new_box_is_no_way_for_a_phone_until_an_older_one_can_have_named_it():
+    devices = [Device(f"f{n}", "fog", 5000) for n in range(3)] + [Device("p", "phone", 200, False)]
+
+    def ways(blocked_s, *blocked):
+        faults = [Fault("add", 10, 0, ("f2",)), Fault("partial", blocked_s, 20, ("p",), blocked)]
+        return [event[:2] for event in Schedule(0, devices, faults).unknown_ways()]
+
+    assert ways(5, "f0", "f1") == [(10, "block"), (25, "unblock")]
+    assert not ways(5, "f0") and not ways(10.1, "f0", "f1")

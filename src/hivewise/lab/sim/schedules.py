@@ -4,6 +4,7 @@ import csv
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import product
 from math import inf
 from pathlib import Path
 from random import Random
@@ -21,6 +22,7 @@ from hivewise.lab.sim.plots import draw_plot
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
+from hivewise.lab.world.blocks import ARROW
 from hivewise.routing.interface import RouterFactory
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
@@ -165,7 +167,7 @@ class Schedule:
         notes = [event for fault in self.happening for event in fault.notes(everyone)]
         for at_s in filter(self.has_mute_island, range(0, round(self.seconds), 5)):
             notes += [Event(at_s, "partition", everyone), Event(at_s, "heal", everyone)]
-        _add_events(run, notes)
+        _add_events(run, [*notes, *self.unknown_ways()])
         return run
 
     def has_mute_island(self, at_s: float) -> bool:
@@ -182,27 +184,40 @@ class Schedule:
             if device.name not in stopped:
                 sides[tuple(device.name in cut for cut in cuts)].append(device)
         return any(
-            all(self._unheard_of(hub.name, phone.name, at_s) for hub in side if hub.dialable)
+            all(self.heard_of_at(hub.name, phone.name) >= at_s for hub in side if hub.dialable)
             for side in sides.values()
             for phone in side
             if len(side) > 1 and not phone.dialable
         )
 
-    def _unheard_of(self, box: str, phone: str, at_s: float) -> bool:
-        """Whether the box was added, and the phone has since reached no earlier hub to hear so."""
+    def heard_of_at(self, box: str, phone: str) -> float:
+        """The first moment at which a phone can have been told of a box, by an earlier hub."""
         added = {name: f.end_s for f in self.happening if f.kind == "add" for name in f.names}
         if box not in added:
-            return False
+            return -inf
+        times = [inf]
         for hub in self.devices:
-            earlier = hub.dialable and added.get(hub.name, -inf) < added[box]
-            if earlier and not self._unheard_of(hub.name, phone, at_s):
-                reached_s = added[box]
-                cuts = sorted(f.span_s for f in self.happening if f.separates(phone, hub.name))
-                for cut_s, healed_s in [*cuts, (at_s, at_s)]:
-                    if min(cut_s, at_s) > reached_s:
-                        return False
-                    reached_s = max(reached_s, healed_s)
-        return True
+            if hub.dialable and added.get(hub.name, -inf) < added[box]:
+                parting = [f for f in self.happening if f.kind == "partition"]
+                knows_s = _first_contact(parting, hub.name, box, added[box])
+                from_s = max(knows_s, self.heard_of_at(hub.name, phone))
+                times.append(_first_contact(self.happening, phone, hub.name, from_s))
+        return min(times)
+
+    def unknown_ways(self) -> Iterator[Event]:
+        """A phone that is blocked from all older boxes cannot learn a new one's address.
+
+        The checker would count it as in reach through that box, so it is told of a block there too.
+        """
+        new = [(name, f.end_s) for f in self.happening if f.kind == "add" for name in f.names]
+        kinds = {device.name: device.kind for device in self.devices}
+        for cut in (f for f in self.happening if f.is_cut and f.others):
+            phones = [name for name in (*cut.names, *cut.others) if kinds[name] == "phone"]
+            for (box, added_s), phone in product(new, phones):
+                until_s = min(self.heard_of_at(box, phone), cut.end_s)
+                if kinds[box] == "fog" and (from_s := max(added_s, cut.at_s)) < until_s:
+                    yield Event(from_s, "block", (phone, ARROW, box))
+                    yield Event(until_s, "unblock", (phone, ARROW, box))
 
     def judge(self, run: Path) -> list[str]:
         """All that is wrong with the run: broken promises, and failures to join or recover."""
@@ -269,9 +284,15 @@ class Schedule:
         for wipe in (f for f in self.happening if f.kind == "wipe" and seed in f.names):
             for cut in self.happening:
                 side = {box for box in boxes if not cut.separates(seed, box) or box == seed}
-                during = cut.kind == "partition" and cut.at_s <= wipe.end_s < cut.end_s
+                during = cut.is_cut and cut.at_s <= wipe.end_s < cut.end_s
                 if during and 4 * len(side) <= len(boxes) and side <= {*wipe.names}:
                     yield wipe.end_s, cut.end_s
+
+
+def _first_contact(faults: Sequence[Fault], one: str, other: str, from_s: float) -> float:
+    for cut_s, healed_s in sorted(f.span_s for f in faults if f.separates(one, other)):
+        from_s = max(from_s, healed_s) if cut_s <= from_s else from_s
+    return from_s
 
 
 def _draw_devices(random: Random, boxes: int) -> list[Device]:
