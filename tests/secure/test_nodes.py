@@ -79,9 +79,17 @@ async def test_a_phone_that_claims_to_be_a_hub_gets_no_questions(town, monkeypat
             settings = {"kind": "phone", **WOULD_RELAY}
         config = load_config(town.configure("rogue", **settings))
         rogue = await town.closing.enter_async_context(serve(config, hooks=hooks))
+
+    async def has_called_the_box():
+        """A box that is behind turns a call away, and only this test would make another."""
+        wire = rogue.device.peering.wire
+        if not wire.counters["opened"] and not wire.held[1]:
+            with rogue.device.driver:
+                wire.dial(split_address(box.peer))
+        return wire.counters["opened"]
+
     if claim == "relay":
-        with rogue.device.driver:
-            rogue.device.peering.wire.dial(split_address(box.peer))
+        await eventually(has_called_the_box)
     _, phone = await town.start("phone", seeds=(rogue.peer, box.peer))
 
     async def box_has_met_it():
