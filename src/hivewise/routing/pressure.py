@@ -127,6 +127,8 @@ class Shares:
         self._asked: dict[str, int] = {}
         """By each phone, since questions began to wait."""
         self._count, self._since, self._askers = 0, -inf, 1.0
+        self._span_s = 0.0
+        """The mean time between questions. Shares end only once half of them go unused."""
         self._rate = inf
         """Questions a second, for all of them together."""
 
@@ -141,7 +143,9 @@ class Shares:
         if self._rate < inf:
             span_s, self._since = min(came_at - self._since, 1.0), came_at
             rate = self._rate * exp(_GROWTH * max(1 - waited_s / _QUEUE_S, -1.0) * span_s)
-            self._rate = max(rate, _LEAST * self._capacity) if rate < self._capacity else inf
+            self._span_s += (span_s - self._span_s) / _SAMPLE
+            unused = rate > self._capacity and rate * self._span_s > 2
+            self._rate = inf if unused else max(rate, _LEAST * self._capacity)
         elif waited_s > BEHIND_S:
             self._since = self._since if self._count else came_at
             self._asked[phone], self._count = self._asked.get(phone, 0) + 1, self._count + 1
@@ -155,7 +159,7 @@ class Shares:
         count, rate = self._count, self._count / max(came_at - self._since, 1e-3)
         if rate > _LEAST * self._capacity:  # else something other than questions is the cause
             pairs = sum([asked * (asked - 1) for asked in self._asked.values()])
-            self._askers = count * (count - 1) / max(pairs, 2)
+            self._askers, self._span_s = count * (count - 1) / max(pairs, 2), 1 / rate
             self._rate, self._since = min(0.7 * rate, 0.4 * self._capacity), came_at
         self._asked, self._count = {}, 0
 
