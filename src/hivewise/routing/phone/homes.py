@@ -265,9 +265,8 @@ class Homes:
             self.joined |= bool(self.all) and self.search.known().quorate
         if self._home(link) is not None and link.trusted:
             self._trust.introduce(link.name, advice.trusted, self._agenda.now)
-        if link.member is not None and advice.homes:
+        if link.member and advice.homes and self._returning.heeds(advice.homes, self._home(link)):
             self._confirmed, self.advised = set(advice.homes) == set(self.advised), advice.homes
-            self._returning.advised(advice.homes)
         self.wake()
 
     def _is_expert(self) -> bool:

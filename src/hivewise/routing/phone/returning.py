@@ -12,6 +12,7 @@ from hivewise.routing.params import ACTIVE_S, GRACE_S, TRUST_S
 from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, UNSEEN, Home
 from hivewise.routing.phone.search import Search
+from hivewise.routing.ring import FIRST_LISTED
 
 Named = list[tuple[str, Address]]
 
@@ -35,9 +36,14 @@ class Returning:
         """Advice before then would go by hubs that are still crowded with callers."""
         return max(self.ease_until, self._back_at + GRACE_S)
 
-    def advised(self, homes: Named) -> None:
-        if not self._stranded:
+    def heeds(self, homes: Named, by: Home | None) -> bool:
+        """Whether to follow this advice. A volunteer that was cut off knows nothing of the usual
+        homes, and a new one claims a supermajority until it has missed the boxes.
+        """
+        if by is None or by.seat >= FIRST_LISTED or by.view.may_sleep:
             self.usual = homes
+            return True
+        return by.is_stranded or not self.usual or self._agenda.now >= self.settles_at
 
     def found(self, live: list[Home]) -> bool:
         """Given the homes that answer. Returns whether it should now go back to its usual ones."""
