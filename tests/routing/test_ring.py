@@ -148,3 +148,11 @@ def test_a_roster_has_a_hub_of_any_quorum_of_a_list_from_before_the_city_grew(se
         seats = [*seats_in(members)]
         side = sum(1 << seat for seat in random.sample(seats, len(seats) // 4 + 1))
         assert is_quorum(side, [members]) and side & roster
+
+
+def test_a_volunteer_that_is_left_over_among_enough_boxes_moves_no_zone():
+    seating = listing(ENOUGH_HUBS + 1)
+    ring, volunteers = Ring(CITY, seating, seating.listed), (1 << ENOUGH_HUBS) - 1
+    before = [ring.keepers(zone) for zone in CITY.zones]
+    assert ring.update(seating, seating.listed | volunteers | volunteers << IN_CHARGE) == []
+    assert [ring.keepers(zone) for zone in CITY.zones] == before
