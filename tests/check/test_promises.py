@@ -206,6 +206,8 @@ def test_a_stale_answer_whose_expert_was_not_asked_is_warned_of(run):
     answer = run.offer("b", 0.8)
     run.ask(6, answer, "stale", path="a fog", age_ms=3000, waits=[0.35])
     run.ask(16, answer, "stale", path="a fog b", age_ms=3000, waits=[0.35])
+    run.event(25, "pause", "b")
+    run.ask(26, answer, "stale", path="a fog", age_ms=3000, waits=[0.35])
     assert run.check()["warnings"]["unasked_stale"]["count"] == 1
 
 

@@ -149,9 +149,15 @@ class Journeys:
         return found(among, scores.describe)
 
     def _unasked_stale(self) -> Finding:
-        """No sign that the expert was asked. The ask may have been lost, so this is no proof."""
-        scores = self._scores
+        """No sign that an expert in reach was asked. The ask may be lost, so this is no proof."""
+        scores, timeline = self._scores, self._run.timeline
         unasked = self._from_afar & scores.stale & ~self._node_recorded
+        rows = np.flatnonzero(unasked)
+        (due_s, askers, _), nodes = scores.asked.only(rows), scores.node[rows]
+        heard_by_s = due_s + DEADLINE_S + _HELD_UP_S
+        unasked[rows] = timeline.reach.throughout(askers, nodes, due_s, heard_by_s) & (
+            timeline.running_since(nodes, due_s, heard_by_s) < np.inf
+        )
         return self._alone(unasked, scores.asked.due_s, scores.column("replied_s"))
 
     def _unexplained_asks(self) -> Finding:
