@@ -109,8 +109,6 @@ class Consulting:
                 held = self._answering.own(query.target)
             elif not alone and query.target in holding.answers and self._fresh(holding, query):
                 held = holding.answers[query.target]
-            elif query.idle and not near(offered, hope) and self._last_resort(query, row):
-                continue  # a poorer answer is not worth waking another radio for
             else:
                 tries = 0 if last else self._ask(query, holding, offered)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)

@@ -157,7 +157,7 @@ class Leases:
             fetch.timer = self._agenda.at(fetch.paged_by, fetch.on_timer)
             return
         if link is not None and link.heard_at <= fetch.sent_at:
-            if fetch.tries + 1 >= SUSPECT_AT_TRY and not link.paging:
+            if fetch.tries + 1 >= SUSPECT_AT_TRY:
                 link.suspect()
             elif fetch.tries > 1 and route.home < 0:  # it may have left, and its farewell been lost
                 link.probe()
