@@ -202,13 +202,19 @@ def test_a_stale_answer_gives_way_to_the_askers_own_if_that_is_near(run, own, ex
     assert faults(run.check()) == expected
 
 
-def test_a_stale_answer_whose_expert_was_not_asked_is_warned_of(run):
+@pytest.mark.parametrize(
+    ("unasked", "asked", "paused", "warned"),
+    [(11, 10, False, 11), (10, 0, False, 0), (11, 11, False, 0), (11, 0, True, 0)],
+)
+def test_stale_answers_whose_experts_were_mostly_not_asked_are_warned_of(
+    run, unasked, asked, paused, warned
+):
     answer = run.offer("b", 0.8)
-    run.ask(6, answer, "stale", path="a fog", age_ms=3000, waits=[0.35])
-    run.ask(16, answer, "stale", path="a fog b", age_ms=3000, waits=[0.35])
-    run.event(25, "pause", "b")
-    run.ask(26, answer, "stale", path="a fog", age_ms=3000, waits=[0.35])
-    assert run.check()["warnings"]["unasked_stale"]["count"] == 1
+    if paused:
+        run.event(1, "pause", "b")
+    for n, path in enumerate(unasked * ["a fog"] + asked * ["a fog b"]):
+        run.ask(5 + 3 * n, answer, "stale", path=path, age_ms=90_000, waits=[0.35])
+    assert run.check()["warnings"]["unasked_stale"]["count"] == warned
 
 
 @pytest.mark.parametrize(("present", "expected"), [(0.75, {}), (0.7, {"poor_stable_period": 1})])

@@ -25,7 +25,8 @@ _DRAINING_S: Final = 1.0
 """A link that has been closed may still deliver for a moment."""
 
 _HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
-"""On mobile links, an ask can still be under way this long after the query that started it."""
+"""On mobile links or amid faults, an ask can be under way this long after its query has ended."""
+_LOST_ASKS: Final = 10
 
 
 class Journeys:
@@ -138,27 +139,34 @@ class Journeys:
             "unasked_stale": self._unasked_stale(),
         }
 
-    def _alone(self, among: Bools, from_s: Floats, to_s: Floats) -> Finding:
+    def _alone(self, among: Bools, from_s: Floats, to_s: Floats) -> Bools:
         """Those with no other question about their zone open between these times."""
         scores, rows = self._scores, np.flatnonzero(among)
         zones = self._run.zones(scores.asked.context)
         questions = History(zones, scores.asked.due_s)
-        held_up_s = _HELD_UP_S * (self._run.info.links == "mobile")
+        troubled = self._run.timeline.stable_period(from_s[rows], to_s[rows]) < 0
+        held_up_s = _HELD_UP_S * (troubled | (self._run.info.links == "mobile"))
         before = questions.count(zones[rows], from_s[rows] - DEADLINE_S - held_up_s - CLOCK_ERROR_S)
         among[rows] = questions.count(zones[rows], to_s[rows] + CLOCK_ERROR_S) - before == 1
-        return found(among, scores.describe)
+        return among
 
     def _unasked_stale(self) -> Finding:
-        """No sign that an expert in reach was asked. The ask may be lost, so this is no proof."""
+        """Stale answers with no sign that their expert, though in reach, was asked.
+
+        A lost ask looks the same, so they count only if they are many, and most of those judged.
+        """
         scores, timeline = self._scores, self._run.timeline
-        unasked = self._from_afar & scores.stale & ~self._node_recorded
-        rows = np.flatnonzero(unasked)
+        judged = self._from_afar & scores.stale
+        rows = np.flatnonzero(judged)
         (due_s, askers, _), nodes = scores.asked.only(rows), scores.node[rows]
         heard_by_s = due_s + DEADLINE_S + _HELD_UP_S
-        unasked[rows] = timeline.reach.throughout(askers, nodes, due_s, heard_by_s) & (
+        judged[rows] = timeline.reach.throughout(askers, nodes, due_s, heard_by_s) & (
             timeline.running_since(nodes, due_s, heard_by_s) < np.inf
         )
-        return self._alone(unasked, scores.asked.due_s, scores.column("replied_s"))
+        judged = self._alone(judged, scores.asked.due_s, scores.column("replied_s"))
+        unasked = judged & ~self._node_recorded
+        many = unasked.sum() > max(_LOST_ASKS, judged.sum() / 2)
+        return found(unasked & many, scores.describe)
 
     def _unexplained_asks(self) -> Finding:
         """Repeats that seem to have started their own ask, under no id or another.
@@ -170,7 +178,8 @@ class Journeys:
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
         due_s, replied_s = scores.asked.due_s, scores.column("replied_s")
-        return self._alone(unexplained, due_s - scores.age_s, replied_s - scores.age_s)
+        alone = self._alone(unexplained, due_s - scores.age_s, replied_s - scores.age_s)
+        return found(alone, scores.describe)
 
     def _unrecorded(self) -> Finding:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""
