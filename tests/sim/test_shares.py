@@ -22,7 +22,7 @@ def test_a_box_that_is_asked_too_much_goes_on_answering_and_then_serves_all(seed
     asked = story.load(named(story, "p"), [SPARE], 600, 16)[-600 * 4 :]
     sent = [one for one in asked if one.outcome.reason != "busy" or len(one.visits) > 1]
     assert 4 * 130 < sum(one.node == "ann" for one in asked) > 0.9 * len(sent)
-    story.load(named(story, "p"), [SPARE], 20, 6)
+    story.load(named(story, "p"), [SPARE], 20, 8)
     assert shares(story.load(named(story, "p"), [SPARE], 20, 2))["ann"] == 1
 
 

@@ -27,6 +27,8 @@ _GROWTH: Final = 0.5
 """Of shares, in a second with no wait. Phones hear of a change late, so more would overshoot."""
 _LEAST: Final = 0.2
 """Of a hub's capacity is shared out however far behind it is."""
+_SPARED_S: Final = 5.0
+"""Shares end once unneeded for this long. Phones whose questions failed hold back at first."""
 _SAMPLE: Final = 64
 MAX_WAIT_S: Final = 0.15
 """What has waited longer for the processor is refused, since its reply would be late. Work with
@@ -127,8 +129,8 @@ class Shares:
         self._asked: dict[str, int] = {}
         """By each phone, since questions began to wait."""
         self._count, self._since, self._askers = 0, -inf, 1.0
-        self._span_s = 0.0
-        """The mean time between questions. Shares end only once half of them go unused."""
+        self._span_s, self._needed_at = 0.0, -inf
+        """The mean time between questions, and when shares were last small or half used."""
         self._rate = inf
         """Questions a second, for all of them together."""
 
@@ -144,8 +146,10 @@ class Shares:
             span_s, self._since = min(came_at - self._since, 1.0), came_at
             rate = self._rate * exp(_GROWTH * max(1 - waited_s / _QUEUE_S, -1.0) * span_s)
             self._span_s += (span_s - self._span_s) / _SAMPLE
-            unused = rate > self._capacity and rate * self._span_s > 2
-            self._rate = inf if unused else max(rate, _LEAST * self._capacity)
+            if rate < self._capacity or rate * self._span_s < 2:
+                self._rate, self._needed_at = max(rate, _LEAST * self._capacity), came_at
+            elif came_at > self._needed_at + _SPARED_S:
+                self._rate = inf
         elif waited_s > BEHIND_S:
             self._since = self._since if self._count else came_at
             self._asked[phone], self._count = self._asked.get(phone, 0) + 1, self._count + 1

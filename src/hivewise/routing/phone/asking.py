@@ -49,7 +49,7 @@ class Question(Call):
         """
         now, link = self.agenda.now, None if self.way is None else self.way.link
         if link is not None and now < self.deadline and (
-            link.is_paced or (self.in_a_crowd and link.heard_at <= self.sent_at)
+            now < link.turn_at or (self.in_a_crowd and link.heard_at <= self.sent_at)
         ):  # fmt: skip
             self.timer = self.agenda.at(min(now + link.rtt_s, self.deadline), self.on_timer)
         else:
