@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from hivewise.routing.messages import Query
+from hivewise.routing.messages import Query, Reply
 from tests.sim.town import SPARE, any_seed, listen, named, shares, town
 
 pytestmark = any_seed
@@ -29,7 +29,19 @@ def test_a_box_that_is_asked_too_much_goes_on_answering_and_then_serves_all(seed
 def test_a_box_that_is_slow_for_another_reason_gives_out_no_shares(seed):
     story = one_box(seed)
     story.devices["f0"].agenda.waited_s = 0.09
+    said = listen(story)
     assert shares(story.load(["p0"], [SPARE], 100, 3))["ann"] > 0.97
+    assert not any(one.gap_ms for _, _, one in said if isinstance(one, Reply))
+
+
+def test_a_phone_that_held_back_asks_freely_soon_after_it_meets_a_hub_with_room(seed):
+    story = one_box(seed)
+    story.devices["f0"].agenda.waited_s = 0.6
+    story.load(["p0"], [SPARE], 200, 4)
+    story.devices["f0"].agenda.waited_s = 0
+    asked = story.load(["p0"], [SPARE], 200, 8)
+    first = next(n for n, one in enumerate(asked) if one.node)
+    assert shares(asked[first + 4 * 200 :])["ann"] > 0.97
 
 
 def test_of_many_questions_to_a_silent_hub_only_the_first_few_are_resent(seed):
