@@ -42,8 +42,7 @@ These were found by counting messages by kind during `python -m bench.triggers`,
 
 ## Left as it is
 
-- Hubs that are half busy before the trouble do not always come back in time. [The docs](../docs/faults.md) have the figures.
-- During a surge of ten times the capacity, few answers are good.
+- Hubs that are half busy before the trouble, and surges, needed [more](coming-back.md).
 - An idle phone that has lost all its homes learns of it at its next keep-alive, up to 28 s later.
   Random schedules with over 15 boxes therefore count the calm from then. With the earlier timing, 4 of
   1,600 were 95.6 to 96.9% good at the end, against a bar of 97%.
