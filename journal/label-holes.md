@@ -65,3 +65,18 @@ They last 296 s, against an aim of 140. Nothing was built, since no design reach
   about 160 s. Going lower needs more wakings of every expert's radio.
 
 A write before each grant, all day, seemed too much for two minutes of labels after a city's blackout.
+
+## A box that a phone has never heard of
+
+Two schedules in a thousand missed a label in one way that cannot be closed. A phone is blocked from every
+box that it knows, and a box is added meanwhile, which it could reach. Its offer then counts, but it has no
+address for that box, and the box cannot call it. Hubs would have to label for as long as any phone may
+have been away since the list grew. The schedules now count that way as blocked, and the README says so.
+
+## Left: too many volunteers when every box dies
+
+With 16 boxes lost at once among 300 willing phones, about ten standbys step up together, and each fills
+all 15 seats before they meet. Up to 94 phones were hubs, and 15 again after 12 s at full speed, but not
+within 24 s in one of two runs at a tenth of it. Waiting 4 s before recruiting only delayed that. Waiting
+10 s to refill a seat, or letting one hub recruit, left 30 to 59. Standbys should probably step up in the
+roster's order, and phones call them in that order.
