@@ -184,15 +184,19 @@ class Schedule:
             if device.name not in stopped:
                 sides[tuple(device.name in cut for cut in cuts)].append(device)
         return any(
-            all(self.heard_of_at(hub.name, phone.name) >= at_s for hub in side if hub.dialable)
+            all(
+                self.heard_of_at(hub.name, phone.name, at_s) >= at_s for hub in side if hub.dialable
+            )
             for side in sides.values()
             for phone in side
             if len(side) > 1 and not phone.dialable
         )
 
-    def heard_of_at(self, box: str, phone: str) -> float:
-        """The first moment at which a phone can have been told of a box, by an earlier hub."""
-        added = {name: f.end_s for f in self.happening if f.kind == "add" for name in f.names}
+    def heard_of_at(self, box: str, phone: str, at_s: float) -> float:
+        """When an earlier hub can first have told a phone the address that a box has at `at_s`."""
+        moves = [f for f in self.happening if f.kind == "new_address" and f.at_s <= at_s]
+        adds = [f for f in self.happening if f.kind == "add"]
+        added = {name: fault.end_s for fault in adds + moves for name in fault.names}
         if box not in added:
             return -inf
         times = [inf]
@@ -200,7 +204,7 @@ class Schedule:
             if hub.dialable and added.get(hub.name, -inf) < added[box]:
                 parting = [f for f in self.happening if f.kind == "partition"]
                 knows_s = _first_contact(parting, hub.name, box, added[box])
-                from_s = max(knows_s, self.heard_of_at(hub.name, phone))
+                from_s = max(knows_s, self.heard_of_at(hub.name, phone, at_s))
                 times.append(_first_contact(self.happening, phone, hub.name, from_s))
         return min(times)
 
@@ -214,7 +218,7 @@ class Schedule:
         for cut in (f for f in self.happening if f.is_cut and f.others):
             phones = [name for name in (*cut.names, *cut.others) if kinds[name] == "phone"]
             for (box, added_s), phone in product(new, phones):
-                until_s = min(self.heard_of_at(box, phone), cut.end_s)
+                until_s = min(self.heard_of_at(box, phone, -inf), cut.end_s)
                 if kinds[box] == "fog" and (from_s := max(added_s, cut.at_s)) < until_s:
                     yield Event(from_s, "block", (phone, ARROW, box))
                     yield Event(until_s, "unblock", (phone, ARROW, box))
