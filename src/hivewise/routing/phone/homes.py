@@ -373,7 +373,7 @@ class Homes:
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
             due = min(due, self.search.for_missing_hubs(missing))
-        if now < returning.ease_until and self.advised:
+        if now < returning.ease_until and self.advised and self.joined:
             due = min(due, returning.ease_until)
             self._advice_at = max(self._advice_at, returning.settles_at)
         if now >= self._advice_at:
