@@ -45,7 +45,8 @@ PLAIN = {
     "Ask": "nonce segment slot layout query keeper expert alias_key opinion first patient",
     "AskReply": "nonce stamp keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
-    "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim",
+    "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim "
+    "gap_ms",
     "Consensus": "seconds low_s high_s experts stops crowded",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
