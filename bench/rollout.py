@@ -18,7 +18,7 @@ from typing import Final
 
 from msgspec import structs
 
-from hivewise.cli.batches import PAUSE_S, plan_restart
+from hivewise.cli.batches import OFF_S, PAUSE_S, plan_restart
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.simulate import simulate
@@ -31,8 +31,8 @@ from hivewise.routing.params import UNAIDED_S
 AT_S: Final = 20
 BATCH_S: Final = 5.0
 """The commands of one batch reach its boxes within this time."""
-DOWN_S: Final = 1.0, 4.0
-"""How long a restart takes."""
+START_S: Final = 1.0, 4.0
+"""How long a node takes to start."""
 _ROADS_A_BOX: Final = 25
 """As in a city of 4,000 boxes and 100,000 segments."""
 _WINDOW_S: Final = 5
@@ -78,8 +78,9 @@ def with_new_roads(world: World, random: Random) -> CityMap:
 
 
 def roll_out(
-    change: str, boxes: int, phones: int, rate: float, seed: int, together_s: float | None = None
-) -> Result:
+    change: str, boxes: int, phones: int, rate: float, seed: int, together_s: float | None = None,
+    off_s: float = OFF_S,
+) -> Result:  # fmt: skip
     make = partial(generate, "rush-hour", boxes + phones, rate, seed=seed, fog=boxes)
     make = partial(make, segments=max(_ROADS_A_BOX * boxes, 400))
     draft, random = make(seconds=1), Random(seed)
@@ -89,7 +90,7 @@ def roll_out(
         batches = plan_restart(draft.city, HubList(Contents().adding(names, 1))).batches
         span_s, after_s = BATCH_S, after_s if change == "map" else PAUSE_S + 20
     times = {
-        name: AT_S + number * (span_s + DOWN_S[1] + PAUSE_S) + random.uniform(0, span_s)
+        name: AT_S + number * (span_s + off_s + START_S[1] + PAUSE_S) + random.uniform(0, span_s)
         for number, batch in enumerate(batches)
         for name in batch
     }
@@ -97,7 +98,7 @@ def roll_out(
     assert world.city.digest == draft.city.digest
     events = list(world.events)
     for name, at_s in times.items() if change == "restart" else ():
-        back_s = at_s + random.uniform(*DOWN_S)
+        back_s = at_s + off_s + random.uniform(*START_S)
         events += [Event(at_s, "leave", (name,)), Event(back_s, "start", (name,))]
     world = replace(world, events=sorted(events, key=lambda event: event.at_s))
 
@@ -128,8 +129,11 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=float, default=40, help="questions a second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--together", type=float, metavar="S")
+    parser.add_argument("--off", type=float, default=OFF_S, help="seconds from stop to start")
     args = parser.parse_args()
-    result = roll_out(args.change, args.boxes, args.phones, args.rate, args.seed, args.together)
+    result = roll_out(
+        args.change, args.boxes, args.phones, args.rate, args.seed, args.together, args.off
+    )
     print(result)
     course = result.windows("degraded", "answerable", 20)
     print("labelled %, each 20 s:", *(round(100 * share) for share in course))

@@ -50,6 +50,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [store](store.md) | The store, and controls that fail closed | In part, by losses and restores |
 | [losses](losses.md) | The write-ahead log, and converting a store | |
 | [map-changes](map-changes.md) | Trips and a map that changes | |
+| [rollout](rollout.md) | Restarting every box, and a new map | |
 | [input](input.md) | Files, bodies and connections | In part, by installs |
 | [client](client.md) | The client, its stream and its throttle | In part, by lag |
 | [deadline](deadline.md) | Replying in time on a starved machine | In part, by lag |

@@ -96,7 +96,7 @@ def test_the_command_prints_names_alone_and_says_the_rest_apart(tmp_path):
         return CliRunner().invoke(app, [*start, *words])
 
     assert sorted(run().stdout.splitlines()) == ["a", "b", "c", "d"]
-    assert "wait 140 s" in run().stderr and "warning" not in run().stderr
+    assert "10 s later. Then wait 140 s" in run().stderr and "warning" not in run().stderr
     assert "idle phones" in run("--down", "a").stderr
     assert "will be labelled" in run("--down", "a", "--down", "b").stderr
     assert json.loads(run("--json").stdout)["wait_s"] == 140

@@ -26,7 +26,7 @@ STAND_INS = """
 scp() { cp "$@"; }
 chown() { test -e "${@: -1}"; }
 hostname() { echo "$MACHINE"; }
-sleep() { (( $1 > 10 )) || command sleep "$1"; }
+sleep() { (( $1 >= 10 )) || command sleep "$1"; }
 """
 
 pytestmark = pytest.mark.skipif(
@@ -255,5 +255,5 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
 
     metrics = machines.get("fog-a", "/metrics")
     assert all(name in metrics for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]))
-    assert list(machines.unread) == ["Watch it"]
+    assert list(machines.unread) == ["Watch it", "What it costs"]  # which have no commands
     assert not any("Traceback" in machines.log(name) for name in NODES)

@@ -17,6 +17,9 @@ from hivewise.routing.labels import is_quorum, is_supermajority
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.ring import Ring, Seating, layout_of, seats_in
 
+OFF_S: Final = GRACE_S
+"""How long each hub should stay stopped. A shorter absence is not counted as a break, so when many
+hubs have one together, all the others label instead."""
 PAUSE_S: Final = TRUST_S + GRACE_S
 """From when a batch is running again until it vouches, and so until the next may begin."""
 AFRESH_S: Final = UNAIDED_S + GRACE_S

@@ -11,7 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
-from hivewise.cli.batches import Plan, plan_new_map, plan_restart
+from hivewise.cli.batches import OFF_S, Plan, plan_new_map, plan_restart
 from hivewise.cli.local import find_config
 from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
@@ -233,7 +233,10 @@ def _advice(plan: Plan) -> str:
             f"So copy it to all {hubs} hubs first, and then reload them together. Labels end "
             f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns."
         )
-    advice = f"Once a batch is running again, {wait}. In all: {count * plan.wait_s / 60:.0f} min."
+    advice = (
+        f"Stop a batch, and start it {OFF_S:.0f} s later. Then {wait}. "
+        f"In all: {count * (OFF_S + plan.wait_s) / 60:.0f} min."
+    )
     if not plan.vouches:
         return f"{advice}\nwarning: too few hubs stay up to vouch, so answers will be labelled"
     if not plan.supermajority:
