@@ -211,3 +211,15 @@ def test_a_phone_that_was_idle_cannot_tell_where_it_has_been_and_so_labels(seed)
     asked = [one for one in rush(story, 2) if one.node and set(one.path[1:]) & {*deputies(story)}]
     assert asked
     assert not vouched_for(asked)
+
+
+@any_seed
+def test_a_hub_tries_only_a_few_idle_phones_before_it_keeps_one_that_labels(seed):
+    story = city(seed)
+    for n in range(16, 100):
+        story.phone(f"s{n}", capacity=300)
+    story.run(ACTIVE_S + GRACE_S)
+    said = listen(story)
+    rush(story, 6)
+    dismissed = Counter(by for by, _, one in said if one == m.Appoint(False) and by[0] == "f")
+    assert deputies(story) and max(dismissed.values()) <= 6

@@ -129,7 +129,13 @@ class Deputies:
             if link.hello and link.usable and link.hello.capacity >= least
             if link not in self.all and link.name not in self._refused
         ]
-        return sorted(free, key=lambda one: (one[0].name in self._labelling, -one[1]))
+        last = self._labelling if self._choosy else set[str]()
+        return sorted(free, key=lambda one: (one[0].name in last, -one[1]))
+
+    @property
+    def _choosy(self) -> bool:
+        """A rush may find every phone idle, and questions are refused while it tries them all."""
+        return len(self._labelling) < _MOST
 
     def _dismiss(self, link: Neighbour, rest_s: float = GRACE_S) -> None:
         del self.all[link]
@@ -151,7 +157,7 @@ class Deputies:
             self._fellows[link].offset_s = duty.clock_ms / 1000 - now
         if (post := self.all.get(link)) is None:
             return
-        if not (duty.may_vouch or link.deputy or link.name in self._labelling):
+        if self._choosy and not (duty.may_vouch or link.deputy or link.name in self._labelling):
             self._labelling.add(link.name)
             self._dismiss(link, EPOCH_S)
             return
