@@ -153,6 +153,18 @@ def test_a_near_equal_expert_is_asked_at_once():
     assert asked.node == "cat" and asked.vouched and asked.wait_s < 0.09
 
 
+def test_a_runner_up_that_is_the_fallback_is_on_the_path():
+    story = street(cat=0.5)
+    ask_idle(story)
+    story.run(180)
+    doze(story)
+    story.devices["cat"].radio, lost_from = None, story.now + 0.3  # the keeper's last reply
+    story.network.drops = lambda *_: story.now > lost_from
+    asked = story.ask("bob", ROAD)
+    assert (asked.node, asked.outcome.reason) == ("cat", "timeout")
+    assert asked.path == ["bob", "f0", "cat"]
+
+
 def test_where_no_radio_sleeps_a_dead_expert_gives_way_to_its_runner_up():
     story = street(links="city", cat=0.5)
     story.ask("bob", ROAD)

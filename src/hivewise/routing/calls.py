@@ -237,11 +237,14 @@ class Call:
             reply.answer, reply.age_ms, reply.consensus, reply.nearby = own, 0, None, None
             reply.reason, unbroken = "timeout" if reply.reason == "stale" else reply.reason, False
         reply.reason = pass_on(reply.reason, unbroken and self.unbroken)
-        reached, silent = self.visited[self.handed :], self.silent
         if reply.referral is not None and not (unbroken and self.unbroken):
             reply.referral = replace(reply.referral, sure=False)
-        reply.reached = [name for name in reached if name not in silent] if silent else reached
-        reply.silent, reply.steps = silent or [], self.steps
+        reply.reached, reply.silent, reply.steps = self.reached(), self.silent or [], self.steps
+
+    def reached(self) -> list[str]:
+        """Who is known to have received it after this node."""
+        later, silent = self.visited[self.handed :], self.silent
+        return [name for name in later if name not in silent] if silent else later
 
 
 def refusal(reason: Reason) -> Reply:

@@ -257,6 +257,8 @@ class Serving:
             reply.id = query.id
             if query.way is not None:
                 reply.reached = [query.way.link.public(query.zone), *reply.reached]
+            else:
+                reply.reached = query.reached()
         return reply
 
     def _resume(self, query: Call, failure: Reason | None) -> None:
