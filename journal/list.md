@@ -39,8 +39,7 @@ Several changes went into most rows, so their gains are known only together.
 | With deputies, news delivered first, and phones that call further seeds while they wait | 59 s | 99.905% good, and 63% in the worst 5 s. The phones took half as long again to join. |
 | With shortcuts, and fewer calls to seeds | 50 s | 99.94% good, and 42% in the worst 5 s. The phones took over 5 minutes. |
 
-The slower joining and the deeper dip came with the changes of the last two rows. Which one is not known.
-[The docs](../docs/scale.md) have the present figures.
+[delivery.md](delivery.md) has the causes of the slower joining and the deeper dip, and the later runs.
 
 ## What the random schedules found
 
@@ -58,8 +57,6 @@ mended none, and made 45 of 1,600 schedules report a node on the path that had n
 
 ## Left as it is
 
-- After a machine is lost, nearly every answer is labelled for over two minutes. Hubs that are behind
-  with offers say so in a bitmap of 64 bits, into which 4,000 seats are folded, so a few taint all.
 - Labels last 296 s after every hub has lost power. A resting phone's cut-offs are not on any disk.
 - A phone can find only the boxes that it has been told of. One that was added during a cut, and is
   alone on its side, serves no phone that was out of touch.
