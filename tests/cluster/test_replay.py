@@ -68,8 +68,11 @@ def test_every_kind_of_event_is_played_and_no_promise_breaks(tmp_path):
     blocked = np.flatnonzero(of_the_blocked & (at_s > 5) & (at_s < 6.1))
     # It may still reach a fog box through a phone that volunteers. Where it is itself the keeper,
     # the path does not name the hub that carried its ask to the box that answered.
-    paths = [replies[row]["path"].removesuffix(f" {replies[row]['node']}") for row in blocked]
-    assert len(blocked) and not any("phone-7 fog" in path for path in paths)
+    visits = rows(run / "visits.csv")
+    carried = {v["id"] for v in visits if v["device"][0] == "p" and v["device"] != "phone-7"}
+    direct = [reply for reply in map(replies.get, blocked) if "phone-7 fog" in reply["path"]]
+    assert len(blocked)
+    assert all(r["id"] in carried and r["path"] == f"phone-7 {r['node']}" for r in direct)
     assert any("phone" in row["node"] for row in replies.values())
     assert "~" not in (run / "replies.csv").read_text()
     assert {"fog-0", "phone-1"} <= {
