@@ -123,3 +123,14 @@ def test_a_supermajority_of_a_forgotten_list_stands_for_no_other_home(list_numbe
 @pytest.mark.parametrize(("shared_at", "known"), [(30.0, True), (1.0, False)])
 def test_an_offer_is_not_known_to_all_while_its_home_owes_a_keeper(shared_at, known):
     assert known_to_all(0.0, shared_at, told_at=30.0, rejoined_at=NEVER, now=31.0) == known
+
+
+@pytest.mark.parametrize(("silent_s", "trusted"), [(0.1, True), (20, False)])
+def test_a_silence_before_an_asker_falls_idle_still_counts(silent_s, trusted):
+    """With a hub on its side of a cut it is never alone, and only this silence tells of the cut."""
+    trust = AskerTrust(0.0, recently_partitioned=False, oldest_list=0)
+    trust.add("home", 0.0)
+    trust.active_until = silent_s
+    trust.excuse(100.0, 0.0)
+    trust.hear([("home", 100.1, True, 0)], False, 100.1)
+    assert trust.trusts("home", 100.1, False, 0) == trusted
