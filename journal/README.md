@@ -12,6 +12,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | **Routing** | | |
 | [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
 | [repair](repair.md) | Pressure, and repair that is bounded | |
+| [coming-back](coming-back.md) | Why half-busy hubs stayed down, and shares in a surge | |
+| [delivery](delivery.md) | What made 4,000 boxes slow to take their phones | |
 | [deputies](deputies.md) | Strong phones that stand in for a full hub | |
 | [labels](labels.md) | When to vouch for an answer, and how that is checked | |
 | [label-holes](label-holes.md) | Short outages, lone bridges and boxes that never met | |

@@ -4,6 +4,8 @@ Anyone may ask for any offer, so every published version is judged as if it had 
 message is then held to saying nothing but what was published.
 """
 
+from typing import Final
+
 import numpy as np
 import polars as pl
 
@@ -15,6 +17,9 @@ from hivewise.lab.check.observed import ENOUGH, SAME_COMMIT_S, Observed
 from hivewise.lab.check.offers import Offers, read_statements
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
+
+_ROUNDING_S: Final = 0.002
+"""A trip that was given any later than a version cannot have caused it."""
 
 
 def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findings:
@@ -75,7 +80,7 @@ def _beside_a_backlog(run: Run, offers: Offers, rows: Ints) -> Bools:
     is_old = given.time < np.datetime64(run.world.today)
 
     def lately(due: History, keys: Ints, within_s: float) -> Bools:
-        return due.count(keys, at_s + SAME_COMMIT_S) > due.count(keys, at_s - within_s)
+        return due.count(keys, at_s + _ROUNDING_S) > due.count(keys, at_s - within_s)
 
     backlogs = History(devices[is_old], given.at_s[is_old])
     own = lately(History(holdings, given.at_s), offers.holding[rows], SAME_COMMIT_S)
