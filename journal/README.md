@@ -17,6 +17,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [deputies](deputies.md) | Strong phones that stand in for a full hub | |
 | [labels](labels.md) | When to vouch for an answer, and how that is checked | |
 | [label-holes](label-holes.md) | Short outages, lone bridges and boxes that never met | |
+| [idle-radios](idle-radios.md) | Waiting for an idle radio, and the stale last resort | |
 | [leases](leases.md) | A lease of one second, for a zone at a time | |
 | [learning](learning.md) | What each way of learning is for | In part, by repair |
 | [second-copy](second-copy.md) | No second copy of a query | In part, by stricter counting of hops |
