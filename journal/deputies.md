@@ -58,6 +58,11 @@ while the hub is full.
 On ten machines, the whole 90 s of one world were 28.9% good without deputies and 94.9% with them, in
 one run each. The first five seconds were 17, 26, 40, 54 and 58% good. The busiest box used 0.44 of a core.
 
+In a later run on ten machines every phone had been idle before the rush, so none could vouch. Each hub
+then appointed and dismissed all its willing phones in turn, and the run was 86.6% good. Trying only six
+made it 91.5% on the same seed. Its first seconds were 16, 22, 32, 43 and 62% good, and 96% of good
+answers were labelled.
+
 ## Wrong guesses
 
 - Early renewals looked free, but each deputy of each keeper asked for the same one.
