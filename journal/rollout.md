@@ -23,6 +23,9 @@ The likely cause is the rule for short absences. A hub that is back within a bre
 others of its batch are still away, every hub labels in its place. A longer absence is a break, which labels only
 what passes through that hub. We did not trace it further.
 
+With a single box it is the other way round: the pause breaks the volunteers' quorum, and 96% of answers were labelled
+against 11%. So the command asks for it only where the hubs that stay up are a quorum.
+
 ## A new map
 
 Every hub labels while any two differ on the zones, and then has nobody to catch up from.

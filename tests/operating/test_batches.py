@@ -98,7 +98,8 @@ def test_the_command_prints_names_alone_and_says_the_rest_apart(tmp_path):
     assert sorted(run().stdout.splitlines()) == ["a", "b", "c", "d"]
     assert "10 s later. Then wait 140 s" in run().stderr and "warning" not in run().stderr
     assert "idle phones" in run("--down", "a").stderr
-    assert "will be labelled" in run("--down", "a", "--down", "b").stderr
+    few = run("--down", "a", "--down", "b").stderr
+    assert "will be labelled" in few and "start it at once" in few
     assert json.loads(run("--json").stdout)["wait_s"] == 140
     together = run("--new-map", str(tmp_path / "new.csv"))
     assert together.stdout == "a b c d\n" and "306 s after the last" in together.stderr

@@ -233,8 +233,10 @@ def _advice(plan: Plan) -> str:
             f"So copy it to all {hubs} hubs first, and then reload them together. Labels end "
             f"{plan.wait_s:.0f} s after the last has it, when `hivewise wait` returns."
         )
+    # Where the quorum is lost, a restart that is quick enough is no break in it.
+    start = f"{OFF_S:.0f} s later" if plan.vouches else "at once"
     advice = (
-        f"Stop a batch, and start it {OFF_S:.0f} s later. Then {wait}. "
+        f"Stop a batch, and start it {start}. Then {wait}. "
         f"In all: {count * (OFF_S + plan.wait_s) / 60:.0f} min."
     )
     if not plan.vouches:
