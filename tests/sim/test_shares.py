@@ -61,3 +61,21 @@ def test_a_phone_that_holds_back_still_answers_from_its_own_model_when_told_to(s
     story.devices["f0"].agenda.waited_s = 0.6
     story.load(["ann"], [story.context(1)], 50, 6)
     assert story.ask("ann", SPARE, hop_limit=0).node == "ann"
+
+
+def test_shares_that_one_stall_began_end_though_the_box_stays_over_half_full(seed):
+    story = one_box(seed, capacity=600)
+    said = listen(story)
+
+    def ask(seconds):
+        said.clear()
+        for _ in range(400 * seconds):
+            story.send(story.random.choice(named(story, "p")), SPARE)
+            story.run(story.random.expovariate(400))
+        return any(one.gap_ms for _, _, one in said if isinstance(one, Reply))
+
+    story.devices["f0"].agenda.waited_s = 0.09
+    assert ask(1)
+    story.devices["f0"].agenda.waited_s = 0.0
+    ask(13)
+    assert not ask(1)

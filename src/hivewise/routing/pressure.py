@@ -150,6 +150,8 @@ class Shares:
                 self._rate, self._needed_at = max(rate, _LEAST * self._capacity), came_at
             elif came_at > self._needed_at + _SPARED_S:
                 self._rate = inf
+            elif rate * self._span_s < 4:  # left at the edge, chance would keep them needed
+                self._rate = rate
         elif waited_s > BEHIND_S:
             self._since = self._since if self._count else came_at
             self._asked[phone], self._count = self._asked.get(phone, 0) + 1, self._count + 1
