@@ -51,6 +51,7 @@ what it samples. The changes of the second row were measured together.
 | --- | ---: | ---: | ---: | ---: | ---: |
 | Before | 38.9 | Not in 230 s | 98.0% | 71.5% | 100% |
 | The two caches, and shared batches | 31.1 | 105 s | 99.87% | 90.0% | 5.3% |
+| With the Bloom filter and other work on repair, another world, and no profiler | 30.3 | 108 s | 99.92% | 93.8% | 1.3% |
 
 ## Wrong guesses
 
