@@ -33,6 +33,7 @@ class Town:
         self.counts: Counter[str] = Counter()
         self.idle: dict[str, float] = {}
         """The same for one second in which nothing happens."""
+        story.resolve = lambda name, context: name  # it would try every device's alias
         story.network.on_send = lambda *packet: self._count("packets")
         story.on_sent = lambda by, to, sent: self._count(type(getattr(sent, "body", sent)).__name__)
         self.each(self.boxes, story.start, 0.002 * hubs)
