@@ -109,3 +109,22 @@ def test_a_box_keeps_few_chunks_in_flight_to_another(seed):
     story.run(0.01)
     heal()
     assert 1 < sum(size > 1000 for size in sizes) <= 3
+
+
+def test_a_phone_waits_for_no_agent_that_was_retired_during_a_cut(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(8))
+    context = Story.context(7)
+    story.phone("ann", {context: 0.3}, dialable=False)
+    story.settle()
+    agent = agent_of(story, "ann")
+    others = [name for name in named(story, "f") if name != agent]
+    heal = story.partition(agent, "ann")
+    story.retire(agent, via=others[0])
+    story.run(GRACE_S)
+    story.publish("ann", {context: 0.9, Story.context(9): 0.9})
+    story.run(2)
+    story.kill(agent)
+    story.run(5)
+    heal()
+    story.run_until(lambda: story.ask(others[0], Story.context(9)).node == "ann", within_s=7)

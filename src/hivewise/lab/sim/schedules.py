@@ -4,6 +4,7 @@ import csv
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cache
 from itertools import product
 from math import inf
 from pathlib import Path
@@ -197,16 +198,20 @@ class Schedule:
         moves = [f for f in self.happening if f.kind == "new_address" and f.at_s <= at_s]
         adds = [f for f in self.happening if f.kind == "add"]
         added = {name: fault.end_s for fault in adds + moves for name in fault.names}
-        if box not in added:
-            return -inf
-        times = [inf]
-        for hub in self.devices:
-            if hub.dialable and added.get(hub.name, -inf) < added[box]:
-                parting = [f for f in self.happening if f.kind == "partition"]
-                knows_s = _first_contact(parting, hub.name, box, added[box])
-                from_s = max(knows_s, self.heard_of_at(hub.name, phone, at_s))
-                times.append(_first_contact(self.happening, phone, hub.name, from_s))
-        return min(times)
+        parting = [f for f in self.happening if f.kind == "partition"]
+        hubs = [device.name for device in self.devices if device.dialable]
+
+        @cache
+        def heard_at(new: str) -> float:
+            if new not in added:
+                return -inf
+            times = [inf]
+            for hub in (hub for hub in hubs if added.get(hub, -inf) < added[new]):
+                from_s = max(_first_contact(parting, hub, new, added[new]), heard_at(hub))
+                times.append(_first_contact(self.happening, phone, hub, from_s))
+            return min(times)
+
+        return heard_at(box)
 
     def unknown_ways(self) -> Iterator[Event]:
         """A phone that is blocked from all older boxes cannot learn a new one's address.

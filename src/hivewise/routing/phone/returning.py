@@ -87,7 +87,9 @@ class Returning:
         if agent is None or not self.excuses(address := agent.link.session.address):
             return False
         seen = [home for home in live if home.view is not UNSEEN]
-        apart = split or any(home.misses(agent) for home in seen)
+        # Hubs do not miss a box that has been retired, so another list may hide a cut.
+        lists = {home.view.list_number for home in [agent, *seen]}
+        apart = split or len(lists) > 1 or any(home.misses(agent) for home in seen)
         return (
             self._agents.has_it_all(agent)
             and self._agenda.now < agent.link.heard_at + TRUST_S - 2 * GRACE_S
