@@ -1,47 +1,82 @@
 # Checking the promises from outside
 
 **The problem.** The lab's checker and the node were written together, so they can share a mistake.
-`bench/audit` imports nothing of the lab. It was written from the promises, and `tests/audit` plants
-each kind of fault in its records and expects it to be found.
+The judges in `bench/audit` import nothing of the lab. They were written from the promises, and `tests/audit` plants
+each kind of fault in their records and expects it to be found.
 
 | Command | Its ground truth | Its faults |
 | --- | --- | --- |
 | `python -m bench.audit` | Each device's own answers under `hop_limit=0`, and its aliases from `/v1/shared` | Signals and folders: 60% of the fog boxes killed at once, pauses, wipes, old disks, a kill straight after an acknowledgement |
-| `python -m bench.audit.drill FOLDER` | The same, on 7 boxes and 26 phones that the operator's commands set up | Also overlapping cuts, every box killed at once, kills among writes, a late box, a retirement, a revocation, and controls followed by restores |
+| `python -m bench.audit.drill FOLDER` | The same, on 7 boxes and 26 phones that the operator's commands set up | Also busy starts; overlapping, one-way, partial and short cuts; every box killed at once; kills among writes; a late box, a retirement, a revocation and a new map; controls followed by restores; `--mobile` links |
+| `python -m bench.audit.spread`, then `bench.audit.score` | The files of a lab's run on several machines | Busy starts, kills, pauses, every kind of cut, empty and old disks, erases, a box added and one retired, a new map |
 | `python -m bench.audit.upgrade OLD` | What each node said before | The changelog's steps, on nodes that the previous release set up |
 
 `bench.audit.awkward` writes a legal world that is unlike the generator's. `bench.audit.machines` adds
 live writes to a world, and notes which machine was given old disks.
 
-Up to 0.4.0 a second scorer, `bench.audit.score`, read a run's files literally. It agreed with `lab check` on
-the runs below, and was then removed: it was a third copy of each rule, beside the oracles in `tests/check`.
+`bench.audit.score` does not judge privacy, and makes no exception for over 100 boxes.
 
 **A starved machine is no excuse.** Any late reply fails the audit. It prints how long the app or the
 node waited for a processor, for diagnosis only.
 
-**Not checked here:** the contents of packets, encryption, NAT, one-way cuts, clocks that are ahead, full or damaged disks,
+**Not checked here:** the contents of packets, encryption, clocks that are ahead, full or damaged disks,
 trips, the public listener, and what an observer can infer from timing. The audit sees only the
 visits that a path shows, and can resolve an alias only where its phone offers something.
 
-## Before 0.5.0, on one machine
+## 0.5.0 on one machine
 
-Three drills of 600 s ran on `0371ac8`, at 300 questions a second on city links, with seeds 88111 to
-88113. They came before deputies and the last changes to routing, and were not repeated after them.
+Three drills of 480 to 720 s ran at 300 questions a second: seeds 93101 and 93102 on `5f64660`, the
+second on mobile links, and seed 93104 on `4f0fcbe`.
 
-| In 540,000 questions | |
+| In 576,000 questions | |
 | --- | --- |
-| Faults | 40 kills, 51 pauses (27 of them to copy a folder), 7 cuts, 5 empty and 14 old disks, 3 late boxes, 2 retirements, 3 revocations |
+| Faults | 65 kills, 43 pauses (27 of them to copy a folder), 16 cuts, 10 empty and 13 old disks, 2 revocations, a late box, a retirement and a new map |
 | Late or missing replies, loops, false tags, undone controls or revocations | 0 |
-| Lost trips, of 55,417 acknowledged | 0 |
-| Missing labels, of 196,091 unlabelled answers | 0, and 143 with no grace |
-| Good share | 98.8 to 99.7%; 55% in the worst 5 s |
-| Good answers with a needless label | 33 to 76% |
+| Lost trips, of 56,919 acknowledged | 0 |
+| Missing labels, of 186,198 unlabelled answers | 0, and 136 with no grace |
+| Good share | 98.3 to 99.1%; 54% in the worst 5 s |
+| Good answers with a needless label | 59 to 75% |
+
+No drill gave a `stale` answer. So a replay on mobile links asked the same 60 questions every 14 s, which
+lets radios fall idle. 199 of its 1,020 replies were stale, and both scorers found all of them lawful.
+No expert changed its answer during it, so the 10 s in which a change must reach them is tested only in the simulator.
+
+Earlier drills and stories found three faults, which were then mended:
+
+- A phone that was holding questions back refused `hop_limit=0`, though it had an answer.
+- A stale answer was given when a fresh one within 10% of it had come.
+- An answer that came as an interim reply lacked its expert in `path`.
+
+One remains. Schedule 921195 missed labels for a phone whose only way was through boxes that it had
+never heard of. [The schedules](schedules.md) now excuse that case, though the promise does not.
 
 Trial runs raised alarms that we put down to the audit itself. Its trips were slow enough to pass for walks,
 it missed offers that a phone had shifted to another hour, and it did not know that four pooled
 experts widen an interval. A restored box shared nothing until `control --share`, as the guide says.
 Two phones whose clocks libfaketime had set ahead could not ask. The likely cause is that the kernel's
 stamps on packets are not faked, so only clocks that are behind are tried.
+
+## 0.5.0 on ten machines
+
+One run of `bench.audit.spread` had 1,000 processes, 20 boxes, 20,000 questions and 2,000 trips a second
+for 220 s, and two power cuts. It was on `55ccb5b`, before the last changes to routing, with seed 92001.
+**It was not repeated on the final code, or with 120 boxes.**
+
+| In 4,304,134 questions | |
+| --- | --- |
+| Late or missing replies, loops, false tags, lost trips | 0 |
+| Missing labels, of 378,934 unlabelled answers | 0, and 96 with no grace |
+| Good share | 94.3%; 14% in the worst 5 s, after all nodes had loaded a new map within 5 s |
+| Good answers with a needless label | 89% |
+| Starts that took over 5 s | 48: 17 phones wiped during a cut, and 31 as their machines came back |
+
+The two scorers agreed on every count. Faults came so close together that only 9% of the questions got
+an unlabelled answer, so the run is a weaker test of labels than its size suggests.
+
+`lab check` called privacy broken, with 118 small steps. The three that we traced were renewals of a
+device's usual spread, which move tens of contexts at once, and were blamed on a trip that came close by.
+Blaming no version on a later trip took a smaller run's alarms from 46 to 4. Three of those
+are renewals within milliseconds of a trip, and the fourth follows from one of them.
 
 ## Earlier releases
 
