@@ -80,3 +80,13 @@ all 15 seats before they meet. Up to 94 phones were hubs, and 15 again after 12 
 within 24 s in one of two runs at a tenth of it. Waiting 4 s before recruiting only delayed that. Waiting
 10 s to refill a seat, or letting one hub recruit, left 30 to 59. Standbys should probably step up in the
 roster's order, and phones call them in that order.
+
+## A retired agent
+
+A later sweep of 3,195 schedules missed one more label. A phone's agent was retired during a cut, and died as it
+healed. The phone reached the other side, but [waited for that agent](coming-back.md), since no hub there
+reported it missing: it was on their list no longer. A phone now takes another list number for another side.
+
+The same sweep had one second visit, which is left. An expert restarted 50 ms after a crash, and got the resend
+of an ask that it had already answered. Only the simulator restarts so fast, but a deadline can be 3 s. A node
+could ignore asks that belong to a query until it has run that long.

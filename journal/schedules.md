@@ -123,6 +123,9 @@ hundreds of boxes came three excuses, none of which touches replies, loops or la
 - A side is not judged as stable if a phone there cannot have heard of any of its boxes.
 - `alias_links_zones` is not judged where any device has another map. It should spare only that device.
 
+[Later](label-holes.md) came one that does touch labels: a box that a phone cannot have heard of counts as blocked
+from it. With another map, `unexplained_ask` is not judged either.
+
 On mobile links the warning `unexplained_ask` also allows for an ask that waits for a paging turn.
 
 ## Wrong guesses

@@ -1,10 +1,13 @@
 """Hubs are added, retired and lost, and every side still knows what it may vouch for."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
+from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
 from hivewise.routing.interface import AlreadyInitialised
 from hivewise.routing.messages import Hello
 from hivewise.routing.params import (
@@ -320,10 +323,13 @@ def test_a_box_that_only_one_other_can_reach_is_found_among_many_dead_ones(seed,
         mend()
     story.partition(lone)
     story.run(GRACE_S)
-    pinged = set()
-    monkeypatch.setattr(SimWire, "knock", lambda wire, to: pinged.add((wire.station.name, to)))
-    story.run(SWEEP_S + 0.2)
-    assert pinged >= {(lone, story.devices[name].address) for name in far}
+    pinged = defaultdict(list)
+    monkeypatch.setattr(SimWire, "knock", lambda wire, to: pinged[wire.station.name].append(to))
+    story.run(seconds := SWEEP_S + 0.2)
+    assert set(pinged[lone]) >= {story.devices[name].address for name in far}
+    usual = PINGS_A_SECOND * (seconds + 0.5)
+    assert len(pinged.pop(lone)) <= usual + 1.25 * len(names)
+    assert max(map(len, pinged.values())) <= usual, "the others do not sweep"
 
 
 def test_a_phone_brings_its_list_to_a_box_that_was_enrolled_before_the_others(seed):
