@@ -44,6 +44,22 @@ a dead home from the next refresh. And one that has been silent for 9 s is probe
 | A published change | 28.6 | 21.4 |
 | A rare asker's question | 46.8 | 46.7 |
 
+Against 0.4.0, with the default 200 hubs and 1,000 phones, in packets. Idle hubs are far cheaper, and joins
+and changes are dearer. A third of all hubs are neighbours at this size, which leaves little to share.
+
+| | 0.4.0 | Now | Aim |
+| --- | ---: | ---: | ---: |
+| A second of an idle hub | 150 | 48 | 60 |
+| A join | 143 | 167 | 100 |
+| A second of an idle phone | 1.03 | 1.34 | |
+| A rare asker's question | 59 | 45 | 15 |
+| A published change | 17 | 24 | |
+| A lost box | 11,200 | 9,000 | |
+
+In three runs each, an idle hub took 0.9 to 1.5 ms a second against 2.8 to 4.3, and a join 11 to 15 ms against
+5 to 9, with no cryptography. The other times are small differences of large sums, and noise swamped them. 0.4.0's
+hubs were still changing links while their idle cost was taken, which may flatter its other rows.
+
 Single runs of 4,000 boxes on 16 machines. The first two share a world, and had the profiler, which stalls
 what it samples. The changes of the second row were measured together.
 

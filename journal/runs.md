@@ -94,3 +94,17 @@ queries. Taking on helpers gradually ended that.
 
 The shipped one stays, since faults at the usual rate matter more than surges. The early one is better
 from cold: its first seconds of `overload` lost nothing.
+
+## 0.5.0 on ten machines
+
+Single runs at 20,000 questions a second. Play began 40 s after the start, when every phone had gone idle.
+
+| World | Build | Good | Seen |
+| --- | --- | ---: | --- |
+| `weak-hubs`, seed 7301 | `55ccb5b`, `ecf14d0` | 84.6, 86.6% | No idle phone can vouch, so each hub appointed and dismissed all of its willing phones in turn. The fourth second was 27% good. |
+| The same | A hub tries only six | 91.5% | 43% in the fourth second. Needless labels rose from 91 to 96%. |
+| `rush-hour`, seed 7403 | `5f64660` | 99.77% | From second 6 on, phones refused 45 questions a second. Shares stopped growing at twice the demand, where chance kept them needed. The simulator reproduced that. |
+| The same | They grow to four times | 99.97% | No refusals, though we do not know that a stall began shares in this run. |
+
+`no-fog` and `two-fog` were first played on a 32-core virtual machine whose host kept its processors waiting for
+219 and 1,763 s in all. They were 98.0 and 58.2% good. On ten machines the same seed gave 99.5 and 99.6%.
