@@ -85,3 +85,9 @@ and 3.0 s (single runs on a busy machine). A table of held legs would be linear,
 A world lasts a minute or two, so with the hold-back nothing observed in it would ever be on offer.
 `Hooks.hold_back` turns it off, and the config cannot, so a deployed phone always has it. A world's
 times are not the wall's: with `Hooks.time_lapse`, a trip of the world's today ends as it arrives.
+
+## A lab phone that is restarted by hand
+
+The lab turned the defences off through a hook, which `hivewise node --config` lacks. So such a phone shifted its
+trips' hours, gave answers that no record held, and the checker called that a leak. Tying the shift to `hide_ends`
+would have taken it from a fleet's vans too. So the config says `made_up_trips`, which is refused without `today`.

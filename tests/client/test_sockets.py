@@ -60,6 +60,7 @@ def test_a_node_advertises_what_it_was_told_or_names_the_setting(tmp_path, setti
         (MINIMAL + 'api = "0.0.0.0:7401"', "loopback"),
         (MINIMAL + "capacity = 0", "capacity"),
         (MINIMAL + "lease_ms = 5000", "lease_ms"),
+        (MINIMAL + "made_up_trips = true", "must also set today"),
         (MINIMAL + "kind = fog", "line 6"),
     ],
 )

@@ -6,18 +6,15 @@ import os
 import signal
 import socket
 import subprocess
-from dataclasses import replace
 from math import ceil
 from urllib.request import Request, urlopen
 
-import numpy as np
 import pytest
 
 from hivewise.client import Client
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
-from hivewise.model.ends import MOST_SHIFT_S
 from hivewise.node.config import split_address
 from tests.cluster.launch import (
     HIVEWISE,
@@ -48,17 +45,8 @@ def alive(pid):
     return state.stdout.strip()[:1] not in ("", "Z")
 
 
-def clear_of_the_hours(world):
-    """A phone that is started by hand shifts its trips' times, which the lab's do not, and records
-    no offers. So the checker knows its answers only if no trip can change its hour."""
-    times = world.observations.time
-    hours, margin = times.astype("datetime64[h]"), np.timedelta64(int(MOST_SHIFT_S), "s")
-    within = np.clip(times - hours, margin, np.timedelta64(3599, "s") - margin)
-    return replace(world, observations=replace(world.observations, time=hours + within))
-
-
 def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluster(tmp_path):
-    small_world(tmp_path / "world", alter=clear_of_the_hours)
+    small_world(tmp_path / "world")
     with background(
         "lab", "up", tmp_path / "world", "--out", tmp_path / "run", home=tmp_path
     ) as up:

@@ -61,6 +61,9 @@ class Config(
     """How long an answer may be repeated. Shorter is fresher, but loads the experts more."""
     today: dt.date | None = None
     """Fixes the date, for replaying the past."""
+    made_up_trips: bool = False
+    """Spares a phone the wait, the shift and the hiding of ends, so that it shares at once. It is
+    off since those guard a rider. The lab turns it on: see journal/hold-back.md."""
     weekend: tuple[str, ...] = ("sat", "sun")
     holidays: tuple[dt.date, ...] = ()
     """They count as weekend days. Every node of a city should have the same calendar."""
@@ -77,6 +80,8 @@ class Config(
             Calendar.of(self.weekend)
         except ValueError as error:
             raise ConfigError(str(error)) from None
+        if self.made_up_trips and self.today is None:
+            raise ConfigError("made_up_trips: only for a replay, which must also set today")
         for seed in self.seeds:
             if split_address(seed, "seeds")[1] == 0:
                 raise ConfigError(f"seeds: {seed!r} needs a port other than 0")

@@ -143,7 +143,7 @@ class Site:
             capacity=device.capacity,
             relay=device.kind == "phone" and device.dialable,
             lease_ms=options.lease_ms,
-            hide_ends=options.hold_back,  # so that it shares the same if it is started by hand
+            made_up_trips=not options.hold_back,  # so it shares the same if started by hand
             today=self._world.today,
         )
         node.folder.mkdir(parents=True, exist_ok=True)
