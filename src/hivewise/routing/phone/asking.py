@@ -4,6 +4,8 @@ Where its homes cannot reach each other, it asks each side in turn and takes the
 """
 
 from collections.abc import Callable
+from math import inf
+from typing import Final
 from typing import Final
 
 from hivewise.links.agenda import cancel
@@ -21,6 +23,9 @@ from hivewise.routing.ring import holds, layout_of
 
 _CROWD: Final = 3
 """Questions that are already waiting for one hub."""
+
+_OVERLOAD_S: Final = 30.0
+"""Hubs take about this long to come back from a surge, and questions time out meanwhile."""
 
 
 class Question(Call):
@@ -66,6 +71,7 @@ class Asking:
         self._answering, self._layout = answering, layout_of(host.city)
         self.pending: dict[int, Question] = {}
         self.forwards, self._throttle = 0, Throttle()
+        self._overloaded_at = -inf
         homes.on_home = self._send_waiting
 
     def ask(
@@ -177,6 +183,10 @@ class Asking:
             or self._throttle.holds_back
             or any(home.link.is_paced for home in self._homes.all)
         )  # fmt: skip
+        if overloaded:
+            self._overloaded_at = self._agenda.now
+        elif reply.answer is None and reply.reason != "hop_limit" and question.ways:
+            overloaded = self._agenda.now < self._overloaded_at + _OVERLOAD_S
         if overloaded and not question.ways and self._throttle.is_modest:
             # Its homes may have died instead, which does not last.
             overloaded = all(home.link.usable for home in self._homes.all)
