@@ -52,6 +52,19 @@ and resends nothing while it is at its share. The phone's own throttle stays for
 
 About 3% is all that those boxes could serve.
 
+## A phone's own answer after a surge
+
+At 50% busy, questions still time out for 25 s after a surge. A phone whose share had ended gave its own poorer
+answer to those, and a stable period fell under 90%. It now refuses for 30 s after it last met overload.
+
+| Answers near the best in stable periods, seeds 1 to 3 | 1 | 2 | 3 |
+| --- | ---: | ---: | ---: |
+| Before | 89.8% | 91.9% | 93.1% |
+| With the 30 s | 92.0% | 93.4% | 95.4% |
+
+The good share did not change. We first blamed the end of shares, but letting them grow to two, three or four
+times the demand gave the same runs.
+
 ## Wrong guesses
 
 - That a hub should give no advice for a second after it was behind, and steer phones away from hubs
