@@ -6,7 +6,6 @@ Where its homes cannot reach each other, it asks each side in turn and takes the
 from collections.abc import Callable
 from math import inf
 from typing import Final
-from typing import Final
 
 from hivewise.links.agenda import cancel
 from hivewise.model.context import Context
