@@ -328,6 +328,7 @@ async def test_a_reader_watches_the_city_and_makes_trouble(console, page):
     await expect(page.locator("[data-button=heal]")).to_be_enabled()
     assert len(set(cluster.board.side)) == 2
     await expect(page.locator("#labels")).to_contain_text("on the other side")
+    await asyncio.sleep(10)  # a cut that is shorter than the grace need leave no labels
     await page.click("[data-button=heal]")
     await expect(page.locator("#story")).to_contain_text(re.compile(r"healed.* within \d+ s"))
     await expect(page.locator("[data-button=partition]")).to_be_enabled()
