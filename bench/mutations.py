@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 ROOT: Final = Path(__file__).parents[1]
-TABLE: Final = ROOT / "tests" / "routing" / "mutations.toml"
+TABLES: Final = ROOT / "tests" / "routing" / "mutations"
 _PASSED, _FAILED = 0, 1
 """pytest's exit codes. Any other means that the story did not run."""
 
@@ -40,8 +40,11 @@ class Mutation(NamedTuple):
 
 
 def read_table() -> list[Mutation]:
-    rows = tomllib.loads(TABLE.read_text(encoding="utf-8"))
-    return [Mutation(name, **row) for name, row in rows.items()]
+    return [
+        Mutation(name, **row)
+        for path in sorted(TABLES.glob("*.toml"))
+        for name, row in tomllib.loads(path.read_text(encoding="utf-8")).items()
+    ]
 
 
 def tell(story: str, source: Path) -> int:
