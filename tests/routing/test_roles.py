@@ -179,7 +179,11 @@ def test_hubs_that_return_take_phones_back_gradually_and_cost_no_answers(seed):
     asked, links = [], [0]
     for _ in range(90):
         asked += story.load(phones, roads, 20, 1.6)
-        homes = [home for phone in phones for home, _ in story.devices[phone].router.homes.advised]
+        homes = [
+            home
+            for phone in phones
+            for home, _ in story.devices[phone].router.homes.placement.advised
+        ]
         links.append(sum(home in away for home in homes))
     assert links[-1] >= len(phones) / 2
     assert max(after - before for before, after in pairwise(links)) <= links[-1] / 2

@@ -63,7 +63,7 @@ def phones_that_know_nothing_spread_over_the_hubs(city):
         city.send(phone, city.random.choice(ROADS))
     city.run(4)
     assert max(len(city.status(phone).neighbours) for phone in named(city, "p")) <= HOMES + 1
-    homes = [city.devices[phone].router.homes.advised for phone in named(city, "p")]
+    homes = [city.devices[phone].router.homes.placement.advised for phone in named(city, "p")]
     assert {len(home) for home in homes} == {HOMES}
     assert max(Counter(hub for home in homes for hub in home).values()) <= PHONES // 6
 

@@ -61,3 +61,10 @@ class Home:
 
     def misses(self, other: "Home") -> bool:
         return other.link.member is not None and bool(self.absent >> other.seat & 1)
+
+
+def home_of(homes: list[Home], link: Neighbour) -> Home | None:
+    for home in homes:
+        if home.link is link:
+            return home
+    return None

@@ -5,7 +5,6 @@ It needs them while it asks, and while it is an expert.
 
 from collections.abc import Callable
 from math import inf
-from typing import Final
 
 from msgspec.structs import replace
 
@@ -17,28 +16,22 @@ from hivewise.routing.interface import Event, Host
 from hivewise.routing.labels import AskerTrust
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import ACTIVE_S, BREAK_S, HOMES, PROBE_S, SEARCH_S, TRUST_S
+from hivewise.routing.params import ACTIVE_S, BREAK_S, SEARCH_S, TRUST_S
 from hivewise.routing.phone.agents import Agents
-from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
+from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home, home_of
+from hivewise.routing.phone.placement import Placement
 from hivewise.routing.phone.referrals import Referrals
 from hivewise.routing.phone.returning import Returning
 from hivewise.routing.phone.search import Search
 from hivewise.routing.phone.watch import Watch, homes_apart
-from hivewise.routing.pressure import Backoff
 from hivewise.routing.summary import OwnSummary
-
-_ADVICE_S: Final = 2.0
-"""The least pause between requests for advice. It doubles each time, up to one of these two."""
-_ADVICE_ASKING_S: Final = 40.0
-_ADVICE_IDLE_S: Final = 1800.0
 
 
 class Homes:
     __slots__ = (
-        "_advice_at", "_advice_s", "_agenda", "_agents", "_confirmed", "_dial_at", "_dialled",
-        "_due", "_edition", "_failed", "_host", "_links", "_met_at", "_patience_s", "_questions",
-        "_returning", "_saved", "_split_at", "_step_up", "_summary", "_timer", "_trust",
-        "_unanswered", "advised", "all", "deputies", "joined", "on_home", "search", "watch",
+        "_agenda", "_agents", "_due", "_edition", "_host", "_links", "_met_at", "_questions",
+        "_returning", "_saved", "_split_at", "_step_up", "_summary", "_timer", "_trust", "all",
+        "deputies", "joined", "on_home", "placement", "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -47,9 +40,8 @@ class Homes:
     ) -> None:  # fmt: skip
         self._host, self._agenda, self._links = host, host.agenda, links
         self._summary, self._step_up, self._saved = summary, step_up, memory
-        now = self._due = self._dial_at = host.agenda.now
+        now = self._due = host.agenda.now
         self.all: list[Home] = []
-        self.advised = memory.homes
         self.search = Search(host, links, memory.roster)
         oldest_list = max(memory.oldest_list, host.hubs.given.contents.oldest)
         self._trust = AskerTrust(now, memory.recently_partitioned, oldest_list)
@@ -57,18 +49,15 @@ class Homes:
         self._agents = Agents(host.agenda, summary, self.all)
         self._returning = Returning(host, self.search, self._agents, memory.homes)
         self.deputies = Referrals(host, links)
-        self._patience_s = PROBE_S + SEARCH_S * host.random.random()
-        """How long a silent home keeps its place. It differs, so phones do not move together."""
+        self.placement = Placement(
+            host, links, summary, self.all, self.search, self._returning, self.deputies, self.wake
+        )
         self.joined = False
         self.on_home: Callable[[], None] = lambda: None
         self._questions = 0
         """In this spell of asking."""
         self._split_at = self._met_at = inf
-        self._advice_at, self._advice_s, self._edition = now, _ADVICE_S / 2, -1
-        self._confirmed = self._unanswered = False
-        """Whether the latest advice was to stay."""
-        self._dialled: dict[Address, Backoff] = {}
-        self._failed: dict[str, float] = {}
+        self._edition = -1
         self._timer: Timer | None = host.agenda.at(now, self._tick)
 
     # What the rest of the node calls
@@ -99,7 +88,7 @@ class Homes:
             if all(self._agenda.now > home.link.heard_at + DEAD_S for home in self.all):
                 for home in list(self.all):
                     self._links.endpoint.drop(home.link)
-                for _, address in self.advised if self._is_expert() else ():
+                for _, address in self.placement.advised if self._is_expert() else ():
                     self._links.dial(address)
         self.watch.refresh(new_network=event == "network_changed")
         if event == "woke":
@@ -111,11 +100,7 @@ class Homes:
         self.wake()
 
     def want_advice(self) -> None:
-        """Something suggests that other homes would serve better."""
-        sooner = self._advice_at - self._advice_s + _ADVICE_S
-        if sooner < self._advice_at and not self._unanswered:  # a hub that is behind gives none
-            self._advice_at, self._advice_s = sooner, _ADVICE_S
-            self.wake(sooner)
+        self.placement.want_advice()
 
     def wake(self, when: float = -inf) -> None:
         when = max(when, self._agenda.now)
@@ -133,7 +118,7 @@ class Homes:
             self._saved,
             recently_partitioned=trust.recently_partitioned(now, min(now, self._due)),
             oldest_list=trust.oldest_list,
-            homes=self.advised,
+            homes=self.placement.advised,
             roster=self.search.roster,
         )
 
@@ -161,14 +146,14 @@ class Homes:
 
     @property
     def settled(self) -> bool:
-        placed = self._confirmed or not (self._is_expert() and self.watch.active)
+        placed = self.placement.confirmed or not (self._is_expert() and self.watch.active)
         return placed and self.delivered and not self._links.endpoint.dialling
 
     # What the links report
 
     def linked(self, link: Neighbour) -> None:
         """An advised home is used at once. Any other must first show that it is a hub."""
-        if link.session.role != "phone" and link.name in self._advised_names():
+        if link.session.role != "phone" and link.name in self.placement.names():
             self._add(link)
 
     def greeted(self, link: Neighbour) -> None:
@@ -178,15 +163,15 @@ class Homes:
             number = self._host.hubs.current.number
             if self._host.settings.kind == "fog" and link.hello.list_number > number:
                 link.send(m.Sync(number))
-        elif self._home(link) is not None:
-            self._fail(link.name)
+        elif home_of(self.all, link) is not None:
+            self.placement.fail(link.name)
             self._links.close(link)
         elif link.session.dialled and not self.deputies.needs(link):
             link.send(m.Advise([], [], [], self.search.checksum))  # it may know of hubs
         self.wake()
 
     def parted(self, link: Neighbour) -> None:
-        if (home := self._home(link)) is not None:
+        if (home := home_of(self.all, link)) is not None:
             self.all.remove(home)
             self._trust.remove(link.name)
             if home.is_agent:  # its report of the loss must not be the last word
@@ -208,10 +193,10 @@ class Homes:
     # Messages
 
     def on_view(self, link: Neighbour, view: m.View) -> None:
-        if (home := self._home(link)) is None:
+        if (home := home_of(self.all, link)) is None:
             return
         if view.retiring:
-            self._fail(link.name)
+            self.placement.fail(link.name)
         if view.edition not in (self._edition, self.search.known().edition):
             self._edition = view.edition
             self.want_advice()
@@ -231,7 +216,7 @@ class Homes:
         self._tick()
 
     def on_refer(self, link: Neighbour, refer: m.Refer) -> None:
-        if (home := self._home(link)) is not None:
+        if (home := home_of(self.all, link)) is not None:
             self.deputies.refer(home, refer)
             self.wake()
 
@@ -243,7 +228,7 @@ class Homes:
             self.wake()
 
     def on_summary_ack(self, link: Neighbour, ack: m.SummaryAck) -> None:
-        if (home := self._home(link)) is not None:
+        if (home := home_of(self.all, link)) is not None:
             heeded = self._trust.heeds(home.view.list_number)
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
             self.wake()
@@ -259,42 +244,25 @@ class Homes:
     def on_advice(self, link: Neighbour, advice: m.Advice) -> None:
         if link.session.role == "phone":
             return
-        self._unanswered = False
         if advice.roster and (link.member is not None or not self.search.roster):
             self.search.learn(advice.roster)
             self.joined |= bool(self.all) and self.search.known().quorate
-        if self._home(link) is not None and link.trusted:
+        if home_of(self.all, link) is not None and link.trusted:
             self._trust.introduce(link.name, advice.trusted, self._agenda.now)
-        if link.member and advice.homes and self._returning.heeds(advice.homes, self._home(link)):
-            self._confirmed, self.advised = set(advice.homes) == set(self.advised), advice.homes
+        self.placement.on_advice(advice.homes if link.member else [], home_of(self.all, link))
         self.wake()
 
     def _is_expert(self) -> bool:
         return self._agenda.now >= self._summary.rest_until and self._summary.expert_in != []
 
-    def _advised_names(self) -> list[str]:
-        return [name for name, _ in self.advised]
-
-    def _home(self, link: Neighbour) -> Home | None:
-        for home in self.all:
-            if home.link is link:
-                return home
-        return None
-
     def _add(self, link: Neighbour) -> Home:
-        if (home := self._home(link)) is None:
+        if (home := home_of(self.all, link)) is None:
             now, home = self._agenda.now, Home(link)
             self.all.append(home)
             self._trust.add(link.name, now)
             link.trusted = self._trust.trusts(link.name, now, self.split, UNSEEN.list_number)
             self.on_home()
         return home
-
-    def _fail(self, name: str) -> None:
-        self._failed[name] = self._agenda.now + ACTIVE_S
-        self.advised = [home for home in self.advised if home[0] != name]
-        self._unanswered = False  # it may have been the adviser
-        self.want_advice()
 
     # The tick
 
@@ -317,7 +285,8 @@ class Homes:
                 due = self._tend()
             else:
                 self._links.close_all()
-                self.search.alone_at, self._dialled, due = inf, {}, summary.rest_until
+                self.placement.forget_dials()
+                self.search.alone_at, due = inf, summary.rest_until
         finally:  # an error must not stop the ticks for good
             if not self._stopped():
                 self._due, self._timer = due, self._agenda.at(due, self._tick)
@@ -346,26 +315,26 @@ class Homes:
             watch.judge(bool(apart) or self.search.kept_out)
         if not live:
             return self._look_for_a_home()
-        returning = self._returning
+        returning, placement = self._returning, self.placement
         if returning.found(live):
-            self.advised, self._failed, self._dialled = returning.usual, {}, {}
-        lacking = self._follow_advice(live, apart)
+            placement.go_back()
+        # A rider who asks once in a while is served by one link.
+        needs_all = self._is_expert() or self._questions > 1
+        lacking = placement.follow(live, apart, needs_all, self.joined)
         lacking = lacking or not self.joined
         if not self.joined and self.search.roster:
-            # Its home knows too few hubs. It may soon know more, and so may another.
             self.search.call_another()
-            self._advice_s = 0.0 if now < self._met_at + SEARCH_S else self._advice_s
-            self._advice_at = min(self._advice_at, now + max(self._advice_s, PATIENCE_S / 2))
+            placement.want_roster(new=now < self._met_at + SEARCH_S)
         lasting = apart if now > self._split_at + PATIENCE_S else []
         # Each change of agent or homes is posted to every keeper, so the first waits for advice.
         self._met_at = min(self._met_at, now)
         early = not summary.version and now < self._met_at + PATIENCE_S
-        lacking = lacking or (early and not self.advised)
-        names = self._advised_names()
+        lacking = lacking or (early and not placement.advised)
+        names = placement.names()
         waits = returning.awaits_agent(names, live, bool(lasting))
         lacking = lacking or waits
         if not (waits or (early and lacking)):
-            self._agents.appoint(names, lasting, self._patience_s)
+            self._agents.appoint(names, lasting, placement.patience_s)
         may_sleep = self.delivered and any(home.view.may_sleep and home.is_agent for home in live)
         vigilant = watch.active or not may_sleep
         due = watch.keep_alive(live, vigilant, bool(apart))
@@ -373,96 +342,21 @@ class Homes:
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
             due = min(due, self.search.for_missing_hubs(missing))
-        if now < returning.ease_until and self.advised and self.joined:
+        if now < returning.ease_until and placement.advised and self.joined:
             due = min(due, returning.ease_until)
-            self._advice_at = max(self._advice_at, returning.settles_at)
-        if now >= self._advice_at:
-            self._ask_advice(live)
+            placement.ask_at = max(placement.ask_at, returning.settles_at)
+        if now >= placement.ask_at:
+            placement.ask(live, self.joined, often=watch.active and self._questions > 1)
         if lacking or apart or len(live) < len(self.all):
             return min(due, now + (STEP_S if early else PATIENCE_S / 2))
-        return min(due, self._trust.active_until, self._advice_at) if watch.active else due
+        return min(due, self._trust.active_until, placement.ask_at) if watch.active else due
 
     def _look_for_a_home(self) -> float:
         self._returning.guide_search()
-        due = self.search.for_a_home(self._returning.agent_first(self.advised), bool(self.all))
-        self._dialled = {}
+        due = self.search.for_a_home(
+            self._returning.agent_first(self.placement.advised), bool(self.all)
+        )
+        self.placement.forget_dials()
         if self.search.may_step_up():
             self._step_up(self.search.strangers())
         return due
-
-    def _follow_advice(self, live: list[Home], apart: list[Home]) -> bool:
-        """Dials the advised homes and leaves the others. Returns whether any is still lacking."""
-        now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
-        random = self._host.random
-        for home in self.all:
-            gone = not home.link.usable and any(other.misses(home) for other in live)
-            excused = self._returning.excuses(home.link.session.address)
-            silent = home.link.silent_s > self._patience_s and not excused
-            if (gone or silent) and home.link.name not in self._failed:
-                self._fail(home.link.name)
-        # A rider who asks once in a while is served by one link.
-        wanted = self.advised if self._is_expert() or self._questions > 1 else []
-        wanted = self._returning.to_call(wanted)
-        names = {home.link.name for home in live}
-        lacking = [(name, address) for name, address in wanted if name not in names]
-        self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
-        # Where hubs are in trouble it may only be busy, and another would be too.
-        crowded = not any(home.view.steady for home in live)
-        for name, address in lacking:
-            tries = self._dialled.setdefault(address, Backoff(now, PATIENCE_S))
-            if address in dialling or now < tries.at:
-                continue
-            patient = crowded or self._returning.excuses(address)
-            if tries.pause_s >= (ACTIVE_S if patient else SEARCH_S):
-                self._fail(name)
-            elif name in links.all:  # it is silent, and is being probed
-                continue
-            elif now >= self._dial_at or not (len(live) >= HOMES or self._agenda.behind):
-                self._dial_at = now + _ADVICE_S * random.random()  # it is served meanwhile
-                if tries.pause_s == SEARCH_S:  # an adviser would know if it is gone
-                    self.want_advice()
-                tries.allows(now, random, ACTIVE_S)
-                links.dial(address, brief=True)
-        advised = set(self._advised_names())
-        if self.joined and len(names & advised) >= max(min(len(wanted), 2), 1):
-            self._leave_others(advised, apart)
-        return bool(lacking)
-
-    def _leave_others(self, advised: set[str], apart: list[Home]) -> None:
-        """An agent is left only once another has taken over, and a link only after its replies."""
-        relieved = any(h.is_agent and h.settled and h.link.usable for h in self.all)
-        for link in list(self._links.all.values()):
-            home, link.leaving = self._home(link), False
-            wanted = link.name in advised and not (home is not None and home.relieved)
-            if wanted or self._agenda.now < link.opened_at + STEP_S or self.deputies.needs(link):
-                continue
-            if home is None:
-                if link.session.dialled and link.hello is not None:
-                    self._links.close(link)
-            elif home not in apart and not home.is_agent and (relieved or not home.sent):
-                link.leaving = True
-                if not link.calls:
-                    self._links.close(link)
-
-    def _ask_advice(self, live: list[Home]) -> None:
-        now, summary = self._agenda.now, self._summary
-        greeted = [home for home in live if home.view is not UNSEEN]
-        if not greeted:
-            self._advice_at = now + STEP_S
-            return
-        if not self.joined:  # it needs the longest roster
-            edition = max([home.view.edition for home in greeted])
-            greeted = [home for home in greeted if home.view.edition == edition]
-        adviser = max(greeted, key=Home.merit_as_adviser)
-        self._failed = {name: until for name, until in self._failed.items() if until > now}
-        appointed = [home.link.name for home in live if home.is_agent]
-        names = sorted(self._advised_names(), key=lambda name: name not in appointed)
-        names = names if self.joined else []  # a hub that is behind advises only the homeless
-        failed = list(self._failed)[-m.MAX_FAILED :]
-        adviser.link.send(m.Advise(summary.weights(), names, failed, self.search.checksum))
-        summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
-        often = self.watch.active and self._questions > 1
-        longest_s = _ADVICE_ASKING_S if often else _ADVICE_IDLE_S
-        self._advice_s = min(2 * self._advice_s or _ADVICE_S, longest_s)
-        self._advice_s *= 1 - self._host.random.random() / 2  # or a loss would keep phones in step
-        self._advice_at, self._unanswered = now + self._advice_s, True

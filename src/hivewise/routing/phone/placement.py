@@ -1,0 +1,157 @@
+"""Which homes a phone should have: it asks a hub for advice, dials those, and leaves the others."""
+
+from collections.abc import Callable
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.routing import messages as m
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbours import Links
+from hivewise.routing.params import ACTIVE_S, HOMES, PROBE_S, SEARCH_S
+from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home, home_of
+from hivewise.routing.phone.referrals import Referrals
+from hivewise.routing.phone.returning import Named, Returning
+from hivewise.routing.phone.search import Search
+from hivewise.routing.pressure import Backoff
+from hivewise.routing.summary import OwnSummary
+
+_ADVICE_S: Final = 2.0
+"""The least pause between requests for advice. It doubles each time, up to one of these two."""
+_ADVICE_ASKING_S: Final = 40.0
+_ADVICE_IDLE_S: Final = 1800.0
+
+
+class Placement:
+    __slots__ = (
+        "_agenda", "_deputies", "_dial_at", "_dialled", "_failed", "_homes", "_links", "_pause_s",
+        "_random", "_returning", "_search", "_summary", "_unanswered", "_wake", "advised",
+        "ask_at", "confirmed", "patience_s",
+    )  # fmt: skip
+
+    def __init__(
+        self, host: Host, links: Links, summary: OwnSummary, homes: list[Home], search: Search,
+        returning: Returning, deputies: Referrals, wake: Callable[[float], None],
+    ) -> None:  # fmt: skip
+        self._agenda, self._random, self._links = host.agenda, host.random, links
+        self._summary, self._homes, self._search = summary, homes, search
+        self._returning, self._deputies, self._wake = returning, deputies, wake
+        self.advised = returning.usual
+        self.confirmed = False
+        """Whether the latest advice was to stay."""
+        self.patience_s = PROBE_S + SEARCH_S * host.random.random()
+        """How long a silent home keeps its place. It differs, so phones do not move together."""
+        self.ask_at = self._dial_at = host.agenda.now
+        self._pause_s, self._unanswered = _ADVICE_S / 2, False
+        self._dialled: dict[Address, Backoff] = {}
+        self._failed: dict[str, float] = {}
+
+    def names(self) -> list[str]:
+        return [name for name, _ in self.advised]
+
+    # Advice
+
+    def want_advice(self) -> None:
+        """Something suggests that other homes would serve better."""
+        sooner = self.ask_at - self._pause_s + _ADVICE_S
+        if sooner < self.ask_at and not self._unanswered:  # a hub that is behind gives none
+            self.ask_at, self._pause_s = sooner, _ADVICE_S
+            self._wake(sooner)
+
+    def want_roster(self, new: bool) -> None:
+        """Its home knows too few hubs. It may soon know more, so a `new` phone asks again soon."""
+        self._pause_s = 0.0 if new else self._pause_s
+        self.ask_at = min(self.ask_at, self._agenda.now + max(self._pause_s, PATIENCE_S / 2))
+
+    def fail(self, name: str) -> None:
+        self._failed[name] = self._agenda.now + ACTIVE_S
+        self.advised = [home for home in self.advised if home[0] != name]
+        self._unanswered = False  # it may have been the adviser
+        self.want_advice()
+
+    def ask(self, live: list[Home], joined: bool, often: bool) -> None:
+        now, summary = self._agenda.now, self._summary
+        greeted = [home for home in live if home.view is not UNSEEN]
+        if not greeted:
+            self.ask_at = now + STEP_S
+            return
+        if not joined:  # it needs the longest roster
+            edition = max([home.view.edition for home in greeted])
+            greeted = [home for home in greeted if home.view.edition == edition]
+        adviser = max(greeted, key=Home.merit_as_adviser)
+        self._failed = {name: until for name, until in self._failed.items() if until > now}
+        appointed = [home.link.name for home in live if home.is_agent]
+        names = sorted(self.names(), key=lambda name: name not in appointed)
+        names = names if joined else []  # a hub that is behind advises only the homeless
+        failed = list(self._failed)[-m.MAX_FAILED :]
+        adviser.link.send(m.Advise(summary.weights(), names, failed, self._search.checksum))
+        summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
+        longest_s = _ADVICE_ASKING_S if often else _ADVICE_IDLE_S
+        self._pause_s = min(2 * self._pause_s or _ADVICE_S, longest_s)
+        self._pause_s *= 1 - self._random.random() / 2  # or a loss would keep phones in step
+        self.ask_at, self._unanswered = now + self._pause_s, True
+
+    def on_advice(self, homes: Named, by: Home | None) -> None:
+        self._unanswered = False
+        if homes and self._returning.heeds(homes, by):
+            self.confirmed, self.advised = set(homes) == set(self.advised), homes
+
+    def go_back(self) -> None:
+        """To the homes that it had before it was cut off."""
+        self.advised, self._failed, self._dialled = self._returning.usual, {}, {}
+
+    def forget_dials(self) -> None:
+        self._dialled = {}
+
+    # Links
+
+    def follow(self, live: list[Home], apart: list[Home], needs_all: bool, joined: bool) -> bool:
+        """Dials the advised homes and leaves the others. Returns whether any is still lacking."""
+        now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
+        random = self._random
+        for home in self._homes:
+            gone = not home.link.usable and any(other.misses(home) for other in live)
+            excused = self._returning.excuses(home.link.session.address)
+            silent = home.link.silent_s > self.patience_s and not excused
+            if (gone or silent) and home.link.name not in self._failed:
+                self.fail(home.link.name)
+        wanted = self._returning.to_call(self.advised if needs_all else [])
+        names = {home.link.name for home in live}
+        lacking = [(name, address) for name, address in wanted if name not in names]
+        self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
+        # Where hubs are in trouble it may only be busy, and another would be too.
+        crowded = not any(home.view.steady for home in live)
+        for name, address in lacking:
+            tries = self._dialled.setdefault(address, Backoff(now, PATIENCE_S))
+            if address in dialling or now < tries.at:
+                continue
+            patient = crowded or self._returning.excuses(address)
+            if tries.pause_s >= (ACTIVE_S if patient else SEARCH_S):
+                self.fail(name)
+            elif name in links.all:  # it is silent, and is being probed
+                continue
+            elif now >= self._dial_at or not (len(live) >= HOMES or self._agenda.behind):
+                self._dial_at = now + _ADVICE_S * random.random()  # it is served meanwhile
+                if tries.pause_s == SEARCH_S:  # an adviser would know if it is gone
+                    self.want_advice()
+                tries.allows(now, random, ACTIVE_S)
+                links.dial(address, brief=True)
+        advised = set(self.names())
+        if joined and len(names & advised) >= max(min(len(wanted), 2), 1):
+            self._leave_others(advised, apart)
+        return bool(lacking)
+
+    def _leave_others(self, advised: set[str], apart: list[Home]) -> None:
+        """An agent is left only once another has taken over, and a link only after its replies."""
+        relieved = any(h.is_agent and h.settled and h.link.usable for h in self._homes)
+        for link in list(self._links.all.values()):
+            home, link.leaving = home_of(self._homes, link), False
+            wanted = link.name in advised and not (home is not None and home.relieved)
+            if wanted or self._agenda.now < link.opened_at + STEP_S or self._deputies.needs(link):
+                continue
+            if home is None:
+                if link.session.dialled and link.hello is not None:
+                    self._links.close(link)
+            elif home not in apart and not home.is_agent and (relieved or not home.sent):
+                link.leaving = True
+                if not link.calls:
+                    self._links.close(link)
