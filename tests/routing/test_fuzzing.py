@@ -153,8 +153,15 @@ def unreadable(garbler, random):
     for kind in m.ON_LINKS:
         union |= kind
     decode = msgspec.msgpack.Decoder(list[union]).decode
-    yield from (b"", b"\x01\x00", b"\x02\x00", b"\x03", b"\x01\xff\xff\xff\xff\x00\x00")
-    yield from (b"\x00" + b"\x91" * 1100, b"\x00\xdd\xff\xff\xff\xff", b"\x00\x91\x92\x06\xa1\xff")
+
+    def frame(kind, body):
+        return bytes([kind]) + len(body).to_bytes(2) + body
+
+    yield from (b"\x01\x00", b"\x03", b"\x00\x00\x02\x90", frame(9, b"\x90"))
+    yield from (frame(kind, b"\x00") for kind in (1, 2, 3, 4))
+    yield frame(1, b"\xff\xff\xff\xff\x00\x00")
+    for array in b"\x91" * 1100, b"\xdd\xff\xff\xff\xff", b"\x91\x92\x06\xa1\xff":
+        yield frame(0, array)
     for _ in range(1000):
         body = bytearray(msgspec.msgpack.encode(garbler.message())[:1100])
         body[random.randrange(len(body))] = random.randrange(256)
@@ -162,7 +169,7 @@ def unreadable(garbler, random):
             try:
                 decode(b"\x91" + cast)
             except (msgspec.DecodeError, UnicodeError):
-                yield b"\x00\x91" + cast
+                yield frame(0, b"\x91" + cast)
 
 
 @pytest.mark.parametrize(("victim", "sender"), [("f0", "p0"), ("p0", "f0")])
@@ -170,7 +177,7 @@ def test_undecodable_input_changes_only_a_counter(victim, sender):
     story = town(fog=2, phones=3, relay=False)
     device, before = story.devices[victim], story.status(victim)
     link, entries = device.router.links.all[sender], device.router.entries()
-    link.session = None  # so that any reply raises
+    link._send = None  # so that any reply raises
     story.on_sent = lambda *sent: pytest.fail(f"it sent {sent}")
     payloads = list(unreadable(Garbler(story), story.random))
     for payload in payloads:

@@ -112,9 +112,9 @@ def test_a_phone_sends_few_questions_while_they_fail_and_all_once_they_are_serve
 def count_sends(monkeypatch):
     sends, transmit = Counter(), Link._transmit
 
-    def counted(link, number, chunk):
+    def counted(link, number, chunk, urgent):
         sends[link.name] += 1
-        transmit(link, number, chunk)
+        transmit(link, number, chunk, urgent)
 
     monkeypatch.setattr(Link, "_transmit", counted)
     return sends

@@ -1,33 +1,34 @@
 """A link's casts: messages that are sent once and may be lost. A large one takes the stream.
 
-CAST  0, messages                 a MessagePack array
-COPY  3, count, a CAST            one of two copies; the second to arrive is dropped
+CAST  messages           a MessagePack array
+COPY  count, messages    one of two copies; the second to arrive is dropped
 """
 
-from collections.abc import Callable
 from struct import Struct
 from typing import Final
 
 import msgspec
 
+from hivewise.links.frames import CAST, COPY, FRAME_BYTES, HEAD_BYTES
 from hivewise.links.shared import Shared
 from hivewise.links.stream import UNREADABLE, Stream
-from hivewise.links.wire import MAX_PAYLOAD, Session
+from hivewise.links.wire import Session
 
-COPY: Final = Struct("!BI")
-_CAST_BYTES: Final = MAX_PAYLOAD - COPY.size - 4
+_CAST_FRAME: Final = Struct("!BH")
+_COPY_FRAME: Final = Struct("!BHI")
+COPY_BYTES: Final = 7
+_CAST_BYTES: Final = FRAME_BYTES - COPY_BYTES - 3
 _COPY_WINDOW: Final = 256
 _encode: Final = msgspec.msgpack.Encoder().encode
 _split: Final = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
 class Casts(Stream):
-    __slots__ = ("_copies_seen", "_copies_sent", "_held", "_newest_copy", "_send", "twice")
+    __slots__ = ("_bodies", "_copies_seen", "_copies_sent", "_newest_copy", "twice")
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
         super().__init__(endpoint, session)
-        self._send: Callable[[bytes], None] = session.send
-        self._held: list[bytes] | None = None
+        self._bodies: list[bytes] | None = None
         self.twice = False
         """Whether each cast is sent in two packets, so that losing one costs no time."""
         self._copies_sent = self._copies_seen = self._newest_copy = 0
@@ -39,7 +40,8 @@ class Casts(Stream):
             endpoint.tap(self.name, message)
         body = _encode(message)
         if twice and self.open and len(body) <= _CAST_BYTES:
-            self._cast_packet(b"\x00\x91" + body, twice)
+            self._add_casts(b"\x91" + body, twice)
+            self._end_packet()
         else:
             self.recast(body)
         return body
@@ -47,18 +49,25 @@ class Casts(Stream):
     def recast(self, body: bytes) -> None:
         if len(body) > _CAST_BYTES:
             self._enqueue(body)
-        elif not self._endpoint.corked:
-            self._cast_packet(b"\x00\x91" + body)
-        elif self._held is not None:
-            self._held.append(body)
+            return
+        if self._bodies is None:
+            self._bodies = [body]
         else:
-            self._held = [body]
-            self._endpoint.holding.append(self)
+            self._bodies.append(body)
+        self._flush_in_turn()
 
-    def cast_held(self) -> None:
-        bodies, self._held = self._held or [], None
+    def _write(self) -> None:
+        """Casts are questions and their replies, so they go before the stream."""
+        if self._stamp >= 0:
+            self._write_ack()
+        if (bodies := self._bodies) is not None:
+            self._bodies = None
+            self._write_casts(bodies)
+        self._write_chunks()
+
+    def _write_casts(self, bodies: list[bytes]) -> None:
         if len(bodies) == 1:
-            self._cast_packet(b"\x00\x91" + bodies[0])
+            self._add_casts(b"\x91" + bodies[0], self.twice)
             return
         start = size = 0
         for index, body in enumerate(bodies):
@@ -68,34 +77,34 @@ class Casts(Stream):
             size += len(body)
         self._cast_array(bodies[start:])
 
-    def keep_alive(self) -> None:
-        """The smallest packet, which draws no reply."""
-        self.session.send(b"\x00\x90")
-
     def _cast_array(self, bodies: list[bytes]) -> None:
-        self._cast_packet(b"\x00\xdc" + len(bodies).to_bytes(2) + b"".join(bodies))
+        self._add_casts(b"\xdc" + len(bodies).to_bytes(2) + b"".join(bodies), self.twice)
 
-    def _cast_packet(self, payload: bytes, twice: bool = False) -> None:
-        if (twice or self.twice) and not self._endpoint.agenda.behind:
+    def _add_casts(self, array: bytes, twice: bool) -> None:
+        if twice and not self._endpoint.agenda.behind:
             self._copies_sent += 1
-            payload = COPY.pack(3, self._copies_sent & 0xFFFFFFFF) + payload
-            self._send(payload)
-        self._send(payload)
+            length = COPY_BYTES - HEAD_BYTES + len(array)
+            frame = _COPY_FRAME.pack(COPY, length, self._copies_sent & 0xFFFFFFFF) + array
+            self._add(frame)
+            self._end_packet()
+            self._add(frame)
+        else:
+            self._add(_CAST_FRAME.pack(CAST, len(array)) + array)
 
-    def _on_cast(self, payload: bytes) -> None:
+    def _on_casts(self, array: bytes) -> None:
         endpoint = self._endpoint
         try:
-            messages = endpoint.decode_many(payload[1:])
+            messages: list[object] = endpoint.decode_many(array)
         except UNREADABLE:
-            self._salvage(payload[1:])
+            self._salvage(array)
             return
         for message in messages:
             if self.open:
                 endpoint.handlers[type(message)](self, message)
 
-    def _on_copy(self, payload: bytes) -> None:
-        if self._is_first_copy(COPY.unpack_from(payload)[1]):
-            self._on_cast(payload[COPY.size :])
+    def _on_copy(self, payload: bytes, start: int, end: int) -> None:
+        if self._is_first_copy(_COPY_FRAME.unpack_from(payload, start)[2]):
+            self._on_casts(payload[start + COPY_BYTES : end])
 
     def _is_first_copy(self, count: int) -> bool:
         """One that is too far behind to tell counts as lost."""

@@ -109,4 +109,4 @@ class Endpoint(Shared, Generic[L]):
         if self.holding:
             links, self.holding = self.holding, []
             for link in links:
-                link.cast_held()
+                link.flush()

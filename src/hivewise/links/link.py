@@ -12,9 +12,10 @@ from typing import Final
 import msgspec
 
 from hivewise.links.agenda import Timer, cancel
-from hivewise.links.casts import COPY, Casts
+from hivewise.links.casts import COPY_BYTES, Casts
+from hivewise.links.frames import ACK, CAST, COPY, DATA, HEAD_BYTES, URGENT
 from hivewise.links.shared import Shared
-from hivewise.links.stream import ACK, DATA, WINDOW
+from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES, WINDOW
 from hivewise.links.wire import Session
 
 SUSPECT_TRIES: Final = 3
@@ -110,23 +111,35 @@ class Link(Casts):
         kind = payload[0] if payload else -1
         if endpoint.agenda.is_stale():
             # This node was frozen, and the peer has given the link up for lack of a reply.
-            if kind == 1 and endpoint.agenda.waited_s > DEAD_S and self.session.dialled:
+            if kind == URGENT and endpoint.agenda.waited_s > DEAD_S and self.session.dialled:
                 self.lost()
             return
-        if self.suspect_since is not None and self.open and (kind == 2 or not self._unheeded()):
+        if self.suspect_since is not None and self.open and (kind == ACK or not self._unheeded()):
             self.suspect_since = None
             endpoint.owner.recovered(self)
         self.heard_at = endpoint.agenda.now
         self._woken_at = min(self._woken_at, self.heard_at)
-        if kind == 0:
-            self._on_cast(payload)
-        elif kind == 1 and len(payload) >= DATA.size:
-            self._on_data(payload)
-        elif kind == 2 and len(payload) == ACK.size:
-            self._on_ack(payload)
-        elif kind == 3 and len(payload) > COPY.size:
-            self._on_copy(payload)
-        else:
+        start, size = 0, len(payload)
+        while start + HEAD_BYTES <= size:
+            kind, length = (
+                payload[start],
+                HEAD_BYTES + (payload[start + 1] << 8 | payload[start + 2]),
+            )
+            end = start + length
+            if end > size:
+                break
+            if kind == CAST:
+                self._on_casts(payload[start + HEAD_BYTES : end])
+            elif (kind == DATA or kind == URGENT) and length >= DATA_BYTES:  # noqa: SIM109
+                self._on_data(payload, start, end)
+            elif kind == ACK and length == ACK_BYTES:
+                self._on_ack(payload, start)
+            elif kind == COPY and length > COPY_BYTES:
+                self._on_copy(payload, start, end)
+            else:
+                break
+            start = end
+        if start < size:
             endpoint.malformed += 1
 
     def release(self) -> None:
@@ -142,14 +155,15 @@ class Link(Casts):
             wait_s = PAGING_S if self.dozing else _CONNECTING_S if self.session.dialled else 0.0
             self._woken_at = self._endpoint.agenda.now + wait_s
 
-    def _launch(self, chunk: bytes) -> None:
+    def _launch(self, chunk: bytes, urgent: bool) -> None:
         self._wake_radio()
         if self._flight is None:
             self._heeded_at = self._endpoint.agenda.now
-        super()._launch(chunk)
+        super()._launch(chunk, urgent)
         if self._timer is None:
-            self._tries = 1
-            self._arm()
+            agenda, self._tries = self._endpoint.agenda, 1
+            wait_s = min(self.resend_s, _LONGEST_RESEND_S) + (0.0 if urgent else ACK_DELAY_S)
+            self._timer = agenda.at(agenda.now + wait_s, self._resend)
 
     def _unheeded(self) -> bool:
         """As across a one-way cut. A peer that has been silent too is given a fresh chance."""
@@ -180,15 +194,16 @@ class Link(Casts):
         # A peer that is still heard is behind a lossy link, which one chunk a try would not cross.
         lossy = silent_s < _SLOW_RESEND_S and self._tries > SUSPECT_TRIES
         for number, chunk in late[: WINDOW if self._tries == 1 or lossy else 1]:
-            self._transmit(number, chunk)
+            self._transmit(number, chunk, urgent=True)
         self._tries += 1
         self._arm()
+        self._flush_in_turn()
 
     def _arm(self) -> None:
         agenda = self._endpoint.agenda
         backoff = 1.6 ** min(max(self._tries - SUSPECT_TRIES, 0), 8)
         wait_s = min(self.resend_s * backoff, _LONGEST_RESEND_S)
-        if self._tries == 1 or self.resend_s > _SLOW_RESEND_S:
+        if self.resend_s > _SLOW_RESEND_S:
             when = agenda.now + wait_s
         elif self.silent_s > _UNHEEDED_S:
             when = agenda.beat(3 * _SLOW_RESEND_S)
@@ -218,9 +233,9 @@ class Link(Casts):
             return True  # it may still be heard, but it does not hear us
         return self.silent_s > DEAD_S
 
-    def _on_ack(self, payload: bytes) -> None:
-        _, number, stamp, following = ACK.unpack(payload)
-        rtt_s = ((int(self.heard_at * 1000) - stamp) & 0xFFFF) / 1000
+    def _on_ack(self, payload: bytes, start: int) -> None:
+        _, _, following, early, stamp, held_ms = ACK_FRAME.unpack_from(payload, start)
+        rtt_s: float = max(((int(self.heard_at * 1000) - stamp) & 0xFFFF) - held_ms, 0) / 1000
         awake = self.heard_at - rtt_s >= self._woken_at - 0.001  # stamps are whole ms
         if awake:
             self._sample_s, self._sampled_at = rtt_s - self._endpoint.agenda.waited_s, self.heard_at
@@ -233,9 +248,10 @@ class Link(Casts):
         elif awake:
             self.measured(rtt_s)
         self._tries = 1
-        if self._acknowledged(number, following):
+        if self._acknowledged(following, early):
             cancel(self._timer)
             self._timer = None
-        self._fill_window()
-        if not self.open and self.drained:
+        if self._backlog is not None:
+            self._flush_in_turn()
+        elif not self.open and self.drained:
             self.release()

@@ -9,7 +9,7 @@ import msgspec
 from hivewise.links.agenda import Agenda
 
 if TYPE_CHECKING:
-    from hivewise.links.casts import Casts
+    from hivewise.links.frames import Frames
 
 
 class Owner(Protocol):
@@ -34,8 +34,10 @@ class Shared:
     ) -> None:
         self.agenda, self.owner, self.tap = agenda, owner, tap
         self.corked = False
-        self.holding: list[Casts] = []
-        """The links that have casts waiting for `uncork`."""
+        self.holding: list[Frames] = []
+        """The links that have frames waiting for `uncork`."""
+        self.delays_acks = False
+        """Whether its ACKs wait for a packet to share. That pays on a node that is often awake."""
         self.handlers: dict[type, Callable[[Any, Any], None]] = {}
         self.malformed = 0
         self.last_sample = 0.0, -inf

@@ -1,7 +1,12 @@
 """A link's stream: messages that arrive once and in order. `link.py` says when to resend.
 
-DATA  1, number, stamp, bytes     a chunk of the stream; an empty one is a probe
-ACK   2, number, stamp, next      that chunk arrived, as did all before `next`
+DATA    number, stamp, bytes        a chunk of the stream
+URGENT  the same                    its sender waits for the ACK: a probe, which is empty, a
+                                    resend, or the chunk that fills the window
+ACK     next, early, stamp, held    all before `next` have come, and those after it whose bits are
+                                    set in `early`. The latest bore that stamp, `held` ms ago
+
+An ACK leaves with the next packet that goes its way, and alone only if none does in time.
 """
 
 from struct import Struct
@@ -9,12 +14,19 @@ from typing import Final
 
 import msgspec
 
+from hivewise.links.agenda import Timer, cancel
+from hivewise.links.frames import ACK, DATA, FRAME_BYTES, HEAD_BYTES, URGENT, Frames
 from hivewise.links.shared import Shared
-from hivewise.links.wire import MAX_PAYLOAD, Session
+from hivewise.links.wire import Session
 
-DATA: Final = Struct("!BIH")
-ACK: Final = Struct("!BIHI")
-_CHUNK_BYTES: Final = MAX_PAYLOAD - DATA.size
+DATA_FRAME: Final = Struct("!BHIH")
+ACK_FRAME: Final = Struct("!BHIHHB")
+DATA_BYTES: Final = 9
+ACK_BYTES: Final = 12
+_CHUNK_BYTES: Final = FRAME_BYTES - DATA_BYTES
+ACK_DELAY_S: Final = 0.03
+"""The longest that an ACK waits. Longer saves more packets, and delays each first resend."""
+_AFTER_TIMERS_S: Final = 1e-5
 WINDOW: Final = 16
 MAX_MESSAGE_BYTES: Final = 8 << 20
 MAX_BACKLOG_BYTES: Final = 64 << 20
@@ -22,23 +34,25 @@ UNREADABLE: Final = msgspec.MsgspecError, UnicodeError, RecursionError
 _encode: Final = msgspec.msgpack.Encoder().encode
 
 
-class Stream:
+class Stream(Frames):
     __slots__ = (
-        "_acked", "_backlog", "_early", "_endpoint", "_expected", "_flight", "_inbox", "_numbered",
-        "name", "open", "session", "window",
+        "_ack_timer", "_acked", "_backlog", "_early", "_expected", "_flight", "_inbox", "_numbered",
+        "_stamp", "_stamp_at", "_unsent", "window",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
-        self._endpoint = endpoint
-        self.session = session
-        self.name = session.name
-        self.open = True
+        super().__init__(endpoint, session)
         self.window = WINDOW
         """The chunks that it may have in flight. Its owner may lower it."""
         self._numbered = self._acked = self._expected = 0
+        self._stamp, self._stamp_at = -1, 0.0
+        """Of the latest chunk, until that has been acknowledged."""
+        self._ack_timer: Timer | None = None
         # Most links are idle, so these exist only while they hold something.
         self._backlog: bytearray | None = None
         self._flight: dict[int, tuple[float, bytes]] | None = None
+        """Each chunk, after the time by which its ACK would have left over a link with no delay."""
+        self._unsent: list[bytes] | None = None
         self._early: dict[int, bytes] | None = None
         self._inbox: bytearray | None = None
 
@@ -62,14 +76,16 @@ class Stream:
     def probe(self) -> None:
         """Ask for a sign of life."""
         if self.open and self.drained:
-            self._launch(b"")
+            self._launch(b"", urgent=True)
+            self._flush_in_turn()
 
     def lost(self) -> None:
         self._endpoint.drop(self)
 
     def release(self) -> None:
         """Free the session. Only the endpoint calls this."""
-        self._backlog = self._flight = self._early = self._inbox = None
+        self._backlog = self._flight = self._early = self._inbox = self._unsent = None
+        self.flush()  # the peer's last message is still to be acknowledged
         self.session.close()
 
     def _enqueue(self, body: bytes) -> None:
@@ -78,60 +94,93 @@ class Stream:
         agenda = self._endpoint.agenda
         if self._backlog is None:
             self._backlog = bytearray()
-            agenda.at(agenda.now, self._fill_window)  # later, so that a burst shares packets
+            if self._endpoint.corked:
+                self._flush_in_turn()
+            else:
+                agenda.at(agenda.now, self._flush_in_turn)  # later, so that a burst shares packets
         elif len(self._backlog) > MAX_BACKLOG_BYTES:
             return  # the link is about to be dropped
         self._backlog += len(body).to_bytes(4) + body
         if len(self._backlog) > MAX_BACKLOG_BYTES:
             agenda.at(agenda.now, self.lost)  # later, since the caller may be going over links
 
-    def _fill_window(self) -> None:
-        backlog = self._backlog
-        if backlog and len(backlog) > MAX_BACKLOG_BYTES:
-            return
-        while backlog and self._numbered < self._acked + self.window:
-            self._launch(bytes(backlog[:_CHUNK_BYTES]))
-            del backlog[:_CHUNK_BYTES]
-        if not backlog:
-            self._backlog = None
+    def _write_ack(self) -> None:
+        early = 0
+        for number in self._early or ():
+            early |= 1 << number - self._expected
+        held_ms = int(1000 * min(self._endpoint.agenda.now - self._stamp_at, ACK_DELAY_S))
+        length = ACK_BYTES - HEAD_BYTES
+        self._add(ACK_FRAME.pack(ACK, length, self._expected, early, self._stamp, held_ms))
+        cancel(self._ack_timer)
+        self._stamp, self._ack_timer = -1, None
 
-    def _launch(self, chunk: bytes) -> None:
-        self._transmit(self._numbered, chunk)
+    def _write_chunks(self) -> None:
+        backlog = self._backlog
+        if backlog is not None and len(backlog) <= MAX_BACKLOG_BYTES:
+            end = self._acked + self.window
+            while backlog and self._numbered < end:
+                self._launch(bytes(backlog[:_CHUNK_BYTES]), urgent=self._numbered + 1 == end)
+                del backlog[:_CHUNK_BYTES]
+            self._backlog = backlog or None
+        if (unsent := self._unsent) is not None:
+            self._unsent = None
+            for frame in unsent:
+                self._add(frame)
+
+    def _launch(self, chunk: bytes, urgent: bool) -> None:
+        self._transmit(self._numbered, chunk, urgent)
         self._numbered += 1
 
-    def _transmit(self, number: int, chunk: bytes) -> None:
+    def _transmit(self, number: int, chunk: bytes, urgent: bool) -> None:
         now = self._endpoint.agenda.now
         if self._flight is None:
             self._flight = {}
-        self._flight[number] = now, chunk
-        self.session.send(DATA.pack(1, number, int(now * 1000) & 0xFFFF) + chunk)
+        self._flight[number] = now if urgent else now + ACK_DELAY_S, chunk
+        kind, length = URGENT if urgent else DATA, DATA_BYTES - HEAD_BYTES + len(chunk)
+        if self._unsent is None:
+            self._unsent = []
+        self._unsent.append(DATA_FRAME.pack(kind, length, number, int(now * 1000) & 0xFFFF) + chunk)
 
-    def _acknowledged(self, number: int, following: int) -> bool:
+    def _acknowledged(self, following: int, early: int) -> bool:
         """Returns whether nothing is left in flight."""
         flight = self._flight or {}
-        flight.pop(number, None)
-        for earlier in range(self._acked, min(following, self._numbered)):
-            flight.pop(earlier, None)
-        self._acked = min(flight, default=self._numbered)
+        for number in list(flight):
+            if number < following or early >> number - following & 1:
+                del flight[number]
+        self._acked = min(flight) if flight else self._numbered
         self._flight = flight or None
         return not flight
 
-    def _on_data(self, payload: bytes) -> None:
-        _, number, stamp = DATA.unpack_from(payload)
+    def _on_data(self, payload: bytes, start: int, end: int) -> None:
+        kind, _, number, stamp = DATA_FRAME.unpack_from(payload, start)
         if number >= self._expected + WINDOW:
             self._endpoint.malformed += 1
             return
         early = self._early or {}
         if number >= self._expected:
-            early[number] = payload[DATA.size :]
+            early[number] = payload[start + DATA_BYTES : end]
         inbox = self._inbox = self._inbox or bytearray()
         while self._expected in early:
             inbox += early.pop(self._expected)
             self._expected += 1
         self._early = early or None
-        self.session.send(ACK.pack(2, number, stamp, self._expected))
-        self._deliver(inbox)
-        self._inbox = inbox if inbox and self.open else None
+        self._stamp, self._stamp_at = stamp, self._endpoint.agenda.now
+        try:
+            self._deliver(inbox)
+        finally:
+            self._inbox = inbox if inbox and self.open else None
+            if self._stamp >= 0 and not self._held:
+                self._acknowledge(urgent=kind == URGENT)
+
+    def _acknowledge(self, urgent: bool) -> None:
+        """A phone waits only for the timers that the message has set off, which may answer it."""
+        agenda = self._endpoint.agenda
+        if urgent:
+            self._flush_in_turn()
+        elif self._ack_timer is None:
+            busy = self._endpoint.delays_acks
+            when = agenda.beat(ACK_DELAY_S / 1.5) if busy else agenda.now + _AFTER_TIMERS_S
+            self._ack_timer = agenda.at(when, self._flush_in_turn)
 
     def _deliver(self, inbox: bytearray) -> None:
         endpoint = self._endpoint

@@ -46,6 +46,7 @@ class Links:
         settings = host.settings
         tap = None if host.observer is None else host.observer.sent
         self.endpoint = Endpoint(settings.name, host.agenda, host.wire, self, Neighbour, tap)
+        self.endpoint.delays_acks = settings.kind == "fog"
         self.endpoint.on_answer = lambda address: self.role.answered(address)
         if host.observer is not None:
             self.endpoint.on_link = host.observer.linked
