@@ -16,6 +16,7 @@ from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import Device, Event
 from hivewise.lab.world.cast import Cast
 from hivewise.lab.world.parts import load_part
+from hivewise.node.runtime.datagrams import portable_receive
 from hivewise.routing.peer import Peer
 from tests.cluster.launch import small_world
 
@@ -62,6 +63,10 @@ def test_an_impossible_packing_is_refused(packing, cause):
         Packing(*packing)
 
 
+def waiting(sock):
+    return [data for data, *_ in portable_receive(sock, 10_000)]
+
+
 def test_packed_devices_share_a_list_and_a_late_box_brings_a_new_one(tmp_path):
     world = small_world(tmp_path / "world", events=[(0, "absent", "fog-1")])
     part, hosts = load_part(tmp_path / "world", 0), {}
@@ -99,5 +104,16 @@ def test_packed_devices_share_a_list_and_a_late_box_brings_a_new_one(tmp_path):
             # What a device has recorded is in the file by the time that it sends anything.
             box, size = switch.stations[0], (tmp_path / "j").stat().st_size
             box.recorder.visited(7, True)
+            sizes = []
             switch.send(box, b"packet", address_of(2))
-            assert (tmp_path / "j").stat().st_size > size + VISIT.size
+            flush = switch.before_sending
+
+            def before_sending():
+                flush()
+                assert not any(data.endswith(b"packet") for data in waiting(switch.socket))
+                sizes.append((tmp_path / "j").stat().st_size)
+
+            switch.before_sending = before_sending
+            switch.end_turn()
+            assert any(data.endswith(b"packet") for data in waiting(switch.socket))
+            assert sizes[0] > size + VISIT.size

@@ -2,7 +2,7 @@
 
 Each process reports a few times a second over UDP, and is answered with the standing order, so a
 lost packet costs nothing. After time 0 no process needs the director. It never paces the starts:
-all hubs start at once, and then all phones.
+all hubs start at once, and then all phones. The hubs form while the phones are being prepared.
 """
 
 import select
@@ -124,15 +124,18 @@ class Director:
         stage = self._order.stage
         if silent := [process for process, at in self._heard_at.items() if now - at > SILENT_S]:
             raise ClusterError(f"the process at {self._plan.sockets[silent[0]]} has gone silent")
-        reports = [report for report in self._reports.values() if report.stage == stage]
-        if len(reports) < len(self._plan.sockets) or any(r.to_begin for r in reports):
+        everyone = self._reports.values()
+        reports = [r for r in everyone if r.hubs or stage >= Stage.STARTING_PHONES]
+        unheard = len(everyone) < len(self._plan.sockets)
+        if unheard or any(r.stage != stage or r.to_begin for r in reports):
             self._begun_at, self._least = now, (inf, now)
             return False
         waited_s = now - self._begun_at
         if stage in (Stage.QUIETING, Stage.IDLING):
             least_s, most_s = _IDLE_S
             hubs = sum(report.hubs for report in reports)
-            return waited_s > min(least_s + _IDLE_S_A_HUB * hubs, most_s)
+            prepared = stage == Stage.QUIETING or all(r.stage == stage for r in everyone)
+            return prepared and waited_s > min(least_s + _IDLE_S_A_HUB * hubs, most_s)
         left = sum(report.to_finish for report in reports)
         if not left or waited_s > self._settle_s:
             return True

@@ -1,4 +1,4 @@
-"""All that one process records, in one file. It is flushed before each packet is sent."""
+"""All that one process records, in one file. It is flushed before any packet is sent."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -44,6 +44,8 @@ class Pulse(msgspec.Struct, tag=True):
     zero_unix_s: float
     alive_s: float
     """On the world's clock. The journal and the replies are whole up to here."""
+    cpu_s: float
+    """The processor time that the process has used so far."""
 
 
 class Formed(msgspec.Struct, tag=True):

@@ -173,8 +173,6 @@ class Switch:
     def send(self, station: Station, data: bytes, address: AnyAddress) -> None:
         station.on_packet(len(data))
         station.sent += 1
-        before_sending = self.before_sending
-        before_sending()
         mark = self._fog_marks.get(address[0]) or _mark_of(address)
         to, now = _number_at(mark, 0), station.agenda.now
         if (nat := station.nat) is not None:
@@ -262,6 +260,8 @@ class Switch:
                 self._schedule(_Event(due, station, None, 0, None), due + _TICK_S)
             began, now = now, clock()
             station.busy_s += now - began
+        before_sending = self.before_sending
+        before_sending()
         self._datagrams.flush()
 
     def _read(self) -> None:

@@ -83,6 +83,7 @@ class Worker:
         self._to_finish: deque[Packed] = deque()
         self._concerned = len(self._rows)
         self._hubs: deque[Packed] = deque()
+        self._hub_count = int(np.isin(part.numbers[self._rows], part.cast.hubs).sum())
         self._lack: dict[int, str | None] = {}
         """What each hub lacked when it was last looked at."""
         self._heard_at: float | None = None
@@ -215,7 +216,7 @@ class Worker:
         while clock() < end:
             switch.run_until(min(clock() + PULSE_S, end))
             apps.replies.flush()
-            self._journal.add(Pulse(zero_unix_s, clock() - zero))
+            self._journal.add(Pulse(zero_unix_s, clock() - zero, time.process_time()))
             self._journal.flush()
             self._keep_in_touch()
         took_s = clock() - first
@@ -278,7 +279,7 @@ class Worker:
             _own_bytes(),
             self._switch.errors,
             dict(self._apps.tally) if self._apps else {},
-            len(self._hubs),
+            self._hub_count,
             dict(Counter(filter(None, self._lack.values()))),
             self._switch.received,
         )
