@@ -39,6 +39,21 @@ def test_a_lie_too_small_to_catch_has_no_more_say_than_another_expert():
     assert not disputed and reply == 0 and pooled.seconds <= 65.5
 
 
+def test_an_unlucky_rider_keeps_the_reply_and_a_steady_one_as_far_off_does_not():
+    others = [expert(seconds) for seconds in (60, 62, 58)]
+    assert weigh([expert(41, 12, 0.17), *others]) == (weigh(others)[0], 0, False)
+    assert weigh([expert(41, 24, 0.06), *others]) == (weigh(others)[0], 1, True)
+    assert weigh([expert(30, 12, 0.17), *others])[1:] == (1, True)
+
+
+def test_a_rider_whose_slower_trips_looked_like_stops_is_no_surer_than_the_rest():
+    others = [expert(seconds, 24, 0.15) for seconds in (60, 62, 61)]
+    steady, stops = expert(44, 24, 0.08), Stops(0.2, 20, 5, 43, 0.08)
+    assert weigh([steady, *others])[1:] == (1, True)
+    assert weigh([replace(steady, stops=stops), *others])[1:] == (0, False)
+    assert weigh([replace(expert(35, 24, 0.08), stops=stops), *others])[1:] == (1, True)
+
+
 def test_two_that_flatly_differ_are_disputed_and_not_averaged():
     pooled, reply, disputed = weigh([expert(32), expert(4)])
     assert (disputed, reply, pooled.seconds) == (True, 0, 32)

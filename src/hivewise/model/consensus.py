@@ -23,6 +23,9 @@ from hivewise.model.stops import is_sound, mixed, times_with
 # difference and in log time. One expert alone must be much further off than each of two.
 TWO_AGAINST: Final[tuple[float, ...]] = (2.7, log(1.35))
 ONE_AGAINST: Final[tuple[float, ...]] = (4.0, log(1.6))
+APART: Final[tuple[float, ...]] = (5.5, log(1.35))
+"""The same, between the most confident and the middle of the rest, for it to lose the reply. Some
+honest rider is always unlucky, and on a busy road that rider's answer goes to thousands."""
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
 _WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
 _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is clamped to this
@@ -62,8 +65,8 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     """Of one to four estimates, most confident first.
 
     Returns their consensus, the index of the one to reply with, and whether that reply is
-    disputed. The reply is the first, unless two others agree against it: then it is the most
-    confident of those.
+    disputed. The reply is the first, unless two others agree against it by more than chance
+    explains: then it is the most confident of those.
     """
     if len(estimates) == 1:
         only = estimates[0]
@@ -74,13 +77,14 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     first.doubt = min(opinion.doubt for opinion in opinions)
     voters = [opinion for opinion in opinions if not _outdated(opinion, opinions)]
     rivals = _agreed_against(first, voters)
-    disputed = bool(rivals) or first not in voters or _outvoted(first, voters)
+    contradicted = bool(rivals) or _outvoted(first, voters)
+    disputed = first not in voters or (contradicted and _is_apart(first, voters))
     if rivals and first in voters:
-        voters.remove(first)
+        voters.remove(first)  # the pool loses little by that, even where it was only unlucky
     while outvoted := [opinion for opinion in voters if _outvoted(opinion, voters)]:
         middle = fsum([opinion.time for opinion in voters]) / len(voters)
         voters.remove(max(outvoted, key=lambda opinion: abs(opinion.time - middle)))
-    reply = opinions.index(rivals[0]) if rivals else 0
+    reply = opinions.index(rivals[0]) if rivals and disputed else 0
     if len(voters) == 1 or (len(voters) == 2 and _side(voters[0], voters[1], ONE_AGAINST)):
         # Nothing tells which of two is right, and a time between them would be wrong either way.
         low, high = min(o.low for o in voters), max(o.high for o in voters)
@@ -116,6 +120,18 @@ def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
 def _outvoted(one: _Opinion, opinions: list[_Opinion]) -> bool:
     """Whether two others contradict it from the same side."""
     return abs(sum(_side(one, other, TWO_AGAINST) for other in opinions)) >= 2
+
+
+def _is_apart(one: _Opinion, opinions: list[_Opinion]) -> bool:
+    """From the median of two or three others, which no single one of three can move far."""
+    others = [other for other in opinions if other is not one]
+    times = sorted(other.time for other in others)
+    middle = (times[(len(times) - 1) // 2] + times[len(times) // 2]) / 2
+    doubt = 1 / fsum([1 / other.doubt for other in others])
+    # In a crowd, the surest is often one whose slower trips looked like stops. It is no surer.
+    doubt += one.doubt if one.stops is None else doubt * len(others)
+    errors, least = APART
+    return abs(one.time - middle) > max(errors * sqrt(doubt), least)
 
 
 def _outdated(one: _Opinion, opinions: list[_Opinion]) -> bool:
