@@ -14,7 +14,6 @@ import argparse
 import os
 import sys
 import time
-from dataclasses import replace
 from functools import partial
 from itertools import groupby
 from multiprocessing import get_context
@@ -25,7 +24,7 @@ from typing import Final
 
 import msgspec
 
-from bench.rivals.designs import DESIGNS, SIMULABLE, missing
+from bench.rivals.designs import DESIGNS, SIMULABLE, Machines, missing
 from bench.rivals.floor import floor_ms
 from bench.rivals.probe import hub_entries
 from bench.rivals.results import (
@@ -40,15 +39,17 @@ from bench.rivals.results import (
 )
 from bench.rivals.scoring import score
 from bench.rivals.sweep import RATES, sweep
+from bench.rivals.worlds import make_world
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.cluster.replay import replay
 from hivewise.lab.run.cluster.samples import write_sample
 from hivewise.lab.run.cluster.usage import cpu_s
 from hivewise.lab.run.options import Options
+from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.simulate import simulate
-from hivewise.lab.world import World, write_world
-from hivewise.lab.world.generate import SCENARIOS, generate
+from hivewise.lab.world import write_world
+from hivewise.lab.world.generate import SCENARIOS
 
 PEAK: Final = 20_000
 LADDER: Final = (2500, 5000, 7500, 10_000, PEAK, 30_000, 40_000, 50_000, 60_000, 80_000)
@@ -80,17 +81,6 @@ class Meter:
         self.machine, self.beside = ((b - a) / took_s for a, b in zip(before, after, strict=True))
 
 
-def make_world(scenario: str, rate: int, seconds: int, args: argparse.Namespace) -> World:
-    world = generate(scenario, args.devices, rate, seconds, args.seed, fog=args.fog)
-    if not args.fog_capacity:
-        return world
-    devices = [
-        device._replace(capacity=args.fog_capacity) if device.kind == "fog" else device
-        for device in world.devices
-    ]
-    return replace(world, devices=devices)
-
-
 def measure(
     design: str, scenario: str, rate: int, seconds: int, args: argparse.Namespace, scratch: Path
 ) -> Result | None:
@@ -105,7 +95,7 @@ def measure(
     labels |= {"seconds": seconds, "seed": args.seed, "fog_capacity": args.fog_capacity}
     world_dir, run = scratch / "world", scratch / "run"
     write_world(world, world_dir)
-    with DESIGNS[design]() as setup:
+    with reserve_ports(1) as [port], DESIGNS[design](Machines([LOOPBACK], 0, port)) as setup:
         options = Options(**setup.options, probe=probe, probe_every_s=PROBE_EVERY_S)
         meter = Meter(setup.pids)
         if args.simulate:

@@ -17,10 +17,11 @@ from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from bench.compare import PEAK, SEED, Meter, make_world
+from bench.compare import PEAK, SEED, Meter
 from bench.rivals.probe import hub_entries
 from bench.rivals.results import PROBE_EVERY_S, RESULTS, store
 from bench.rivals.scoring import score
+from bench.rivals.worlds import make_world
 from bench.targets_text import details, summary
 from hivewise import _build
 from hivewise.lab.run.cluster.cluster import Cluster

@@ -1,9 +1,9 @@
 """A checked run's figures, in one line."""
 
+from collections import Counter
 from collections.abc import Iterable
 from functools import reduce
 from itertools import groupby
-from operator import getitem
 from pathlib import Path
 
 import polars as pl
@@ -50,16 +50,20 @@ LONGEST_DIP = 12
 """A longer dip is shown by every few seconds."""
 
 
-def summary(report: dict, machine_cores: float, good_a_second: bool) -> str:
-    cores = report["run"]["extra"]["cpu_cores"]
+def summary(report: dict, machine_cores: float = 0.0, good_a_second: bool = False) -> str:
+    extra, cores = report["run"]["extra"], Counter[str]()
+    for machine in extra.get("lives", [extra]):
+        cores.update(machine["cpu_cores"])
+    cores["busiest"] = max(m["cpu_cores"].get("busiest", 0) for m in extra.get("lives", [extra]))
     used = sum(count for who, count in cores.items() if who != "busiest")
+    shares = [(who, round(count, 1)) for who, count in [*cores.items(), ("machine", machine_cores)]]
     broken = [
         (f"{promise}.{kind}", finding["count"])
         for promise, kinds in report["promises"].items()
         for kind, finding in kinds.items()
     ]
     parts = {
-        "cores": f"{used:.1f} ({_pairs(cores.items())}, machine {machine_cores:.1f})",
+        "cores": f"{used:.1f} ({_pairs(shares)})",
         "broken": _pairs(broken) or "none",
         "warnings": _pairs((kind, w["count"]) for kind, w in report["warnings"].items()),
         "misses": _pairs(list(report["misses"].items())[:5]),
@@ -93,7 +97,7 @@ def details(report: dict, run: Path) -> str:
 
 
 def _figures(report: dict, paths: dict[str, str], form: str) -> str:
-    found = {name: reduce(getitem, path.split("."), report) for name, path in paths.items()}
+    found = {name: reduce(dict.get, path.split("."), report) for name, path in paths.items()}
     return ", ".join(f"{name} {value:{form}}" for name, value in found.items() if value is not None)
 
 

@@ -1,13 +1,23 @@
 """What every rival's router has, whatever carries its queries."""
 
 from contextlib import AbstractContextManager, nullcontext
-from typing import Final
+from typing import Final, NamedTuple
 
 from hivewise.model.context import Context
 from hivewise.routing.interface import Answer, Host, Observer
 
 BURST_S: Final = 0.1
 """A node may serve this much of a second's capacity ahead of time."""
+
+
+class Machines(NamedTuple):
+    """Where a run is played."""
+
+    hosts: list[str]
+    own: int
+    """This machine's place among them."""
+    first_port: int
+    """Two for each machine, from here up, are free for a design's own servers."""
 
 
 class Rival:

@@ -9,6 +9,7 @@ from functools import partial
 from importlib.util import find_spec
 from typing import Any, Final, NamedTuple, TypeAlias
 
+from bench.rivals.base import Machines as Machines
 from bench.rivals.textbook.router import Textbook, Tuning
 from hivewise.lab.run.cluster.processes import processors
 
@@ -22,26 +23,27 @@ class Setup(NamedTuple):
     """Processes that run beside the devices."""
 
 
-Start: TypeAlias = Callable[[], AbstractContextManager[Setup]]
+Start: TypeAlias = Callable[[Machines], AbstractContextManager[Setup]]
 
 
 def _plain(**options: Any) -> Start:
-    return partial(nullcontext, Setup(options))
+    return lambda _: nullcontext(Setup(options))
 
 
-def _kademlia(replicas: int = 20) -> AbstractContextManager[Setup]:
+def _kademlia(machines: Machines, replicas: int = 20) -> AbstractContextManager[Setup]:
     from bench.rivals.dht.router import with_gateways
 
-    return _plain(router=partial(with_gateways, replicas))()
+    return _plain(router=partial(with_gateways, replicas))(machines)
 
 
 @contextmanager
-def _nats(bare: bool = True) -> Iterator[Setup]:
+def _nats(machines: Machines, bare: bool = True, clustered: bool = True) -> Iterator[Setup]:
     from bench.rivals.central.centre import centre
     from bench.rivals.central.connection import BareConnection, Connection
 
-    shards = max(2, processors() // CPUS_A_SHARD)
-    with centre(BareConnection if bare else Connection, shards) as (router, pids):
+    shards = len(machines.hosts) * max(2, processors() // CPUS_A_SHARD)
+    connect, servers = BareConnection if bare else Connection, len(machines.hosts)
+    with centre(connect, machines, servers if clustered else 1, shards) as (router, pids):
         yield Setup({"router": router}, tuple(pids))
 
 
@@ -55,6 +57,7 @@ DESIGNS: Final[dict[str, Start]] = SIMULABLE | {
     "kademlia": _kademlia,
     "kademlia-k3": partial(_kademlia, replicas=3),
     "nats": _nats,
+    "nats-one": partial(_nats, clustered=False),
     "nats-py": partial(_nats, bare=False),
 }
 

@@ -7,8 +7,9 @@ import pytest
 
 from bench.rivals.central import messages as m
 from bench.rivals.central.directory import PATIENCE_S, Directory
-from bench.rivals.designs import missing
+from bench.rivals.designs import Machines, missing
 from bench.rivals.offers import Confidences
+from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.sim.story import GivenModel
 from hivewise.links.agenda import Agenda
 from hivewise.routing.interface import Answer
@@ -24,7 +25,7 @@ def answer_of(name):
 
 
 def question(query_id, name):
-    return m.Question(query_id, name, "phone", 0, 7, 0, 8, None)
+    return m.Question(query_id, name, "phone", 7, 0, 8, None)
 
 
 @pytest.fixture
@@ -32,7 +33,7 @@ def city():
     agenda, sent = Agenda(1.0), []
     directory = Directory(agenda, lambda name, message: sent.append((name, message)), 1.0)
     for name, value in ("second", 700), ("best", 800):
-        directory.receive(m.Offers(0, name, "phone", 0, Confidences.of([(ROAD, value)])))
+        directory.receive(m.Offers(0, name, "phone", Confidences.of([(ROAD, value)])))
     directory.receive(question(1, "a"))
     return directory, agenda, sent
 
@@ -40,7 +41,7 @@ def city():
 def test_one_request_serves_all_who_ask_within_the_lease_and_nobody_after(city):
     directory, agenda, sent = city
     directory.receive(question(2, "b"))
-    directory.receive(m.Opinion(1, "best", "phone", 0, answer_of("best"), False))
+    directory.receive(m.Opinion(1, "best", "phone", answer_of("best"), False))
     agenda.run(1.9)
     directory.receive(question(3, "c"))
     agenda.run(2.0)
@@ -53,7 +54,7 @@ def test_one_request_serves_all_who_ask_within_the_lease_and_nobody_after(city):
 def test_the_runner_up_stands_in(city, trouble):
     directory, agenda, sent = city
     if trouble == "busy":
-        directory.receive(m.Opinion(1, "best", "phone", 0, None, True))
+        directory.receive(m.Opinion(1, "best", "phone", None, True))
     elif trouble == "gone":
         directory.nobody_there(1, "best")
     else:
@@ -76,10 +77,13 @@ async def test_the_bare_client_hears_what_the_makers_client_does():
     from bench.rivals.central.connection import BareConnection, Connection
 
     body = b"\r\nMSG " * 50_000  # more than one read, and made to look like the protocol
-    with centre(Connection, shards=0) as (router, _):
+    with (
+        reserve_ports(1) as [port],
+        centre(Connection, Machines([LOOPBACK], 0, port), servers=1, shards=0),
+    ):
         for connect in Connection, BareConnection:
             heard = asyncio.Queue()
-            client = connect(router.keywords["server"], ["me"], lambda *m, h=heard: h.put_nowait(m))
+            client = connect((LOOPBACK, port), ["me"], lambda *m, h=heard: h.put_nowait(m))
             client.publish("me", body, "back")
             client.publish("nobody", b"x", "me")
             async with asyncio.timeout(20):

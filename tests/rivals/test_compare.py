@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from bench.compare import make_world
 from bench.rivals.designs import missing
 from bench.rivals.floor import floor_ms
 from bench.rivals.results import Result, highest_rate, read_results, store
 from bench.rivals.sweep import RATES, sweep
+from bench.rivals.worlds import make_world
 
 
 def rung(design, rate, good):

@@ -1,4 +1,4 @@
-"""The centre's processes: one NATS server on loopback, and one for each shard of the directory.
+"""The centre's processes: a cluster of NATS servers, and the shards of the directory.
 
 The centre's link to the city is a fog box's. As in the lab, the busier end holds what crosses a
 link, in both directions: here the directory does, so a phone needs no timer for each message.
@@ -21,12 +21,12 @@ from multiprocessing.synchronize import Event
 from random import random
 from typing import Final
 
+from bench.rivals.base import Machines
 from bench.rivals.central import messages as m
 from bench.rivals.central.connection import Connect
 from bench.rivals.central.device import Device
 from bench.rivals.central.directory import Directory
 from hivewise.lab.citylinks import LOST, delay_s
-from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.node.runtime import loop
@@ -67,7 +67,7 @@ class _Shard:
         message = m.decode_upward(body)
         if message.name not in self._devices:
             self._devices[message.name] = message.kind, m.inbox(message.name)
-        due = message.sent_at + tcp_delay_s(message.kind)
+        due = time.time() + tcp_delay_s(message.kind)
         self._agenda.at(due, partial(self._directory.receive, message))
 
     def _send(self, name: str, message: m.Message) -> None:
@@ -111,23 +111,35 @@ def _wait_for_server(address: Address) -> None:
     raise RuntimeError(f"nats-server did not start on port {address[1]}")
 
 
+def _start_server(addresses: list[Address], own: int) -> subprocess.Popen[bytes]:
+    host, port = addresses[own]
+    command = [find_server() or "nats-server", "--addr", host, "--port", str(port)]
+    if len(addresses) > 1:
+        routes = [f"nats://{host}:{port + 1}" for host, port in addresses]
+        command += ["--cluster_name", "centre", "--cluster", routes.pop(own)]
+        command += ["--routes", ",".join(routes)]
+    return subprocess.Popen(
+        command, stderr=subprocess.DEVNULL, start_new_session=True, preexec_fn=_die_with_parent
+    )
+
+
 @contextmanager
 def centre(
-    connect: Connect, shards: int, lease_s: float = 1.0
+    connect: Connect, machines: Machines, servers: int, shards: int, lease_s: float = 1.0
 ) -> Iterator[tuple[RouterFactory, list[int]]]:
-    """Yields the router for every device, and the centre's process ids."""
+    """Runs this machine's share. Yields the router for every device, and the process ids."""
+    hosts, own, first_port = machines
+    addresses = [(socket.gethostbyname(hosts[n]), first_port + 2 * n) for n in range(servers)]
     with ExitStack() as stack:
-        [port] = stack.enter_context(reserve_ports(1))
-        command = [find_server() or "nats-server", "--addr", LOOPBACK, "--port", str(port)]
-        server = subprocess.Popen(
-            command, stderr=subprocess.DEVNULL, start_new_session=True, preexec_fn=_die_with_parent
-        )
-        stack.callback(server.wait)
-        stack.callback(server.kill)
-        address, spawn, pids = (LOOPBACK, port), get_context("spawn"), [server.pid]
+        address, spawn, pids = addresses[own % servers], get_context("spawn"), []
+        if own < servers:
+            server = _start_server(addresses, own)
+            stack.callback(server.wait)
+            stack.callback(server.kill)
+            pids.append(server.pid)
         _wait_for_server(address)
-        readies = [spawn.Event() for _ in range(shards)]
-        for number, ready in enumerate(readies):
+        readies = {number: spawn.Event() for number in range(own, shards, len(hosts))}
+        for number, ready in readies.items():
             shard = spawn.Process(
                 target=_run_shard, args=(connect, address, number, lease_s, ready)
             )
@@ -135,6 +147,6 @@ def centre(
             stack.callback(shard.join)
             stack.callback(shard.kill)
             pids.append(shard.pid)
-        if not all(ready.wait(START_S) for ready in readies):
-            raise RuntimeError(f"the directory could not reach the NATS server on port {port}")
-        yield partial(Device, connect=connect, server=address, shards=shards), pids
+        if not all(ready.wait(START_S) for ready in readies.values()):
+            raise RuntimeError(f"the directory could not reach the NATS server at {address}")
+        yield partial(Device, connect=connect, servers=addresses, shards=shards), pids

@@ -98,7 +98,7 @@ class BareConnection:
 
     def flush(self) -> None:
         if self._unsent and self._socket:
-            with suppress(BlockingIOError):
+            with suppress(BlockingIOError, ConnectionError):  # the next read ends it
                 del self._unsent[: self._socket.send(self._unsent)]
             if self._unsent:
                 if self._retry:
@@ -106,7 +106,10 @@ class BareConnection:
                 self._retry = self._loop.call_later(RETRY_S, self.flush)
 
     def _read(self, sock: socket.socket) -> None:
-        if not (data := sock.recv(READ_BYTES)):
+        data = b""
+        with suppress(ConnectionError):
+            data = sock.recv(READ_BYTES)
+        if not data:
             self.task.cancel()
         data, start = self._unread + data, 0
         while (line_end := data.find(b"\r\n", start)) >= 0:

@@ -1,8 +1,8 @@
 """A device, phone or fog box alike, as a client of the centre. It has no links to other devices."""
 
-import time
 from collections.abc import Callable, Iterable
 from functools import partial
+from zlib import crc32
 
 from bench.rivals.base import Rival
 from bench.rivals.central import messages as m
@@ -16,16 +16,17 @@ from hivewise.routing.interface import Answer, Host, Outcome, Status
 
 
 class Device(Rival):
-    def __init__(self, host: Host, connect: Connect, server: Address, shards: int) -> None:
+    def __init__(self, host: Host, connect: Connect, servers: list[Address], shards: int) -> None:
         super().__init__(host)
         self._shards, self._inbox = shards, m.inbox(self.name)
+        server = servers[crc32(self.name.encode()) % len(servers)]
         self._connection = connect(server, [self._inbox], self._receive)
         self._pacer = reactor.of_this_loop().pacer
         self._asked: dict[int, tuple[Callable[[Outcome], None], Answer | None, Timer]] = {}
         self.published(host.model.estimates)
 
     def _header(self, query_id: int) -> tuple:
-        return query_id, self.name, self.host.settings.kind, time.time()
+        return query_id, self.name, self.host.settings.kind
 
     def _tell(self, shard: int, message: m.Upward) -> None:
         self._connection.publish(m.shard_subject(shard), m.encode(message), self._inbox)

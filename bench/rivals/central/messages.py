@@ -14,11 +14,10 @@ class Message(msgspec.Struct, array_like=True, gc=False):
 
 
 class Upward(Message):
-    """From a device. The last two fields let the directory add the delay of its link."""
+    """From a device. Its kind lets the directory add the delay of its link."""
 
     name: str
     kind: Kind
-    sent_at: float
 
 
 class Offers(Upward, tag=1):
