@@ -60,6 +60,7 @@ PLAIN = {
     "edition retiring",
     "NetworkAge": "age_ms",
     "CallBack": "after_ms",
+    "Watching": "for_ms",
     "Advise": "weights homes failed roster",  # `weights` sums a phone's offers in each zone
     "Advice": "homes roster trusted",
     "Recruit": "seat signed_list members",

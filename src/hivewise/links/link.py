@@ -114,6 +114,8 @@ class Link(Casts):
             if kind == URGENT and endpoint.agenda.waited_s > DEAD_S and self.session.dialled:
                 self.lost()
             return
+        if not payload and self._flight and self.session.dialled:
+            return  # a keep-alive does not say whether the peer hears, which is now the question
         if self.suspect_since is not None and self.open and (kind == ACK or not self._unheeded()):
             self.suspect_since = None
             endpoint.owner.recovered(self)

@@ -353,6 +353,12 @@ class CalledBack(Message, tag=47):
     pass
 
 
+class Watching(Message, tag=48):
+    """Asks a home for a sign of life every few seconds, for this long."""
+
+    for_ms: Milliseconds
+
+
 class Advise(Message, tag=12):
     """Asks which homes to have."""
 
@@ -569,6 +575,7 @@ ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
     Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver, CallBack, CalledBack,
+    Watching,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""

@@ -59,7 +59,10 @@ OVERDUE_S: Final = 3.0
 TROUBLE_S: Final = 4.0
 """Such trouble that adds up to more is a break. Shorter labels for longer after each rush."""
 PROBE_S: Final = 3.0
-"""Between a phone's probes of a home while it is asking, or its offers may not have arrived."""
+"""A phone that is asking, or whose offers may not have arrived, probes a home that has been silent
+this long. Longer saves packets, but short cuts that pile up would pass unnoticed."""
+BEACON_S: Final = PROBE_S - 0.35
+"""Between a home's signs of life to a phone that is asking. Each must come before it probes."""
 USUAL_KEEP_ALIVE_S: Final = 28.0
 """Between an idle expert's packets at first, since many NATs forget after 30 s."""
 KEEP_ALIVE_S: Final = 33.0

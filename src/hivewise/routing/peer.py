@@ -16,6 +16,7 @@ from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.deputy import Deputy
+from hivewise.routing.hub.home.beacons import Beacons
 from hivewise.routing.hub.home.call_backs import CallBacks
 from hivewise.routing.hub.membership.directory import can_follow
 from hivewise.routing.hub.role import Hub
@@ -123,8 +124,14 @@ class Peer:
             host, links, self.summary, self.answering, own, memory, strangers, self._step_down
         )
         links.role = self.hub = hub
-        call_back = CallBacks(host.agenda).on_request
-        self._handle({**hub.handlers(), m.Reply: self._on_reply, m.CallBack: call_back})
+        self._handle(
+            {
+                **hub.handlers(),
+                m.Reply: self._on_reply,
+                m.CallBack: CallBacks(host.agenda).on_request,
+                m.Watching: Beacons(host.agenda, hub.riders).on_watching,
+            }
+        )
         if host.observer is not None and settings.kind != "fog":
             host.observer.volunteered(True)
         hub.start()

@@ -21,6 +21,8 @@ _WINDOW_S: Final = 0.5
 _THROTTLE_S: Final = 2.0
 _ALWAYS_SENT: Final = 3
 """A phone judges by about this long, and sends this many in that time whatever came of them."""
+_OVERLOAD_S: Final = 30.0
+"""Hubs take about this long to come back from a surge, and questions time out meanwhile."""
 _QUEUE_S: Final = 0.015
 """The wait that shares are steered to. A question may wait at hubs six times."""
 _GROWTH: Final = 0.5
@@ -89,10 +91,11 @@ class Throttle:
     It sends about twice what has lately been served, which keeps the hubs full.
     """
 
-    __slots__ = ("_asked", "_at", "_served")
+    __slots__ = ("_asked", "_at", "_overloaded_at", "_served")
 
     def __init__(self) -> None:
         self._asked = self._served = self._at = 0.0
+        self._overloaded_at = -inf
 
     def admits(self, now: float, draw: float) -> bool:
         kept = exp(min(self._at - now, 0.0) / _THROTTLE_S)
@@ -101,9 +104,12 @@ class Throttle:
         self._served += admitted  # until it fails, or a trip's burst of questions would be cut
         return admitted
 
-    @property
-    def holds_back(self) -> bool:
-        return self._asked > 2 * self._served + _ALWAYS_SENT
+    def is_overload(self, now: float, refused: bool, sent: bool) -> bool:
+        """Whether that is why a question has no answer."""
+        if refused or self._asked > 2 * self._served + _ALWAYS_SENT:
+            self._overloaded_at = now
+            return True
+        return sent and now < self._overloaded_at + _OVERLOAD_S
 
     @property
     def is_modest(self) -> bool:

@@ -4,7 +4,6 @@ Where its homes cannot reach each other, it asks each side in turn and takes the
 """
 
 from collections.abc import Callable
-from math import inf
 from typing import Final
 
 from hivewise.links.agenda import cancel
@@ -22,9 +21,6 @@ from hivewise.routing.ring import holds, layout_of
 
 _CROWD: Final = 3
 """Questions that are already waiting for one hub."""
-
-_OVERLOAD_S: Final = 30.0
-"""Hubs take about this long to come back from a surge, and questions time out meanwhile."""
 
 
 class Question(Call):
@@ -70,7 +66,6 @@ class Asking:
         self._answering, self._layout = answering, layout_of(host.city)
         self.pending: dict[int, Question] = {}
         self.forwards, self._throttle = 0, Throttle()
-        self._overloaded_at = -inf
         homes.on_home = self._send_waiting
 
     def ask(
@@ -176,22 +171,20 @@ class Asking:
         if question.ways and failed and question.interim is None:
             self._throttle.failed()
         own, name = self._answering.own(question.context), self._name
-        # Overload can last, and a stable network must not give poor answers: better a retry.
-        overloaded = reply.answer is None and reply.reason != "hop_limit" and (
-            reply.reason == "busy"
-            or self._throttle.holds_back
-            or any(home.link.is_paced for home in self._homes.all)
-        )  # fmt: skip
-        if overloaded:
-            self._overloaded_at = self._agenda.now
-        elif reply.answer is None and reply.reason != "hop_limit" and question.ways:
-            overloaded = self._agenda.now < self._overloaded_at + _OVERLOAD_S
-        if overloaded and not question.ways and self._throttle.is_modest:
-            # Its homes may have died instead, which does not last.
-            overloaded = all(home.link.usable for home in self._homes.all)
-        question.conclude(reply, None if overloaded else own, self._homes.awake)
+        question.conclude(reply, None if self._amid_overload(question, reply) else own, self._homes.awake)
         knows = own is not None or question.steps is not None
         question.done(outcome(reply, name, self._answering.public(question.zone) if knows else ""))
+
+    def _amid_overload(self, question: Question, reply: Reply) -> bool:
+        """Overload can last, and a stable network must not give poor answers: better a retry."""
+        if reply.answer is not None or reply.reason == "hop_limit":
+            return False
+        links, throttle = [home.link for home in self._homes.all], self._throttle
+        silent = not question.ways and not all(link.usable for link in links)
+        if throttle.is_modest and (silent or reply.reason == "no_route"):
+            return False  # hubs may have died instead, which does not last
+        refused = reply.reason == "busy" or any(link.is_paced for link in links)
+        return throttle.is_overload(self._agenda.now, refused, sent=bool(question.ways))
 
     def end_all(self) -> None:
         for question in list(self.pending.values()):

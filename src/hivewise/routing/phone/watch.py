@@ -1,7 +1,8 @@
 """A phone's watch over its homes: the probes that it sends, and the hubs that it must look for.
 
-It probes every few seconds while it asks or its offers may not have arrived. Otherwise it lets its
-radio sleep.
+It must hear a home every few seconds while it asks or its offers may not have arrived. Otherwise it
+lets its radio sleep. An asker need only learn which side it is on, and packets from the home show
+that alone. So between questions it has the home send beacons, and probes only if they stop.
 """
 
 from math import inf
@@ -10,9 +11,9 @@ from typing import Final
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.routing.labels import AskerTrust
-from hivewise.routing.messages import Roster
+from hivewise.routing.messages import Roster, Watching, in_ms
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import PROBE_S, USUAL_KEEP_ALIVE_S
+from hivewise.routing.params import ACTIVE_S, BEACON_S, PROBE_S, USUAL_KEEP_ALIVE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
 from hivewise.routing.phone.nat import Nat
 from hivewise.routing.ring import FIRST_LISTED
@@ -113,20 +114,40 @@ class Watch:
         spaced = not (sure or unsure) and len(live) == len(self._homes) > 1
         if now >= self._kept_alive_at + self.nat.period_s:
             self._kept_alive_at = now
-            tried = self.nat.begin_period([home.link for home in live], idle=not vigilant)
-            for home in live:
-                if home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
-                    home.link.probe()
-                else:
-                    home.link.keep_alive()
+            if self._needs_keep_alive(live):
+                self._send_keep_alives(live, watched, vigilant)
         due = self._kept_alive_at + self.nat.period_s
         for home in live if self.active else ():
             home.link.retest()
+            due = min(due, home.link.retest_at) if home.link.retest_at > now else due
         for home in watched if vigilant else ():
             # Beside its agent, a home need only be heard before the silence would count.
             gap_s = PROBE_S - STEP_S if home.is_agent or not spaced else 2 * PROBE_S - PATIENCE_S
             quiet_until = home.link.heard_at + (PATIENCE_S / 2 if split else gap_s)
             if now >= quiet_until:
-                home.link.probe()
+                self._probe(home.link)
             due = min(due, quiet_until if quiet_until > now else now + PROBE_S)
         return max(due, now + STEP_S)
+
+    def _needs_keep_alive(self, live: list[Home]) -> bool:
+        """Not for links that have just opened, nor for one that is there only for its questions."""
+        if self.active and len(live) == 1 and not live[0].is_agent:
+            return False
+        return any(self._agenda.now > home.link.opened_at + PATIENCE_S for home in live)
+
+    def _send_keep_alives(self, live: list[Home], watched: list[Home], vigilant: bool) -> None:
+        now = self._agenda.now
+        tried = self.nat.begin_period([home.link for home in live], idle=not vigilant)
+        for home in live:
+            if home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
+                home.link.probe()
+            else:
+                home.link.keep_alive()
+
+    def _probe(self, link: Neighbour) -> None:
+        """A phone that is busy asking goes on probing, since it chooses homes by round trips."""
+        watch_s = self._trust.active_until - self._agenda.now
+        if BEACON_S < watch_s < ACTIVE_S - BEACON_S and link.drained:
+            link.send(Watching(in_ms(watch_s)))
+        else:
+            link.probe()

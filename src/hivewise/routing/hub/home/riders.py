@@ -84,6 +84,12 @@ class Riders:
             if self._agenda.listened_s(link.heard_at) > periods * KEEP_ALIVE_S + DEAD_S:
                 self._links.endpoint.drop(link)
 
+    def bring_up_to_date(self, link: Neighbour) -> bool:
+        """Returns whether it had an older view."""
+        if behind := link in self._behind:
+            self._tell(link)
+        return behind
+
     def _tell(self, link: Neighbour) -> None:
         self._behind.pop(link, None)
         age_s = self._agenda.now - self._mesh.trust.born_at

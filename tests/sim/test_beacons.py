@@ -1,0 +1,58 @@
+"""A phone that has asked is told that its home is there, and need not keep asking."""
+
+from collections import Counter
+
+from hivewise.routing.messages import View
+from hivewise.routing.params import ACTIVE_S, BEACON_S, PROBE_S
+from tests.sim.town import any_seed, listen, road, town
+
+
+def resting_phone(seed):
+    story = town(fog=16, phones=4, seed=seed, links="none")
+    story.phone("rare", dialable=False)
+    story.run_until(lambda: story.status("rare").neighbours, 10)
+    story.run_until(lambda: not story.status("rare").neighbours, 60)
+    return story
+
+
+@any_seed
+def test_a_rare_asker_hears_its_home_without_probing_and_is_trusted_afterwards(seed):
+    story = resting_phone(seed)
+    assert story.ask("rare", road("p0")).vouched
+    story.run(2 * PROBE_S)
+    packets = Counter()
+    story.network.on_send = lambda by, to, _: packets.update([(by.name, to.name)])
+    story.run(watched_s := ACTIVE_S - 3 * PROBE_S)
+    (home,) = story.status("rare").neighbours
+    assert packets["rare", home] <= 2  # it may ask for advice
+    assert watched_s / BEACON_S - 1 < packets[home, "rare"] <= watched_s / BEACON_S + 3
+    story.run(20)
+    assert story.ask("rare", road("p1")).vouched
+
+
+@any_seed
+def test_a_watching_phone_is_told_of_a_lost_box_though_it_sends_nothing(seed):
+    story = resting_phone(seed)
+    story.ask("rare", road("p0"))
+    story.run(2 * PROBE_S)
+    (home,) = story.status("rare").neighbours
+    said = listen(story)
+    story.kill("f0" if home != "f0" else "f1")
+    story.run(8)
+    assert any(to == "rare" and isinstance(sent, View) for _, to, sent in said)
+
+
+@any_seed
+def test_beacons_do_not_keep_a_phone_at_a_home_that_cannot_hear_it(seed):
+    story = resting_phone(seed)
+    story.ask("rare", road("p0"))
+    story.run(2 * PROBE_S)
+    (home,) = story.status("rare").neighbours
+    link = story.devices["rare"].router.links.all[home]
+    story.cut(["rare"], [home])
+    story.ask("rare", road("p1"))
+    story.run_until(lambda: not link.usable, 1)
+    for _ in range(100):
+        story.run(0.1)
+        assert not link.usable
+    assert story.ask("rare", road("p1")).node == "p1"
