@@ -315,6 +315,7 @@ class Peer:
             hub.report(gauges, counters)
         else:
             gauges["keep_alive_seconds"] = homes.watch.nat.period_s
+            gauges["expert"] = int(bool(self.summary.expert_in))
         if self.deputy is not None and self.deputy.on_duty:
             gauges["deputy"] = 1
             counters["passed_on"] = self.deputy.serving.forwards

@@ -171,7 +171,8 @@ class Asking:
         if question.ways and failed and question.interim is None:
             self._throttle.failed()
         own, name = self._answering.own(question.context), self._name
-        question.conclude(reply, None if self._amid_overload(question, reply) else own, self._homes.awake)
+        fallback = None if self._amid_overload(question, reply) else own
+        question.conclude(reply, fallback, self._homes.awake)
         knows = own is not None or question.steps is not None
         question.done(outcome(reply, name, self._answering.public(question.zone) if knows else ""))
 
