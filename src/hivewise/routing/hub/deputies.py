@@ -138,17 +138,20 @@ class Deputies:
         return len(self._labelling) < _MOST
 
     def _dismiss(self, link: Neighbour, rest_s: float = GRACE_S) -> None:
+        link.send(m.Appoint(False))
+        self._vacate(link, rest_s)
+
+    def _vacate(self, link: Neighbour, rest_s: float = GRACE_S) -> None:
         del self.all[link]
         self._refused[link.name], self._appoint_at = self._agenda.now + rest_s, -inf
         link.deputy = False
-        link.send(m.Appoint(False))
         if not self.all and self._mesh.load <= FULL:
             self._labelling.clear()
 
     def on_appoint(self, link: Neighbour, appoint: m.Appoint) -> None:
         """It has declined or resigned."""
         if link in self.all:
-            self._dismiss(link)
+            self._vacate(link)
 
     def on_duty(self, link: Neighbour, duty: m.Duty) -> None:
         now, keeper, mesh = self._agenda.now, self._keeper, self._mesh
