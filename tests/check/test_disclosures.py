@@ -61,8 +61,8 @@ PLAIN = {
     "NetworkAge": "age_ms",
     "CallBack": "after_ms",
     "Watching": "for_ms",
-    "Advise": "weights homes failed roster",  # `weights` sums a phone's offers in each zone
-    "Advice": "homes roster trusted",
+    "Advise": "weights homes failed roster expert",  # `weights` sums a phone's offers in each zone
+    "Advice": "homes roster trusted lasting",
     "Recruit": "seat signed_list members",
     "Heartbeat": "heard_ms load phones steady digest epochs network_age_ms at_least linked "
     "spares_bridges",

@@ -367,6 +367,8 @@ class Advise(Message, tag=12):
     failed: Annotated[list[str], Meta(max_length=MAX_FAILED)]
     roster: Count
     """The checksum of the phone's roster."""
+    expert: bool = False
+    """Whether an agent has said that it is one, in the zones of `weights`."""
 
 
 class Advice(Message, tag=13):
@@ -375,6 +377,8 @@ class Advice(Message, tag=13):
     """An encoded `Roster`, unless the phone has this one."""
     trusted: Homes = []
     """Those of the homes with which the sender's own contact is unbroken."""
+    lasting: bool = False
+    """Whether no passing trouble shaped it, so that the phone need not ask again soon."""
 
 
 class Recruit(Message, tag=14):
