@@ -272,7 +272,7 @@ class HubTrust:
     def experts_may_sleep(self, now: float, owing: bool = False) -> bool:
         """After a grace with a supermajority, each keeper that this hub cannot reach has no quorum.
 
-        With `owing`, a delivery to some keeper is late, and that keeper could forget the expert.
+        With `owing`, this hub is overdue with a keeper of the expert's, which could forget it.
         """
         since = max(now - GRACE_S, self.born_at + BREAK_S)
         return self.has_supermajority and self._supermajority_since <= since and not owing

@@ -53,7 +53,7 @@ class Hub:
         self.leases = leases = Leases(host, reaching, keeper.table)
         consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
         self.serving = Serving(host, mesh, paths, keeper, leases, consulting, answering)
-        self.riders = Riders(host, links, mesh)
+        self.riders = Riders(host, links, mesh, self.agent.kept_waiting)
         self._deputies = Deputies(
             host, mesh, keeper, self._catching_up, leases, self.riders, answering
         )

@@ -173,6 +173,12 @@ class Agent:
         self._courier.returned(hubs)
         self._gather()
 
+    def kept_waiting(self) -> set[Neighbour]:
+        """The phones that know a zone of some keeper for which this hub is overdue."""
+        owed, keepers = self._mesh.owed, self._mesh.ring.keepers
+        zones = [z for z in self._in_zone if any(owed >> seat & 1 for seat in keepers(z))]
+        return {r.link for zone in zones for r in self._in_zone[zone] if r.link is not None}
+
     # Cut-offs
 
     def _begin_round(self, r: Registration) -> None:

@@ -1,8 +1,10 @@
 """A hub's links to phones: what it tells them of the network, and when it gives them up."""
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 from math import inf
 from typing import Final
+
+from msgspec.structs import replace
 
 from hivewise.links.link import DEAD_S
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -18,8 +20,14 @@ _VIEWS_A_TICK: Final = 100
 
 
 class Riders:
-    def __init__(self, host: Host, links: Links, mesh: Mesh) -> None:
+    def __init__(
+        self, host: Host, links: Links, mesh: Mesh, kept_waiting: Callable[[], set[Neighbour]]
+    ) -> None:
         self._agenda, self._links, self._mesh = host.agenda, links, mesh
+        self._kept_waiting = kept_waiting
+        self._owing: set[Neighbour] = set()
+        """Only these must stay awake for a slow keeper. In a city every agent may owe the same one,
+        and the probes of all their phones would slow the rest."""
         self._born_at = mesh.trust.born_at
         self.all: dict[Neighbour, None] = {}
         self.willing: dict[Neighbour, None] = {}
@@ -31,7 +39,7 @@ class Riders:
         """Those that have an older view."""
         self._unborn: set[Neighbour] = set()
         """Those that have yet to hear of `init`."""
-        self._view_at = self._wake_since = -inf
+        self._view_at = self._wake_since = self._owing_at = -inf
 
     def linked(self, link: Neighbour) -> None:
         if link.session.role != "fog" and link.member is None:
@@ -62,6 +70,11 @@ class Riders:
         """A phone is told when it next sends something, so that no view wakes its radio."""
         now = self._agenda.now
         self._look()
+        if (self._mesh.owed or self._owing) and now >= self._owing_at:
+            before, self._owing_at = self._owing, now + EPOCH_S
+            self._owing = self._kept_waiting()
+            changed = before ^ self._owing
+            self._behind.update({link: None for link in self.all if link in changed})
         if self._mesh.trust.born_at != self._born_at:
             self._born_at, self._wake_since = self._mesh.trust.born_at, now - 2 * PROBE_S
             self._unborn, self._behind = set(self.all), dict(self.all)
@@ -92,17 +105,21 @@ class Riders:
 
     def _tell(self, link: Neighbour) -> None:
         self._behind.pop(link, None)
-        age_s = self._agenda.now - self._mesh.trust.born_at
+        now = self._agenda.now
+        age_s = now - self._mesh.trust.born_at
         if link in self._unborn and age_s < 3 * TRUST_S:
             link.send(NetworkAge(int(age_s * 1000)))
         self._unborn.discard(link)
-        link.send(self._view)
+        view = self._view
+        if link in self._owing:
+            view = replace(view, may_sleep=self._mesh.trust.experts_may_sleep(now, owing=True))
+        link.send(view)
 
     def _look(self) -> None:
         now, mesh, old = self._agenda.now, self._mesh, self._view
         trust, seating = mesh.trust, mesh.directory.seating
         pressing = self.retiring > old.retiring or trust.steady > old.steady
-        may_sleep = trust.experts_may_sleep(now, owing=bool(mesh.owed))
+        may_sleep = trust.experts_may_sleep(now)
         worse = trust.has_supermajority < old.supermajority or may_sleep < old.may_sleep
         if now < self._view_at and not (pressing or worse):
             return
