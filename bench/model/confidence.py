@@ -31,10 +31,10 @@ from bench.model.studies import (
     signals,
 )
 from hivewise.files.observations import read_observations
-from hivewise.model import confidence, posterior, rounding
+from hivewise.model import confidence, posterior, publishing, rounding
 from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate
-from hivewise.model.publishing import Model, Pool
+from hivewise.model.publishing import Model
 
 FULL_BAND = 200
 """Contexts. With fewer, chance alone moves a band's share by over 0.07."""
@@ -53,7 +53,8 @@ ABLATIONS: dict[str, list[tuple[object, str, object]]] = {
     "the mean, not the median": [(posterior.Evidence, "median", property(lambda e: e.mean))],
     "trips of one day independent": [(posterior, "SAME_DAY", 0.0)],
     "one kind of road": [(confidence, "_KINDS", {1: 1.0})],
-    "one prior for all devices": [(Pool, "plus", lambda pool, *_: pool)],
+    "one prior for all devices": [(publishing, "prior_of", lambda _: posterior.USUAL_SPREAD**2)],
+    "no prior, as on a first day": [(publishing, "prior_of", lambda _: confidence.NO_PRIOR)],
     "exact counts": [(rounding, "COUNTS", range(3, 1000))],
 }
 

@@ -272,13 +272,8 @@ def test_a_version_may_not_move_by_one_or_two_observations(run, new, expected):
     assert faults(run.check()) == (expected and {"small_step": 1})
 
 
-@pytest.mark.parametrize(
-    ("fresh_s", "road", "at_s", "excused"),
-    [(2, 1, 6, True), (2, 0, 6, False), (2, 1, 3, False), (6, 1, 6, False)],
-)
-def test_a_backlog_on_other_roads_may_move_a_version_at_that_moment(
-    run, fresh_s, road, at_s, excused
-):
+@pytest.mark.parametrize(("fresh_s", "road", "at_s"), [(2, 1, 6), (2, 0, 6), (2, 1, 3), (6, 1, 6)])
+def test_a_backlog_on_other_roads_excuses_no_small_step(run, fresh_s, road, at_s):
     run.observe("b", 10)
     run.publish("b", 0.7, count=6)
     run.observe("b", 1, at_s=fresh_s)
@@ -286,7 +281,7 @@ def test_a_backlog_on_other_roads_may_move_a_version_at_that_moment(
     run.publish("b", 0.6, at_s=6, count=6)
     world = run.finish()
     world.observations.time[-1] -= np.timedelta64(7, "D")
-    assert faults(check_run(run.folder, world)) == ({} if excused else {"small_step": 1})
+    assert faults(check_run(run.folder, world)) == {"small_step": 1}
 
 
 def test_messages_may_tell_only_what_was_published(run):

@@ -163,16 +163,16 @@ def test_a_version_that_counts_or_tells_the_time_is_caught(play, monkeypatch):
     ("field", "finding"), [("count", "exact_count"), ("entropy", "figure_links_zones")]
 )
 def test_a_figure_that_gives_the_exact_count_is_caught(play, monkeypatch, field, finding):
-    learn = Model.learn
+    review = Model.review
 
-    def exactly(model, samples, version):
-        step = learn(model, samples, version)
+    def exactly(model, *args, **options):
+        step = review(model, *args, **options)
         for context, estimate in step.estimates.items():
-            count = step.cells[context].evidence.count
+            count = model.cells[context].evidence.count
             step.estimates[context] = msgspec.structs.replace(estimate, **{field: count})
         return step
 
-    monkeypatch.setattr(Model, "learn", exactly)
+    monkeypatch.setattr(Model, "review", exactly)
     assert finding in play()
 
 

@@ -40,7 +40,7 @@ def commuted(seconds, last=DAY):
 def test_the_formula_changes_only_with_its_revision():
     """Nodes compare each other's scores, and a store rebuilds its model when the revision rises."""
     assert (REVISION, estimate_of([52, 57, 60, 66, 81])) == (
-        4,
+        5,
         Estimate(54.3, 38.3, 77.1, 0.24, 3, 0.0518, -0.416),
     )
 
@@ -187,6 +187,16 @@ def test_routed_answers_are_calibrated_and_beat_a_random_devices(spread, alike):
     within = fmean(error <= log(1.05) for error in errors)
     assert -0.07 < within - fmean(map(_score, routed)) < (0.22 if alike else 0.07)
     assert fmean(errors) < 0.8 * fmean(anyones)
+
+
+@pytest.mark.parametrize("spread", [0.03, 0.1, 0.2, 0.5])
+@pytest.mark.parametrize("count", [3, 7, 15])
+def test_intervals_fit_any_road_before_a_device_has_a_prior(spread, count):
+    random, trip, model = Random(2), NormalDist(log(60), spread), Model(TODAY)
+    days = [(road, DAY - ago) for road in range(300) for ago in range(count)]
+    said = model.learn([(*day, 60 * random.lognormvariate(0, spread)) for day in days], 1)
+    covered = [trip.cdf(log(e.high_s)) - trip.cdf(log(e.low_s)) for e in said.estimates.values()]
+    assert fmean(covered) == pytest.approx(0.8, abs=0.15 if count == 3 else 0.1)
 
 
 @pytest.mark.parametrize("spread", [0.02, 0.05])

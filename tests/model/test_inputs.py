@@ -77,4 +77,4 @@ def test_a_rider_who_took_to_walking_withdraws_the_road():
     model.apply(model.learn(daily(trips(30), TODAY.toordinal() - 12), 1))
     assert model.estimates
     model.apply(model.learn(daily(trips(12, 400, 0.08)), 2))
-    assert not model.estimates and model.estimate_of(0) is None
+    assert not model.estimates and model.own_estimate(0) is None

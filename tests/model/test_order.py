@@ -10,15 +10,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.history import MOST_TRIPS, extended, trips_of
 from hivewise.model.posterior import is_a_step
-from hivewise.model.publishing import Cell, Model
+from hivewise.model.publishing import Model
 from hivewise.model.sifting import counted
 from tests.model.test_confidence import DAY, TODAY
 
 
-def taught(batches):
-    model = Model(TODAY)
+def taught(batches, prior=NO_PRIOR):
+    model = Model(TODAY, prior=prior)
     for version, batch in enumerate(batches, 1):
         model.apply(model.learn(batch, version))
     return model
@@ -41,7 +42,6 @@ def roads(draw):
             ago = random.uniform(-3, days)
             seconds = 30 * random.lognormvariate(0, spread) * (change if ago < days / 4 else 1)
             seconds += 200 * (random.random() < stops) + 9000 * (random.random() < 0.02)
-            ago += 5 * (ago > 0)  # which leaves a few days free for `last`
             samples.append((context, DAY - ago, round(seconds)))
     return samples
 
@@ -51,71 +51,60 @@ def orders(samples, random):
     return oldest_first, oldest_first[::-1], by_road, random.sample(samples, len(samples))
 
 
+def held(model):
+    return {c: extended(cell.history + cell.waiting_history, []) for c, cell in model.cells.items()}
+
+
+priors = st.sampled_from([NO_PRIOR, 0.05**2, 0.4**2])
+
+
 @settings(derandomize=True, database=None, deadline=None, max_examples=60)
-@given(roads(), st.integers())
-def test_the_same_trips_give_the_same_model_in_any_order_and_any_batches(samples, seed):
-    """Some trips may wait for a step, so each road ends with a whole one, in its own call."""
-    random, whole = Random(seed), Model.from_history(samples, TODAY)
-    last = [[(c, DAY - n, e.seconds) for n in range(1, 5)] for c, e in whole.estimates.items()]
-    samples = [sample for sample in samples if sample[0] in whole.estimates]
-    expected = taught([samples, *last])
+@given(roads(), st.integers(), priors)
+def test_the_same_trips_give_the_same_model_in_any_order_and_any_batches(samples, seed, prior):
+    """So are the rider's own answers the same, and what is published wherever no trip waits."""
+    random, expected = Random(seed), taught([samples], prior)
     for order in orders(samples, random):
-        model = taught([*cut(order, random), *random.sample(last, len(last))])
-        assert (model.cells, model.estimates) == (expected.cells, expected.estimates)
+        model = taught(cut(order, random), prior)
+        assert held(model) == held(expected)
+        for context, cell in model.cells.items():
+            assert model.own_estimate(context) == expected.estimates.get(context)
+            if not cell.waiting:
+                assert model.estimates.get(context) == expected.estimates.get(context)
 
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=30)
-@given(roads(), st.integers(), st.integers(0, 3))
-def test_at_any_moment_the_model_is_that_of_all_trips_but_the_few_that_wait(samples, seed, order):
-    random, model, arrived = Random(seed), Model(TODAY), defaultdict(list)
+@given(roads(), st.integers(), st.integers(0, 3), priors)
+def test_at_any_moment_all_trips_are_published_but_the_few_that_wait(samples, seed, order, prior):
+    random, model, arrived = Random(seed), Model(TODAY, prior=prior), defaultdict(list)
     for batch in cut(orders(samples, random)[order], random):
         model.apply(model.learn(batch, 1))
         for sample in batch:
             arrived[sample[0]].append(sample)
         taken = [s for c, own in arrived.items() for s in own[: len(own) - model.cells[c].waiting]]
-        whole, is_backlog = Model.from_history(taken, TODAY), any(s[1] < DAY for s in batch)
-        assert model.pool.variance == whole.pool.variance
+        assert model.estimates == taught([taken], prior).estimates
         for context, cell in model.cells.items():
-            assert cell.evidence == whole.cells.get(context, Cell()).evidence
-            if is_backlog and not cell.waiting:
-                assert model.estimates[context] == whole.estimates[context]
             if cell.history and cell.waiting > 2:
-                every = extended(cell.history + cell.waiting_history, [])
-                assert not is_a_step(counted(trips_of(cell.history)), counted(trips_of(every)))
+                before, after = (counted(trips_of(h)) for h in (cell.history, held(model)[context]))
+                assert not is_a_step(before, after)
 
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=40)
-@given(st.integers())
-def test_one_at_a_time_or_all_at_once_ordinary_trips_give_the_same_figures(seed):
-    """Where each road has a multiple of three, none waits."""
+@given(st.integers(), st.sampled_from([0, 1]))
+def test_one_at_a_time_or_all_at_once_ordinary_trips_give_the_same_figures(seed, days_apart):
+    """Where each road has a multiple of three none waits, so they also agree on the next day."""
     random = Random(seed)
     samples = [
-        (road, DAY - ago - 1, 60 * exp(random.uniform(-spread, spread)))
+        (road, DAY - ago * days_apart, 60 * exp(random.uniform(-spread, spread)))
         for road in range(8)
         for spread in [random.choice([0.03, 0.7])]
         for ago in range(3 * random.randint(1, 3))
     ]
-    expected = Model.from_history(samples, TODAY).estimates
+    tomorrow = TODAY + timedelta(1)
     for order in orders(samples, random):
-        assert taught([sample] for sample in order).estimates == expected
-
-
-def test_todays_trips_on_other_roads_leave_no_trace_of_their_order_after_midnight():
-    random = Random(1)
-    steady, wild = (
-        [(road, DAY, 60 * random.lognormvariate(0, spread)) for road in own for _ in range(9)]
-        for own, spread in ((range(9), 0.03), (range(9, 30), 0.5))
-    )
-    one, other = taught([steady, wild]), taught([wild, steady])
-    for road, said in one.estimates.items():
-        also = other.estimates[road]
-        # The prior shapes the spread, and through it only the median of a mixture.
-        assert said.count == also.count
-        assert len({e.stops.moving_s if e.stops else e.seconds for e in (said, also)}) == 1
-    assert one.estimates != other.estimates
-    for model in (one, other):
-        model.apply(model.review(TODAY + timedelta(1), 9))
-    assert one.estimates == other.estimates
+        model = taught([sample] for sample in order)
+        assert model.estimates == taught([samples]).estimates
+        model.apply(model.review(tomorrow, 99))
+        assert model.estimates == Model.from_history(samples, tomorrow).estimates
 
 
 @pytest.mark.parametrize("newest_first", [False, True])

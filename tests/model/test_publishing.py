@@ -137,6 +137,8 @@ def test_nothing_unpublished_flows_into_another_context():
     assert not learn(secretive, *[30, 60, 120] * 10, context=OTHER)
     assert not learn(secretive, 20, 90, context=context_of(3, 32))
     assert learn(secretive, 55, 60, 65) == learn(plain, 55, 60, 65)
+    one, other = (model.review(TODAY + timedelta(1), 9) for model in (plain, secretive))
+    assert (one.prior, one.estimates) == (other.prior, other.estimates)
 
 
 def test_riders_with_different_histories_publish_the_same_figures():
@@ -168,9 +170,10 @@ def test_a_version_tells_only_of_its_own_context_and_only_with_the_secret():
     assert own.version_of(ROAD) == first
 
 
-def test_a_step_of_todays_trips_moves_no_other_context():
+@pytest.mark.parametrize("day", [DAY, DAY - 7])
+def test_a_step_moves_no_other_context(day):
     model = model_of(55, 60, 65)
-    assert list(learn(model, *[30, 60, 120] * 10, context=OTHER)) == [OTHER]
+    assert list(learn(model, *[30, 60, 120] * 10, context=OTHER, day=day)) == [OTHER]
     assert not model.review(TODAY, 99).estimates
 
 
@@ -209,9 +212,8 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
                 assert (later - earlier).total() + (earlier - later).total() >= 3
                 assert was.waiting + sum(sample[0] == context for sample in batch) >= 3
                 assert now.evidence.count >= 3 and not now.waiting
-            elif new != old:
-                assert now.prior != was.prior and min(day for _, day, _ in batch) < DAY
-                assert not now.waiting
+            else:
+                assert new == old
             assert new.count in COUNTS
             if old:
                 assert (model.version_of(context) != before.version_of(context)) == (new != old)
@@ -272,7 +274,7 @@ def test_many_values_of_one_trip_give_the_very_same_figures_here_and_elsewhere(o
     def shown(seconds):
         model = model_of(*known, seconds)
         learn(model, 30, 35, 40, context=OTHER)
-        return model.estimates[ROAD], model.estimates[OTHER], model.pool
+        return model.estimates[ROAD], model.estimates[OTHER], model.prior
 
     assert len({shown(seconds / 10) for seconds in range(450, 800)}) <= 4
 

@@ -35,15 +35,42 @@ def test_stores_that_learned_roads_in_other_orders_agree_at_once_and_after_a_res
     assert len(models[0]) == 12 and models == [models[0]] * 4
 
 
-def test_erased_roads_leave_no_trace_in_the_figures_of_the_others(tmp_path):
+def test_the_prior_stands_through_new_trips_and_restarts_until_midnight(tmp_path):
+    tomorrow = TODAY + timedelta(1)
+    with closing(Store(tmp_path, CITY, TODAY)) as store:
+        store.add(ROADS[:4])
+        first = shown(store)
+    with closing(Store(tmp_path, CITY, tomorrow)) as store:
+        steady = shown(store)
+        assert all(steady[context].variance < said.variance for context, said in first.items())
+        store.add(ROADS[4:])
+        assert shown(store).items() > steady.items()
+    with closing(Store(tmp_path, CITY, tomorrow)) as store:
+        assert shown(store).items() > steady.items()
+        store.tend(tomorrow + timedelta(1))
+        assert not shown(store).items() & steady.items()
+
+
+def test_erased_roads_leave_no_trace_in_the_figures_of_the_others_on_the_next_day(tmp_path):
     with closing(Store(tmp_path / "never", CITY, TODAY)) as store:
         store.add(ROADS[:4])
+        store.tend(TODAY + timedelta(2))
         expected = shown(store)
     with closing(Store(tmp_path / "erased", CITY, TODAY)) as store:
         store.add(ROADS)
+        store.tend(TODAY + timedelta(1))
         assert any(shown(store)[context] != said for context, said in expected.items())
         erase(store, segments=[*range(4, 12)])
+        store.tend(TODAY + timedelta(2))
         assert shown(store) == expected
+
+
+def test_erasing_everything_leaves_no_trace_at_all(tmp_path):
+    with closing(Store(tmp_path, CITY, TODAY)) as store:
+        expected = store.add(ROADS[:4])[1].estimates
+        store.renew_prior()
+        erase(store)
+        assert store.add(ROADS[:4])[1].estimates == expected
 
 
 def test_new_rules_learn_the_same_trips_again_and_those_that_waited_go_on_waiting(
@@ -52,6 +79,7 @@ def test_new_rules_learn_the_same_trips_again_and_those_that_waited_go_on_waitin
     with closing(Store(tmp_path, CITY, TODAY)) as store:
         store.add([ROADS[5][:5]])
         store.add([ROADS[5][5:7]])
+        store.renew_prior()
         before = store.snapshot()
     monkeypatch.setattr(stored_model, "REVISION", REVISION + 1)
     with closing(Store(tmp_path, CITY, TODAY)) as store:

@@ -250,7 +250,9 @@ def test_a_damaged_trip_is_left_out_when_its_context_is_learned_again(start, sto
 
 @pytest.mark.parametrize("restart", [False, True])
 def test_trips_stored_under_a_wrong_clock_are_as_fresh_once_it_is_right(start, tmp_path, restart):
-    expected = add(start(tmp_path / "other"), *range(55, 67))[ROAD]
+    add(other := start(tmp_path / "other"), *range(55, 67))
+    other.renew_prior()  # as a change of date does
+    expected = shown(other)[ROAD]
     add(store := start(today=date(1970, 1, 1)), *range(55, 67))
     store = start() if restart else store
     store.tend(TODAY)

@@ -61,15 +61,13 @@ class Disk:
         roads, later = world.city.segments, world.observations[live]
         if not defends:
             model = Model.from_history(history.samples(), today, secret=secret, roads=roads)
-            coming = later.samples()
-            if all(day >= today.toordinal() for _, day, _ in coming):
-                model.keep_learning({context for context, _, _ in coming})
+            model.keep_learning({context for context, _, _ in later.samples()})
             return cls(model)
         by_row = dict(zip(live.tolist(), later.records(), strict=True))
         defences, past = _Defences.blank(world.city, by_row, secret), history.records()
         samples = defences.take_in(past, past)
-        model = Model(today, private=defences.ends.hidden.__contains__, secret=secret, roads=roads)
-        model.apply(model.learn(samples, 1))
+        private = defences.ends.hidden.__contains__
+        model = Model.from_history(samples, today, secret=secret, roads=roads, private=private)
         return cls(model, _defences=defences)
 
     def wiped(self, secret: bytes) -> "Disk":

@@ -4,13 +4,14 @@ Confidence is the probability that the typical time is within 5% of the true one
 fitted to *routed* answers, those of the most confident device: see journal/confidence.md.
 """
 
+from collections.abc import Iterable
 from functools import lru_cache
-from math import e, erf, exp, log, pi, sqrt
+from math import e, erf, exp, fsum, log, pi, sqrt
 from typing import Final
 
 from hivewise.model.estimate import Estimate, Stops
-from hivewise.model.posterior import PRIOR_WEIGHT, STEP, Evidence
-from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID
+from hivewise.model.posterior import PRIOR_WEIGHT, STEP, USUAL_SPREAD, Evidence
+from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID, rounded_prior
 from hivewise.model.stops import times_with
 
 TOLERANCE: Final = log(1.05)
@@ -27,16 +28,37 @@ SAMPLING: Final = 1.2
 """Times variance / count. Above 1 for the rounding of the time."""
 OTHER_RIDERS: Final = 1.12
 """The interval is for anyone's trip. Those vary more than the steadiest rider's, who answers."""
+NO_PRIOR: Final = 0.0
+"""That of a device that had published nothing when the day began."""
 
+_USUAL_WEIGHT: Final = 12  # in observations. It gives way wholly to twice as many of the device's
+_MOST_SAY: Final = 30  # observations' worth that one context has in its device's prior
 _MOST_IDLE: Final = 16  # periods. Capped, so that years-old data still answers
 # Where about half of the trips stop, the median may be a quick trip or a slow one, and confidence
 # counts the whole spread. Doing so at every share would make experts of the luckiest riders.
 _EVEN_ODDS: Final = 0.1
 _SPREAD_GRID: Final = 0.04
+# With no prior, an interval rests on the trips' own deviation. Both of these shrink with the root
+# of their number: the share that is borrowed from the variance, and a widening like Student's.
+_BORROWED: Final = 0.4
+_WIDER: Final = 0.3
 # The prior on a road's variance is a mixture of inverse gammas, as multiples of the device's usual
 # variance, each with its share. A few trips that happen to agree cannot leave the main one, but a
 # truly steady road does. They lie far apart, or among hundreds of devices one would by luck.
 _KINDS: Final = {1 / 512: 0.0003, 1 / 64: 0.003, 1 / 8: 0.02, 1: 0.92, 4: 0.06}
+
+
+def prior_of(contexts: Iterable[Evidence]) -> float:
+    """Of rounded evidence. It averages spreads, as a few wild contexts would rule variances."""
+    spreads, weight = [], 0
+    for evidence in contexts:
+        freedom = evidence.count - 1
+        weight += (say := freedom if freedom < _MOST_SAY else _MOST_SAY)
+        # The last factor corrects for how a small sample understates its deviation.
+        spreads.append(say * sqrt(evidence.squares / freedom) * (1 + 0.25 / freedom))
+    usual = max(_USUAL_WEIGHT - weight / 2, 0)
+    spread = (fsum(spreads) + usual * USUAL_SPREAD) / (weight + usual)
+    return rounded_prior(spread**2) if weight else NO_PRIOR
 
 
 def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
@@ -48,8 +70,10 @@ def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
     if waits:  # only the trips that kept moving tell how much those vary
         moving = max(round(evidence.count * (1 - waits.share)), STEP) - 1
         freedom, squares = moving, squares * moving / freedom
-    spread = _spread(freedom, squares, prior)
+    spread = _spread(freedom, squares, prior or USUAL_SPREAD**2)
     variance, entropy, confidence, reach = _figures(evidence.count, spread, idle)
+    if not prior:
+        *_, reach = _figures(evidence.count, _own_spread(freedom, squares, spread), idle)
     time = round(2 * evidence.mean / TIME_GRID) / 2
     seconds, low_s, high_s = _seconds(time), _seconds(time - reach), _seconds(time + reach)
     stops = None
@@ -116,6 +140,12 @@ def _spread(freedom: int, squares: float, prior: float) -> int:
         weights += weight
         weighted += weight * kind
     return round(log(weighted / weights / total) / 2 / _SPREAD_GRID)
+
+
+def _own_spread(freedom: int, squares: float, spread: int) -> int:
+    """For the interval of a device with no prior, whose roads may all be steady or all wild."""
+    own = log(squares / freedom) / 2 / _SPREAD_GRID
+    return round(own + (_BORROWED * (spread - own) + _WIDER / _SPREAD_GRID) / sqrt(freedom))
 
 
 @lru_cache(maxsize=1 << 12)

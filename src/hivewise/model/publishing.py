@@ -4,6 +4,9 @@ A context is published from 3 observations on, and moves only by 3 or more that 
 they wait, and affect nothing. Its evidence is worked out anew from its history at every step, so it
 depends on the trips and not on how they arrived. journal/history.md shows why some must wait.
 
+A trip never moves another context. All that contexts share is the device's prior, which stands from
+one midnight to the next.
+
 No method but `apply` changes a model: the others return a
 `Publication`, which the caller stores first, so that a restart cannot publish a smaller step.
 """
@@ -12,31 +15,22 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from hashlib import blake2b
-from math import log, sqrt
+from math import log
 from typing import Final, Self, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import msgpack
 
 from hivewise.model.citymap import Segment
-from hivewise.model.confidence import estimate
+from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.history import Arrival, extended, trips_of
 from hivewise.model.plausibility import driven
-from hivewise.model.posterior import (
-    NO_EVIDENCE,
-    STEP,
-    USUAL_SPREAD,
-    Evidence,
-    evidence_of,
-    is_a_step,
-)
-from hivewise.model.rounding import rounded, rounded_prior
+from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence, evidence_of, is_a_step
+from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted
 
-_USUAL_WEIGHT: Final = 12  # in observations. It gives way wholly to twice as many of the device's
-_MOST_SAY: Final = 30  # observations' worth that one context has in its device's prior
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _T = TypeVar("_T")
 
@@ -48,39 +42,10 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """All that a model holds about one context."""
 
     evidence: Evidence = NO_EVIDENCE
-    prior: float = 0.0
-    """The device's usual variance, as of the last step, backlog, control or midnight.
-
-    A fresh trip elsewhere leaves it alone, or that would move figures in all zones at one moment.
-    While trips wait only midnight changes it, so that nothing ever moves on their arrival.
-    """
     history: bytes = b""
     waiting: int = 0
     """How many trips have arrived since the last step."""
     waiting_history: bytes = b""
-
-
-class Pool(msgspec.Struct, frozen=True, gc=False):
-    """How much trips vary in this device's published contexts: the prior for its next step."""
-
-    spreads: float = 0.0
-    weight: float = 0.0
-
-    @property
-    def variance(self) -> float:
-        usual = max(_USUAL_WEIGHT - self.weight / 2, 0)
-        return rounded_prior(((self.spreads + usual * USUAL_SPREAD) / (self.weight + usual)) ** 2)
-
-    def plus(self, contexts: Iterable[Evidence], sign: int = 1) -> "Pool":
-        """Of rounded evidence. Averages spreads, as a few wild contexts would rule variances."""
-        spreads, weight = self.spreads, self.weight
-        for evidence in contexts:
-            freedom = evidence.count - 1
-            say = sign * (freedom if freedom < _MOST_SAY else _MOST_SAY)
-            # The last factor corrects for how a small sample understates its deviation.
-            spreads += say * sqrt(evidence.squares / freedom) * (1 + 0.25 / freedom)
-            weight += say
-        return Pool(spreads, weight)
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -92,7 +57,7 @@ class Publication(msgspec.Struct, frozen=True):
     """The contexts that changed or had three more trips, which may not show. None withdraws one."""
     cells: dict[Context, Cell | None]
     today: date
-    pool: Pool
+    prior: float
     private: Callable[[int], bool]
 
 
@@ -130,7 +95,7 @@ class Model(Snapshot):
     Walks are told from drives only on the segments that are among `roads`.
     """
 
-    __slots__ = ("cells", "pool", "private", "roads", "today")
+    __slots__ = ("cells", "prior", "private", "roads", "today")
 
     def __init__(
         self,
@@ -140,11 +105,13 @@ class Model(Snapshot):
         private: Callable[[int], bool] = nowhere,
         secret: bytes = b"",
         roads: Mapping[int, Segment] = _NO_ROADS,
+        prior: float = NO_PRIOR,
     ) -> None:
         super().__init__(version, {}, secret)
         self.today, self.private, self.roads = today, private, roads
         self.cells = cells or {}
-        self.pool = Pool()
+        self.prior = prior
+        """The usual variance of the contexts that were published when the day began."""
         self.apply(self.review(today, version))
 
     @classmethod
@@ -155,57 +122,40 @@ class Model(Snapshot):
         version: int = 1,
         secret: bytes = b"",
         roads: Mapping[int, Segment] = _NO_ROADS,
+        private: Callable[[int], bool] = nowhere,
     ) -> Self:
-        model = cls(today, secret=secret, roads=roads)
-        model.apply(model.learn(samples, version))
+        """As if it had held these trips when the day began."""
+        model = cls(today, private=private, secret=secret, roads=roads)
+        model.cells = model._with(samples)
+        model.apply(model.review(today, version, renew_prior=True))
         return model
 
     def learn(self, samples: Iterable[Timed], version: int) -> Publication:
-        today = self.today.toordinal()
-        arrived: defaultdict[Context, list[Arrival]] = defaultdict(list)
-        is_backlog = False
-        for context, day, seconds in samples:
-            # A wrong date far ahead must not make every real trip look old.
-            arrived[context].append((day if day < today + 1 else today + day % 1, log(seconds)))
-            is_backlog = is_backlog or day < today
-
-        cells: dict[Context, Cell | None] = {}
-        steps: dict[Context, tuple[Evidence, bytes]] = {}
+        cells = self._with(samples)
         estimates: dict[Context, Estimate | None] = {}
-        for context, trips in arrived.items():
-            cell = self.cells.get(context, _EMPTY)
-            if step := _step(cell, trips):
-                steps[context] = step
-            else:
-                waiting = cell.waiting + len(trips), extended(cell.waiting_history, trips)
-                cells[context] = Cell(cell.evidence, cell.prior, cell.history, *waiting)
+        for context, cell in cells.items():
+            shown = self.estimates.get(context)
+            if cell.waiting:
                 # Every third trip is answered for, so that a record shows that none was overlooked.
-                if waiting[0] // STEP > cell.waiting // STEP and context in self.estimates:
-                    estimates[context] = self.estimates[context]
-
-        shown = {
-            context: evidence
-            for context, (exact, _) in steps.items()
-            if not self.private(split(context)[0]) and (evidence := self._shown(context, exact))
-        }
-        pool = self.pool_without(steps).plus(shown.values())
-        prior = pool.variance
-        cells.update((c, Cell(exact, prior, history)) for c, (exact, history) in steps.items())
-        estimates.update((c, None) for c in steps if c in self.estimates)
-        estimates.update((c, estimate(evidence, prior, today)) for c, evidence in shown.items())
-        for context in _with_other_prior(self.cells, prior) if is_backlog else ():
-            if context not in arrived and not (cell := self.cells[context]).waiting:
-                cells[context] = msgspec.structs.replace(cell, prior=prior)
-                if context in self.estimates and (evidence := self._shown(context, cell.evidence)):
-                    estimates[context] = estimate(evidence, prior, today)
+                if shown and cell.waiting // STEP > self.cells[context].waiting // STEP:
+                    estimates[context] = shown
+            elif not self.private(split(context)[0]):
+                new = self._estimate(context, cell.evidence)
+                if new or shown:
+                    estimates[context] = new
         version = version if estimates else self.version
-        return Publication(version, estimates, cells, self.today, pool, self.private)
+        return Publication(version, estimates, {**cells}, self.today, self.prior, self.private)
 
-    def estimate_of(self, context: Context) -> Estimate | None:
-        """What it would publish if the segment were not private. Any thread may call it."""
+    def own_estimate(self, context: Context) -> Estimate | None:
+        """From every trip, those that wait included, so it must not leave the device.
+
+        Any thread may call it.
+        """
         cell = self.cells.get(context, _EMPTY)
-        evidence = self._shown(context, cell.evidence)
-        return estimate(evidence, cell.prior, self.today.toordinal()) if evidence else None
+        if cell.waiting:
+            trips = counted(trips_of(extended(cell.history + cell.waiting_history, ())))
+            return self._estimate(context, evidence_of(trips)) if len(trips) >= STEP else None
+        return self._estimate(context, cell.evidence)
 
     def review(
         self,
@@ -214,52 +164,56 @@ class Model(Snapshot):
         *,
         private: Callable[[int], bool] | None = None,
         replace: Mapping[Context, Cell | None] | None = None,
-        renew_priors: bool = False,
+        renew_prior: bool = False,
     ) -> Publication:
         """Goes over every context: for a new day or map, other private segments or erasures.
 
-        A new day renews the priors too. A restart must not, as it would move published figures.
+        A new day renews the prior too. That moves figures in all of a phone's zones at once, which
+        would link its aliases at any moment but the one at which every other phone's move.
         """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
-        cells = {context: cell for context, cell in {**self.cells, **changed}.items() if cell}
         shared = {
             context: evidence
-            for context, cell in cells.items()
-            if not private(split(context)[0]) and (evidence := self._shown(context, cell.evidence))
+            for context, cell in {**self.cells, **changed}.items()
+            if cell
+            and not private(split(context)[0])
+            and (evidence := self._shown(context, cell.evidence))
         }
-        pool = Pool().plus(shared.values())
-        prior, is_new_day = pool.variance, today != self.today
-        for context in _with_other_prior(cells, prior) if renew_priors or is_new_day else ():
-            if not (cell := cells[context]).waiting or is_new_day:
-                changed[context] = cells[context] = msgspec.structs.replace(cell, prior=prior)
+        prior = prior_of(shared.values()) if renew_prior or today != self.today else self.prior
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
         for context, evidence in shared.items():
-            if (new := estimate(evidence, cells[context].prior, day)) != self.estimates.get(
-                context
-            ):
+            if (new := estimate(evidence, prior, day)) != self.estimates.get(context):
                 estimates[context] = new
         version = version if estimates else self.version
-        return Publication(version, estimates, changed, today, pool, private)
+        return Publication(version, estimates, changed, today, prior, private)
 
     def apply(self, publication: Publication) -> None:
         super().apply(publication)
         _update(self.cells, publication.cells)
-        self.today, self.pool = publication.today, publication.pool
+        self.today, self.prior = publication.today, publication.prior
         self.private = publication.private
-
-    def pool_without(self, contexts: Iterable[Context]) -> Pool:
-        """For learning these contexts anew, so that their trips do not count twice in the prior."""
-        published = (self.cells[c].evidence for c in contexts if c in self.estimates)
-        return self.pool.plus(map(rounded, published), -1)
 
     def snapshot(self) -> Snapshot:
         return Snapshot(self.version, dict(self.estimates), self.secret)
 
     def keep_learning(self, contexts: Collection[Context]) -> None:
-        """Frees most of the memory of a model that will only `learn`, of these and of today."""
+        """Frees most of the memory of a model that will only `learn`, and only of these."""
         self.cells = {c: cell for c, cell in self.cells.items() if c in contexts}
+
+    def _with(self, samples: Iterable[Timed]) -> dict[Context, Cell]:
+        """The cells of these trips' contexts, once the trips are in them."""
+        today = self.today.toordinal()
+        arrived: defaultdict[Context, list[Arrival]] = defaultdict(list)
+        for context, day, seconds in samples:
+            # A wrong date far ahead must not make every real trip look old.
+            arrived[context].append((day if day < today + 1 else today + day % 1, log(seconds)))
+        return {c: _after(self.cells.get(c, _EMPTY), trips) for c, trips in arrived.items()}
+
+    def _estimate(self, context: Context, exact: Evidence) -> Estimate | None:
+        evidence = self._shown(context, exact)
+        return estimate(evidence, self.prior, self.today.toordinal()) if evidence else None
 
     def _shown(self, context: Context, evidence: Evidence) -> Evidence | None:
         if not evidence.count:
@@ -270,21 +224,17 @@ class Model(Snapshot):
 _EMPTY: Final = Cell()
 
 
-def _step(cell: Cell, arrivals: list[Arrival]) -> tuple[Evidence, bytes] | None:
-    """The evidence and history with these trips and those that wait, if that is a whole step."""
-    if cell.waiting + len(arrivals) < STEP:
-        return None
-    history = extended(cell.history + cell.waiting_history, arrivals)
-    trips = counted(trips_of(history))
-    if len(trips) < STEP or (
-        cell.history and not is_a_step(counted(trips_of(cell.history)), trips)
-    ):
-        return None
-    return evidence_of(trips), history
-
-
-def _with_other_prior(cells: Mapping[Context, Cell], prior: float) -> list[Context]:
-    return [context for context, cell in cells.items() if cell.prior != prior and cell.history]
+def _after(cell: Cell, arrivals: list[Arrival]) -> Cell:
+    """These trips and those that wait make a step if they are enough. Otherwise all wait."""
+    waiting = cell.waiting + len(arrivals)
+    if waiting >= STEP:
+        history = extended(cell.history + cell.waiting_history, arrivals)
+        trips = counted(trips_of(history))
+        if len(trips) >= STEP and (
+            not cell.history or is_a_step(counted(trips_of(cell.history)), trips)
+        ):
+            return Cell(evidence_of(trips), history)
+    return Cell(cell.evidence, cell.history, waiting, extended(cell.waiting_history, arrivals))
 
 
 def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:

@@ -4,22 +4,16 @@ Anyone may ask for any offer, so every published version is judged as if it had 
 message is then held to saying nothing but what was published.
 """
 
-from typing import Final
-
 import numpy as np
 import polars as pl
 
 from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.findings import Finding, Findings, found, listed
-from hivewise.lab.check.held_back import OFFER_WITHIN_S
 from hivewise.lab.check.lookup import Bools, History, continues
 from hivewise.lab.check.observed import ENOUGH, SAME_COMMIT_S, Observed
 from hivewise.lab.check.offers import Offers, read_statements
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
-
-_ROUNDING_S: Final = 0.002
-"""A trip that was given any later than a version cannot have caused it."""
 
 
 def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findings:
@@ -40,8 +34,8 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     undone = _after_losses(run, offers, observed, rows)
     least = np.where(undone, offers.count[rows], least)
     chains = np.cumsum(undone | ~continues(holdings), dtype=np.int64)
-    # A change with no new observation comes from age, or from the device's usual spread.
-    fading = continues(holdings) & (continues(held) | _beside_a_backlog(run, offers, rows))
+    # A change with no new observation comes from a new day.
+    fading = continues(holdings) & continues(held)
     small = _small_steps(chains, held, least, fading)
     findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
     if run.info.hold_back:
@@ -67,24 +61,6 @@ def _distinct_versions(offers: Offers) -> Ints:
     for values in (*offers.figures.values(), offers.count):
         same &= continues(np.nan_to_num(values[rows]))
     return rows[~same]
-
-
-def _beside_a_backlog(run: Run, offers: Offers, rows: Ints) -> Bools:
-    """The versions that came as their device was given earlier days' trips, of other contexts only.
-
-    Those renew its usual spread in every context, whether or not a fresh trip is held back there.
-    """
-    given = run.world.observations[~run.world.observations.is_history]
-    devices, at_s = given.device.astype(np.int64), offers.at_s[rows]
-    holdings = run.holdings(devices, run.contexts(given.segment, given.slots()), given.at_s)
-    is_old = given.time < np.datetime64(run.world.today)
-
-    def lately(due: History, keys: Ints, within_s: float) -> Bools:
-        return due.count(keys, at_s + _ROUNDING_S) > due.count(keys, at_s - within_s)
-
-    backlogs = History(devices[is_old], given.at_s[is_old])
-    own = lately(History(holdings, given.at_s), offers.holding[rows], SAME_COMMIT_S)
-    return lately(backlogs, offers.device[rows], OFFER_WITHIN_S) & ~own
 
 
 def _after_losses(run: Run, offers: Offers, observed: Observed, rows: Ints) -> Bools:

@@ -22,7 +22,8 @@ from msgspec.structs import replace
 from hivewise.api.device import Erasure
 from hivewise.model.areas import Area, Landmarks
 from hivewise.node.originals import is_original, note_original
-from hivewise.node.store.database import StoreError, explained, sealed, sync, unsealed
+from hivewise.node.store.database import StoreError, explained, sealed, unsealed
+from hivewise.pki.disk import sync_folder
 
 FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
@@ -100,7 +101,7 @@ class ControlFiles:
                     _write(path, self.wishes, _PADDED_BYTES)
                 self._no_share.unlink(missing_ok=True)
                 self._suspended.unlink(missing_ok=True)
-                sync(self._folder)
+                sync_folder(self._folder)
             self.unsaved = None
             self._keep_stamp()
         except StoreError as error:
@@ -159,7 +160,7 @@ class ControlFiles:
         with suppress(OSError):
             for mark in marks:
                 mark.touch(mode=0o600)
-            sync(self._folder)
+            sync_folder(self._folder)
 
 
 def _reconciled(own: Wishes | None, in_store: Wishes | None) -> Wishes:

@@ -1,7 +1,6 @@
 """The SQLite file beneath the store: its schema, its durability and its failures."""
 
 import errno
-import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -13,6 +12,7 @@ from zlib import crc32
 import msgspec
 
 from hivewise.node.store.scrub import scrub
+from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
 FILE_NAME: Final = "observations.db"
 FORMAT: Final = 3
@@ -248,14 +248,6 @@ def unsealed(value: object) -> bytes | None:
     """None if the value is not as `sealed` made it."""
     whole = isinstance(value, bytes) and len(value) > 4 and sealed(value[4:]) == value
     return value[4:] if whole and isinstance(value, bytes) else None
-
-
-def sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 @contextmanager

@@ -166,7 +166,7 @@ class Store:
         stored, private, known = self._stored, self._private, Counter[int]()
         for context in stored.model.cells:
             if stored.model.private(segment := split(context)[0]) and self._may_use(segment):
-                known[segment] += stored.model.estimate_of(context) is not None
+                known[segment] += stored.model.own_estimate(context) is not None
         return [
             Withheld(segment, private.why(segment, stored.hidden_ends), contexts)
             for segment, contexts in sorted(known.items())
@@ -179,7 +179,7 @@ class Store:
             return None
         held = [other for other in range(SLOTS) if context_of(segment, other) in model.cells]
         for other in sorted(held, key=partial(slot_distance, slot)):
-            if estimate := model.estimate_of(near := context_of(segment, other)):
+            if estimate := model.own_estimate(near := context_of(segment, other)):
                 return Snapshot(model.version, {near: estimate}, model.secret)
         return None
 
@@ -210,6 +210,11 @@ class Store:
         self._stored.save()
         with suppress(StoreError):
             self._database.empty_log()
+
+    def renew_prior(self) -> None:
+        """As midnight does. It is for a history that is put on the disk before the node starts."""
+        self._stored.renew_prior()
+        self._stored.save()
 
     def switch(self, changes: Switches) -> None:
         before = self.wishes

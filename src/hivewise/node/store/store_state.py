@@ -6,6 +6,7 @@ import msgspec
 from msgspec import msgpack
 
 from hivewise.model.calendar import USUAL, Calendar
+from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.holdback import HeldTrip
 from hivewise.node.store.cell_log import LogEnd
 from hivewise.node.store.controls import Wishes
@@ -26,6 +27,8 @@ class State(msgspec.Struct, frozen=True):
     revision: int = 0
     calendar: Calendar = USUAL
     """The rules under which the cells were learned."""
+    prior: float = NO_PRIOR
+    """The model's, kept so that a restart does not move what is published."""
     map_digest: str = ""
     log: LogEnd = LogEnd()
     shifts: int = 0

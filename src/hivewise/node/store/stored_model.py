@@ -69,10 +69,11 @@ class StoredModel:
         private = self._withheld()
         cells = self._load(today, calendar, private)
         learned_afresh = self._log_is_behind
-        self.model = Model(state.today, state.version, cells, private, self._secret, city.segments)
-        if today != state.today:
-            self.model.apply(since := self.model.review(today, state.version))
-            self._log_is_behind |= bool(since.cells)
+        self.model = Model(
+            state.today, state.version, cells, private, self._secret, city.segments, state.prior
+        )
+        if today != state.today or state.revision != REVISION:
+            self.model.apply(self.model.review(today, state.version, renew_prior=True))
         if not learned_afresh:
             self._relearn_segments(changed)
 
@@ -97,7 +98,7 @@ class StoredModel:
     def adopt(self, on_disk: State | None) -> None:
         """Call it once loaded. Anything that differs from the disk's state takes a new version."""
         self._saved = on_disk
-        self.state = replace(self.state, today=self.model.today)
+        self.state = replace(self.state, today=self.model.today, prior=self.model.prior)
         if self.state != on_disk or self._log_is_behind or self._map_is_new():
             self.model.version = self._next_version()
             self.state = replace(self.state, version=self.model.version)
@@ -142,11 +143,14 @@ class StoredModel:
     def review(self, today: date, private: Callable[[int], bool]) -> None:
         """For a new day or other private segments. It writes nothing: see `save`."""
         self._private = private
-        self._review(today, renew_priors=True)
+        self._review(today)
 
-    def _review(self, today: date, *, renew_priors: bool) -> None:
+    def renew_prior(self) -> None:
+        self._review(self.model.today, renew_prior=True)
+
+    def _review(self, today: date, *, renew_prior: bool = False) -> None:
         publication = self.model.review(
-            today, self._next_version(), private=self._withheld(), renew_priors=renew_priors
+            today, self._next_version(), private=self._withheld(), renew_prior=renew_prior
         )
         self._apply(_Change(replace(self.state, today=today), publication), saved=False)
 
@@ -171,7 +175,7 @@ class StoredModel:
         hidden, moved = self.hidden_ends, self.ends.moved(ends)
         self.ends = ends
         if self.hidden_ends != hidden:
-            self._review(self.model.today, renew_priors=False)
+            self._review(self.model.today)
         self._relearn_segments(moved, first_new)
 
     def _withheld(self) -> Callable[[int], bool]:
@@ -219,13 +223,13 @@ class StoredModel:
         self._apply(change, saved=True)
         if count:
             self._follow_ends(self._find_ends())
-            self._review(self.model.today, renew_priors=True)
         return count
 
     def forget_all(self) -> None:
         """In memory only."""
         cells = dict.fromkeys(self.model.cells)
-        publication = self.model.review(self.model.today, self._next_version(), replace=cells)
+        today, version = self.model.today, self._next_version()
+        publication = self.model.review(today, version, replace=cells, renew_prior=True)
         state = replace(self.state, count=0, log=LogEnd(), held=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
         self.ends = Ends(self._secret, self.city)
@@ -259,7 +263,6 @@ class StoredModel:
     ) -> _Change:
         remaining = self.table.scan({split(context)[0] for context in contexts})
         fresh = Model(self.model.today, private=self.model.private, roads=self.city.segments)
-        fresh.pool = self.model.pool_without(contexts)
         samples = self._samples(remaining, HoldBack(self._secret, state.held).keys())
         wanted = ((n, sample) for n, sample in samples if sample[0] in contexts and n < first_new)
         waiting = {context: self._waiting(context) for context in contexts}
@@ -309,7 +312,7 @@ class StoredModel:
                 self._relearn_on[context] = day
             else:
                 self._relearn_on.pop(context, None)
-        self.state = replace(state, version=publication.version)
+        self.state = replace(state, version=publication.version, prior=publication.prior)
         if saved:
             self._saved, self._log_is_behind = self.state, False
         elif publication.cells:

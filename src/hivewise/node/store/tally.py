@@ -11,7 +11,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from hivewise.node.store.database import explained, sealed, sync, unsealed
+from hivewise.node.store.database import explained, sealed, unsealed
+from hivewise.pki.disk import sync_folder
 
 WARNING_S: Final = 7 * 86_400
 """A phone restarts often, so a warning that ended at the next start might never be read."""
@@ -55,7 +56,7 @@ class Tally:
             finally:
                 os.close(descriptor)
             if is_new:
-                sync(self.path.parent)
+                sync_folder(self.path.parent)
 
     def forget(self) -> None:
         """Before everything is erased."""

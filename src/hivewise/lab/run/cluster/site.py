@@ -204,5 +204,6 @@ def write_history(
     """Puts observations on the disk of a device that is not running, in one step."""
     with closing(Store(folder, city, today)) as store:
         (receipt,), _ = store.add([observations])
+        store.renew_prior()
     if receipt.conflict:
         raise StoreError(f"id {receipt.conflict} names two different observations")
