@@ -80,7 +80,8 @@ class Worker:
         self._apps: Apps | None = None
         self._order, self._stage = Order(), Stage.PREPARING
         self._to_begin: deque[Packed] = deque()
-        self._to_finish: deque[Packed] = deque()
+        self._to_finish: deque[tuple[float, Packed]] = deque()
+        """Each with when to look at it next. Looking more often took a tenth of a city's cores."""
         self._concerned = len(self._rows)
         self._hubs: deque[Packed] = deque()
         self._hub_count = int(np.isin(part.numbers[self._rows], part.cast.hubs).sum())
@@ -173,7 +174,8 @@ class Worker:
         Beginning takes turns with the switch, or the first would go deaf while the last start.
         """
         self._stage, self._concerned = stage, len(wave)
-        to_begin, to_finish = self._to_begin, self._to_finish = deque(wave), deque[Packed]()
+        self._to_begin, self._to_finish = deque(wave), deque()
+        to_begin, to_finish = self._to_begin, self._to_finish
         first = clock()
         while self._order.stage <= stage:
             now = clock()
@@ -182,14 +184,11 @@ class Worker:
                     break
                 begin(device := to_begin.popleft())
                 if is_done:
-                    to_finish.append(device)
+                    to_finish.append((now, device))
             enough = clock() + _LOOK_S
-            for _ in range(len(to_finish)):
-                device = to_finish.popleft()
-                if is_done and not is_done(device):
-                    to_finish.append(device)
-                if clock() > enough:
-                    break
+            while is_done and to_finish and to_finish[0][0] <= now and clock() < enough:
+                if not is_done(device := to_finish.popleft()[1]):
+                    to_finish.append((now + REPORT_S, device))
             self._switch.run_until(clock() + (_STEP_S if to_begin else _WATCH_S))
             self._keep_in_touch()
         self._note_costs()
