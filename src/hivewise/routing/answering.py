@@ -15,12 +15,14 @@ from hivewise.routing.summary import OwnSummary
 _ALIKE: Final = 7
 """Slots this close are within about an hour of each other."""
 _LOOKED_AT_BYTES: Final = 1100
+_IN_FLIGHT_S: Final = 1.0
+"""How much longer a resend may have been on its way than the first copy."""
 
 
 class Answering:
     __slots__ = (
-        "_carried", "_estimates", "_host", "_layout", "_name", "_summary", "_turn_at", "_visited",
-        "alias_key", "load",
+        "_carried", "_estimates", "_host", "_layout", "_name", "_started_at", "_summary",
+        "_turn_at", "_visited", "alias_key", "load",
     )  # fmt: skip
 
     def __init__(self, host: Host, summary: OwnSummary) -> None:
@@ -30,7 +32,8 @@ class Answering:
         self._visited = None if host.observer is None else host.observer.visited
         self.alias_key = b"" if settings.kind == "fog" else settings.alias_key
         self.load = Load(host.agenda, settings.capacity)
-        self._layout, self._turn_at = layout_of(host.city), host.agenda.now
+        self._layout = layout_of(host.city)
+        self._started_at = self._turn_at = host.agenda.now
         self._carried: Recent[bool] = Recent()
         """The queries whose asks have come here. A resend is no second visit."""
 
@@ -53,15 +56,25 @@ class Answering:
         query_id, now = ask.query, self._host.agenda.now
         if query_id is None or self._carried.get(query_id):
             return self.admit(NO_QUERY, OPINION if ask.opinion else ASK)
+        if self._may_have_had(ask):
+            return False
         if now >= self._turn_at:
             self._turn_at = now + MAX_DEADLINE_S
             self._carried.turn()
         self._carried.new[query_id] = True
         return self.admit(query_id, ASK)
 
+    def _may_have_had(self, ask: Ask) -> bool:
+        """Whether an earlier copy may have come before a restart, which would make this a second
+        visit. Like TCP's quiet time, it needs nothing on disk.
+        """
+        running_s = self._host.agenda.now - self._started_at
+        return ask.resent_ms > 0 and running_s < ask.resent_ms / 1000 + _IN_FLIGHT_S
+
     def answer(self, ask: Ask) -> AskReply:
         if not self.admit_ask(ask):
-            return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")
+            unsure = ask.query is not None and self._may_have_had(ask)
+            return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent" if unsure else "busy")
         return self.reply_to(ask)
 
     def reply_to(self, ask: Ask) -> AskReply:

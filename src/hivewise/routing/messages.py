@@ -249,6 +249,8 @@ class Ask(Message, tag=4):
     """The expert's. A device that was enrolled again keeps its name, but is another."""
     patient: bool = False
     """Whether its query has the time to outwait an idle radio."""
+    resent_ms: Count = 0
+    """How long after the first copy this one was sent."""
 
 
 class AskReply(Message, tag=5):

@@ -30,6 +30,8 @@ from hivewise.routing.recent import Recent
 
 _FELLOW_RTTS: Final = 3.5
 """Round trips that a query may take from here by a fellow keeper and a home, with some to spare."""
+_KEEPER_HOPS: Final = 4
+"""A keeper, a hub between, an expert's home and the expert."""
 STALE_S: Final = 0.45
 """What has waited this long is dropped unread. It might repeat a query that is now forgotten."""
 _DEGRADED_LEASE: Final = 0.25
@@ -54,6 +56,10 @@ class _Repeat:
 
     def __init__(self, reply: Reply, link: Neighbour, asked_at: float, until: float) -> None:
         self.reply, self.link, self.asked_at, self.until = reply, link, asked_at, until
+
+
+def _is_up(link: Neighbour, query: Served) -> bool:
+    return link.usable and not link.late and link.public(query.zone) not in query.visited
 
 
 class Serving:
@@ -189,6 +195,8 @@ class Serving:
             return None
         if query.avoid:
             ways = [way for way in ways if not query.avoid >> max(way.link.seat, 0) & 1]
+        if zone is None and query.hops_left <= _KEEPER_HOPS:  # no more detours to a better keeper
+            ways = [w for w in ways if w.first > RELAYS and _is_up(w.link, query)] or ways
         way = choose(ways, query.visited, number, now, self._random)
         if way is None or (zone is not None and score(way, now, self._random) <= own):
             return None

@@ -32,6 +32,21 @@ def _stand_ins(slot: int) -> list[int]:
     return sorted(range(SLOTS), key=lambda other: slot_distance(slot, other))[1:]
 
 
+def _has_restarted(holding: Holding, minus: int, row: Row) -> bool:
+    """Whether its device has made the same offer since, with homes that it has now.
+
+    Nobody reports the loss of an expert that died together with its agent.
+    """
+    expert = holding.expert
+    for other_minus, _, other in row.entries:
+        if other_minus > minus:
+            break
+        same = other_minus == minus and other.expert.name == expert.name
+        if same and other.expert.present and other.told_at > holding.told_at:
+            return True
+    return False
+
+
 class Consultation(Call):
     began_at: float
     target: Context
@@ -109,6 +124,8 @@ class Consulting:
                 held = self._answering.own(query.target)
             elif not alone and query.target in holding.answers and self._fresh(holding, query):
                 held = holding.answers[query.target]
+            elif _has_restarted(holding, minus, row):
+                continue
             else:
                 tries = 0 if last else self._ask(query, holding, offered)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)

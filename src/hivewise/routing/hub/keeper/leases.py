@@ -23,7 +23,7 @@ from hivewise.routing.calls import MAX_TRIES, SUSPECT_AT_TRY, Call, is_sound, re
 from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable
 from hivewise.routing.hub.keeper.reaching import Reaching, Route
 from hivewise.routing.interface import Answer, Host, Reason
-from hivewise.routing.messages import Ask, AskReply, Loan
+from hivewise.routing.messages import Ask, AskReply, Loan, in_ms
 from hivewise.routing.neighbour import public_name
 from hivewise.routing.recent import Recent
 from hivewise.routing.ring import layout_of
@@ -140,6 +140,7 @@ class Leases:
         )
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
         ask.patient = any(call.deadline > agenda.now + PAGING_S / 2 for call in calls)
+        ask.resent_ms = in_ms(agenda.now - fetch.sent_at) + 1 if fetch.tries > 1 else 0
         route = fetch.route
         rtt_s = self._reaching.send(ask, fetch.expert, route)
         if route.home < 0 and route.link and self._reaching.radios.is_idle(route.link, ask):

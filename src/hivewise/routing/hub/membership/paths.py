@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, Routable, Routed
-from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.neighbour import UNTRUSTED, Neighbour
 from hivewise.routing.next_hop import KEEPS, RELAYS, Way
 from hivewise.routing.params import PRESENT_S
 from hivewise.routing.ring import corners, layout_of
@@ -120,8 +120,10 @@ class Paths:
         late = [seat for seat in keepers if mesh.is_late(seat)]
         for seat in keepers:
             if mesh.link_to(seat) is None and mesh.is_present(seat):
+                # A keeper that must label is no better for being reached by way of another hub.
+                doubt = (seat in late) + UNTRUSTED * (not mesh.has_unbroken_contact(seat))
                 for link in self.first_steps(seat):
                     way = ways.setdefault(link.name, Way(link, 0.0))
-                    way.first = max(way.first, RELAYS - (seat in late))
+                    way.first = max(way.first, RELAYS - doubt)
         # A hub with another map keeps other zones, and knows the query's nodes by other aliases.
         return [way for way in ways.values() if way.link.layout == self._layout]

@@ -1,0 +1,91 @@
+"""What a restart or a pause leaves behind must cost no promise, and no answer for long."""
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.messages import Ask, AskReply
+from hivewise.routing.params import GRACE_S, PRESENT_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, keepers, listen, named
+
+pytestmark = any_seed
+
+ROAD = Story.context(7)
+ELSEWHERE = {Story.context(segment, hour): 0.9 for segment in (200, 201) for hour in range(8)}
+
+
+def keepers_once_settled(story):
+    story.settle()
+    return keepers(story, ROAD)
+
+
+def homes_of(story, phone):
+    return [home.link.name for home in story.devices[phone].router.homes.all]
+
+
+def test_an_expert_that_restarts_between_an_ask_and_its_resend_is_not_visited_twice(seed):
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("ann", {ROAD: 0.8} | ELSEWHERE, dialable=False)
+    story.sever(["ann"], hidden := keepers_once_settled(story))
+    story.run(2 * GRACE_S)
+    said = listen(story)
+    story.network.drops = lambda *_: bool(said) and isinstance(said[-1][2], AskReply)
+    asked = story.send(hidden[0], ROAD)
+    story.run_until(lambda: "ann" in asked.visits, within_s=0.1, step_s=0.001)
+    story.start("ann")
+    said.clear()
+    story.run(1)
+    again = [ask for _, to, ask in said if to == "ann" and isinstance(ask, Ask)]
+    assert any(ask.query is not None for ask in again), "no resend came to the new run"
+    assert asked.visits.count("ann") == 1
+
+
+def test_an_expert_that_died_with_its_agent_is_asked_by_way_of_its_new_homes(seed):
+    story, roads = Story(Peer, seed=seed, links="none"), {}
+    story.boxes(f"f{n}" for n in range(16))
+    for hour in range(8):  # chance decides which of a device's two runs leads a row
+        roads[f"p{hour}"] = Story.context(7, hour)
+        story.phone(f"p{hour}", {roads[f"p{hour}"]: 0.8} | ELSEWHERE, dialable=False)
+    story.sever([*roads], hidden := keepers_once_settled(story))
+    story.run(2 * GRACE_S)
+    old_homes = sorted({home for phone in roads for home in homes_of(story, phone)})
+    story.kill(*roads)
+    story.sever([*roads], old_homes)
+    for name in (*old_homes, *roads):
+        story.start(name)
+    story.run(2 * GRACE_S)
+    assert [story.ask(hidden[0], road).node for road in roads.values()] == [*roads]
+
+
+def mesh_with_gaps(seed):
+    """Each hub lacks its link to one of the keepers, so some other hub always leads further."""
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(f"f{n}" for n in range(20))
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    kept_by = keepers_once_settled(story)
+    others = [box for box in named(story, "f") if box not in kept_by]
+    for number, box in enumerate(others):
+        story.sever([box], [kept_by[number % len(kept_by)]])
+    story.run(2 * GRACE_S)
+    return story, kept_by, others
+
+
+def test_a_query_takes_no_detour_to_a_keeper_that_must_label_too(seed):
+    story, kept_by, others = mesh_with_gaps(seed)
+    story.pause(*kept_by)
+    story.run(GRACE_S)
+    story.resume(*kept_by)
+    story.run(GRACE_S + PRESENT_S)
+    for box in others:
+        asked = story.ask(box, ROAD)
+        assert asked.node == "ann"
+        assert asked.path[1] in kept_by
+
+
+def test_a_query_stops_looking_for_a_better_keeper_while_it_has_the_hops_to_be_answered(seed):
+    story, kept_by, others = mesh_with_gaps(seed)
+    for box in others:
+        for link in story.devices[box].router.hub.mesh.peers:
+            link.fault = 0.1 * (link.name in kept_by)
+    asked = story.ask(others[0], ROAD)
+    assert asked.path[1] not in kept_by
+    assert asked.node == "ann"
