@@ -86,6 +86,8 @@ class Deputies:
             since = now - 2 * EPOCH_S
             self._fellows = {k: post for k, post in self._fellows.items() if post.heard_at > since}
         if not (self.all or self._referred) and load <= FULL:
+            if now > self._needed_at + GRACE_S:  # load also dips while refused phones hold back
+                self._labelling.clear()
             return
         for link, post in list(self.all.items()):
             silent = self._agenda.listened_s(post.heard_at) > PRESENT_S / 2
@@ -138,15 +140,14 @@ class Deputies:
         return len(self._labelling) < _MOST
 
     def _dismiss(self, link: Neighbour, rest_s: float = GRACE_S) -> None:
-        link.send(m.Appoint(False))
+        if link.open:  # a phone may have gone to rest just as it was appointed
+            link.send(m.Appoint(False))
         self._vacate(link, rest_s)
 
     def _vacate(self, link: Neighbour, rest_s: float = GRACE_S) -> None:
         del self.all[link]
         self._refused[link.name], self._appoint_at = self._agenda.now + rest_s, -inf
         link.deputy = False
-        if not self.all and self._mesh.load <= FULL:
-            self._labelling.clear()
 
     def on_appoint(self, link: Neighbour, appoint: m.Appoint) -> None:
         """It has declined or resigned."""
