@@ -17,6 +17,7 @@ from hivewise.model.context import Context
 from hivewise.routing.interface import Answer, Outcome, Reason, Step
 from hivewise.routing.labels import near, pass_on
 from hivewise.routing.messages import InformedQuery, Query, Reply, pack_seats
+from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import Way
 from hivewise.routing.params import LAST_RESORT_S, LEASE_S
 
@@ -37,6 +38,11 @@ _POLL_S: Final = 0.3
 
 def resend_s(rtt_s: float, tries: int) -> float:
     return 1.5 * rtt_s + _SHORTEST_WAIT_S if tries == 1 else max(rtt_s, _SHORTEST_WAIT_S)
+
+
+def _is_wired(link: Neighbour) -> bool:
+    """Between two fog boxes, silence is far more often a wait for an expert than a loss."""
+    return link.usual_rtt_s < _SHORTEST_WAIT_S and link.fault < _FAULT / 8
 
 
 def thousandths(answer: Answer | None) -> int:
@@ -131,6 +137,8 @@ class Call:
             link.cast(query)
             # The reply may be waiting in this node's own socket.
             wait_s = resend_s(link.rtt_s, self.tries) if self.interim is None else _POLL_S
+            if self.tries == 1 and link.calls == 1 and _is_wired(link):
+                wait_s += _PATIENCE_S  # no other query would gain from finding it silent sooner
             when = min(when, agenda.now + wait_s + agenda.lag_s)
         cancel(self.timer)
         self.timer = agenda.at(when, self.on_timer)

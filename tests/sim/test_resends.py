@@ -1,0 +1,38 @@
+"""A resend is for a lost packet, and between fog boxes few are lost."""
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.messages import Query
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, keepers, listen, named
+
+pytestmark = any_seed
+
+ROADS = [Story.context(7, hour) for hour in range(24)]
+
+
+def box_and_keepers(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(16))
+    for n, road in enumerate(ROADS):
+        story.phone(f"p{n}", {road: 0.8}, dialable=False)
+    story.settle()
+    kept_by = keepers(story, ROADS[0])
+    return story, min({*named(story, "f")} - {*kept_by}), kept_by
+
+
+def test_a_box_does_not_resend_a_query_whose_keeper_is_only_asking_a_phone(seed):
+    story, box, _ = box_and_keepers(seed)
+    said = listen(story)
+    assert all(story.ask(box, road).node for road in ROADS)
+    sent = [one for by, _, one in said if by == box and isinstance(one, Query)]
+    assert len(sent) < 1.2 * len(ROADS)
+
+
+def test_a_query_that_is_lost_between_boxes_is_still_answered_in_time(seed):
+    story, box, kept_by = box_and_keepers(seed)
+    mend = story.cut([box], kept_by)
+    asked = story.send(box, ROADS[0])
+    story.run(0.01)
+    mend()
+    story.run(0.4)
+    assert asked.node == "p0"
