@@ -28,7 +28,7 @@ from hivewise.links.handshake import (
 )
 from hivewise.links.session import Intake, SecureSession, Send
 from hivewise.links.tickets import Tickets
-from hivewise.links.tls import Secrets, Tls, make_context
+from hivewise.links.tls import Secrets, Tls, lone_handshake, make_context
 from hivewise.links.wire import DIAL_TIMEOUT_S, LATE_REPLY_S, MAX_PACKET, Address, Listener
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError, Fault, Identity
@@ -40,8 +40,6 @@ REKEY_PACKETS: Final = 1 << 26
 MAX_PACKETS: Final = 1 << 27
 """Of both ends together, under one key. RFC 9001 (B.1.1) allows 2^28 packets of this size, and the
 other half is more than a session can carry between two reviews."""
-_CONTEXT_S: Final = 10.0
-"""A phone's handshakes come in bursts, and OpenSSL's context costs as much to make as one."""
 _CALLS: Final = frozenset({Kind.KNOCK, Kind.HELLO, Kind.FINISH, Kind.RESUME})
 
 
@@ -163,10 +161,10 @@ class SecureWire:
     # What handshakes need: `dialling.DialHost`.
 
     def start_tls(self, *, dialler: bool) -> Tls:
+        if self.credentials.identity.role != "fog":
+            return lone_handshake(self.credentials, dialler=dialler)
         if self._context is None:
             self._context = make_context(self.credentials)
-            if not self.answering:
-                self.agenda.at(self.agenda.now + _CONTEXT_S, self._drop_context)
         return Tls(self._context, dialler=dialler)
 
     def admit(
@@ -268,9 +266,6 @@ class SecureWire:
             dial.fail()
 
     # Upkeep
-
-    def _drop_context(self) -> None:
-        self._context = None
 
     def _end_revoked(self, serials: frozenset[int]) -> None:
         for session in [

@@ -1,7 +1,9 @@
 """OpenSSL's TLS 1.3 handshake, one flight at a time, for the sake of its exported keys."""
 
+from functools import lru_cache
 from typing import Final, NamedTuple, Self
 
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from OpenSSL import SSL, crypto
 
@@ -37,23 +39,39 @@ class Secrets(NamedTuple):
 
 
 def make_context(credentials: Credentials) -> SSL.Context:
+    """For a node that makes many handshakes."""
+    context = _trusting(tuple(credentials.authorities.values()))
+    context.use_certificate(credentials.certificate)
+    context.use_privatekey(credentials.key)
+    return context
+
+
+def lone_handshake(credentials: Credentials, *, dialler: bool) -> "Tls":
+    """For a node that makes few. A context costs more than a handshake, and is large to keep, so
+    this borrows the process's own, which holds only the authorities."""
+    return Tls(_shared(tuple(credentials.authorities.values())), credentials, dialler=dialler)
+
+
+def _trusting(roots: tuple[x509.Certificate, ...]) -> SSL.Context:
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_min_proto_version(SSL.TLS1_3_VERSION)
     # One group: a post-quantum key share alone would be larger than a packet.
     context.set_tmp_ecdh(ec.SECP256R1())
+    context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")  # processors speed up this hash
     context.set_options(SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     context.set_mode(SSL.MODE_RELEASE_BUFFERS | 0x8)  # SSL_MODE_NO_AUTO_CHAIN: peers have the root
-    context.use_certificate(credentials.certificate)
-    context.use_privatekey(credentials.key)
     context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
     context.set_verify_depth(0)
     store = context.get_cert_store()
     assert store is not None
     store.set_flags(_NO_CHECK_TIME)
-    for root in credentials.authorities.values():
+    for root in roots:
         store.add_cert(crypto.X509.from_cryptography(root))
     return context
+
+
+_shared: Final = lru_cache(maxsize=2)(_trusting)
 
 
 class Tls:
@@ -61,8 +79,12 @@ class Tls:
 
     __slots__ = ("_connection",)
 
-    def __init__(self, context: SSL.Context, *, dialler: bool) -> None:
+    def __init__(self, context: SSL.Context, own: Credentials | None = None, *, dialler: bool) -> None:
+        """`own` is needed unless the context has them."""
         self._connection = SSL.Connection(context)
+        if own is not None:
+            self._connection.use_certificate(own.certificate)
+            self._connection.use_privatekey(own.key)
         if dialler:
             self._connection.set_connect_state()
         else:
