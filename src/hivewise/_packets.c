@@ -1,4 +1,4 @@
-/* The packet path on Linux: batches of datagrams, and AES-GCM by OpenSSL.
+/* The packet path on Linux: batches of datagrams, AES-GCM by OpenSSL, and a heap on huge pages.
  *
  * node/runtime/datagrams.py, node/runtime/syscalls.py and links/cipher.py hold the portable
  * equivalents, and describe the calls. Each thread has its own buffers. The GIL cannot guard them,
@@ -9,13 +9,17 @@
 
 #include <arpa/inet.h>
 #include <errno.h>
+#include <malloc.h>
 #include <netinet/in.h>
 #include <openssl/evp.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <time.h>
+#include <unistd.h>
 
-enum { HEADER = 8, NONCE = 12, TAG = 16, EVENTS = 16, SLOTS = 32, DATAGRAM = 1280, KNOWN_PEERS = 4096 };
+enum { HEADER = 8, KEY = 16, NONCE = 12, TAG = 16 };
+enum { EVENTS = 16, SLOTS = 32, DATAGRAM = 1280, KNOWN_PEERS = 4096 };
 
 typedef union {
     struct sockaddr any;
@@ -216,38 +220,80 @@ static PyObject *boot_clock(PyObject *self, PyObject *unused) {
     return PyFloat_FromDouble(now.tv_sec + now.tv_nsec / 1e9);
 }
 
+/* Python's small objects live in arenas, which are cut here from larger chunks. The rest are in
+ * malloc's heap, whose new part must be advised as it grows. The GIL guards all of this. */
+enum { ARENA = 1 << 20, CHUNK = 64 << 20, HUGE_PAGE = 2 << 20 };
+static PyObjectArenaAllocator usual;
+static char *uncut, *chunk_end, *heap_start;
+static void *spare_arenas; /* each holds the address of the next */
+
+static void *take_arena(void *unused, size_t size) {
+    if (size != ARENA) return usual.alloc(usual.ctx, size);
+    if (heap_start) madvise(heap_start, (char *)sbrk(0) - heap_start, MADV_HUGEPAGE);
+    void *arena = spare_arenas;
+    if (arena) return spare_arenas = *(void **)arena, arena;
+    if (uncut == chunk_end) {
+        char *chunk = usual.alloc(usual.ctx, CHUNK + HUGE_PAGE);
+        if (!chunk) return NULL;
+        uncut = chunk + -(uintptr_t)chunk % HUGE_PAGE, chunk_end = uncut + CHUNK;
+        madvise(uncut, CHUNK, MADV_HUGEPAGE);
+    }
+    return (uncut += ARENA) - ARENA;
+}
+
+static void give_arena(void *unused, void *arena, size_t size) {
+    if (size != ARENA) usual.free(usual.ctx, arena, size);
+    else *(void **)arena = spare_arenas, spare_arenas = arena;
+}
+
+static PyObject *use_huge_pages(PyObject *self, PyObject *unused) {
+    if (usual.alloc) Py_RETURN_NONE;
+#ifdef __GLIBC__
+    heap_start = (char *)((uintptr_t)sbrk(0) & -(uintptr_t)sysconf(_SC_PAGESIZE));
+    mallopt(M_TOP_PAD, CHUNK);
+    mallopt(M_TRIM_THRESHOLD, 2 * CHUNK);
+    mallopt(M_MMAP_THRESHOLD, 2 * HUGE_PAGE);
+#endif
+    PyObject_GetArenaAllocator(&usual);
+    PyObject_SetArenaAllocator(&(PyObjectArenaAllocator){NULL, take_arena, give_arena});
+    Py_RETURN_NONE;
+}
+
+/* All sessions take turns at one of OpenSSL's contexts. Among thousands, a context of its own is
+ * never in the cache, and fetching it takes longer than expanding the key again. No object is made
+ * while the context is in use, so the GIL guards it. */
 typedef struct {
     PyObject_HEAD
-    EVP_CIPHER_CTX *context;
+    unsigned char key[KEY];
 } Cipher;
+static EVP_CIPHER_CTX *context;
+static const Cipher *keyed_for;
 
 static PyObject *cipher_new(PyTypeObject *type, PyObject *args, PyObject *named) {
     const unsigned char *key;
     Py_ssize_t size;
     if (!PyArg_ParseTuple(args, "y#", &key, &size)) return NULL;
-    if (size != 16 && size != 32) return PyErr_Format(PyExc_ValueError, "a key has 16 or 32 bytes");
+    if (size != KEY) return PyErr_Format(PyExc_ValueError, "a key has %d bytes", KEY);
     Cipher *self = (Cipher *)type->tp_alloc(type, 0);
-    if (!self) return NULL;
-    const EVP_CIPHER *kind = size == 16 ? EVP_aes_128_gcm() : EVP_aes_256_gcm();
-    self->context = EVP_CIPHER_CTX_new();
-    if (self->context && EVP_EncryptInit_ex(self->context, kind, NULL, key, NULL) == 1)
-        return (PyObject *)self;
-    Py_DECREF(self);
-    return PyErr_Format(PyExc_RuntimeError, "OpenSSL cannot set up AES-GCM");
+    if (self) memcpy(self->key, key, KEY);
+    return (PyObject *)self;
 }
 
 static void cipher_free(Cipher *self) {
-    EVP_CIPHER_CTX_free(self->context);
+    if (keyed_for == self) keyed_for = NULL;
+    OPENSSL_cleanse(self->key, KEY);
     Py_TYPE(self)->tp_free(self);
 }
 
 /* The tag is written when sealing, and checked when opening. Returns whether all went well. */
-static int run_gcm(EVP_CIPHER_CTX *context, int sealing, const void *header, const void *in,
+static int run_gcm(const Cipher *cipher, int sealing, const void *header, const void *in,
                    void *out, int size, void *tag) {
     unsigned char nonce[NONCE] = {0};
     int length;
     memcpy(nonce, header, HEADER);
-    return EVP_CipherInit_ex(context, NULL, NULL, NULL, nonce, sealing) == 1 &&
+    const unsigned char *key = cipher == keyed_for ? NULL : cipher->key;
+    keyed_for = EVP_CipherInit_ex(context, NULL, NULL, key, nonce, sealing) == 1 ? cipher : NULL;
+    return keyed_for &&
            (!size || EVP_CipherUpdate(context, out, &length, in, size) == 1) &&
            (sealing || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, TAG, tag) == 1) &&
            EVP_CipherFinal_ex(context, (unsigned char *)out + size, &length) == 1 &&
@@ -269,7 +315,7 @@ static PyObject *cipher_seal(Cipher *self, PyObject *const *args, Py_ssize_t cou
     PyObject *packet = PyBytes_FromStringAndSize(NULL, HEADER + size + TAG);
     if (!packet) return NULL;
     char *body = (char *)memcpy(PyBytes_AS_STRING(packet), header, HEADER) + HEADER;
-    if (run_gcm(self->context, 1, header, PyBytes_AS_STRING(args[2]), body, size, body + size))
+    if (run_gcm(self, 1, header, PyBytes_AS_STRING(args[2]), body, size, body + size))
         return packet;
     Py_DECREF(packet);
     return PyErr_Format(PyExc_RuntimeError, "OpenSSL cannot seal a packet");
@@ -281,7 +327,7 @@ static PyObject *cipher_open(Cipher *self, PyObject *packet) {
     if (size < 0 || size > UINT16_MAX) Py_RETURN_NONE;
     char *header = PyBytes_AS_STRING(packet), *body = header + HEADER;
     PyObject *payload = PyBytes_FromStringAndSize(NULL, size);
-    if (!payload || run_gcm(self->context, 0, header, body, PyBytes_AS_STRING(payload), size, body + size))
+    if (!payload || run_gcm(self, 0, header, body, PyBytes_AS_STRING(payload), size, body + size))
         return payload;
     Py_DECREF(payload);
     Py_RETURN_NONE;
@@ -307,10 +353,14 @@ static PyModuleDef definition = {
     .m_methods = (PyMethodDef[]){
         METHOD("receive", receive, METH_FASTCALL), METHOD("send", send_all, METH_FASTCALL),
         METHOD("wait", wait_for, METH_FASTCALL), METHOD("read", read_stream, METH_O),
-        METHOD("write", write_stream, METH_FASTCALL), METHOD("clock", boot_clock, METH_NOARGS), {NULL}},
+        METHOD("write", write_stream, METH_FASTCALL), METHOD("clock", boot_clock, METH_NOARGS),
+        METHOD("use_huge_pages", use_huge_pages, METH_NOARGS), {NULL}},
 };
 
 PyMODINIT_FUNC PyInit__packets(void) {
+    context = EVP_CIPHER_CTX_new();
+    if (!context || EVP_EncryptInit_ex(context, EVP_aes_128_gcm(), NULL, NULL, NULL) != 1)
+        return PyErr_Format(PyExc_ImportError, "OpenSSL cannot set up AES-GCM");
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddType(module, &CipherType)) Py_CLEAR(module);
     return module;

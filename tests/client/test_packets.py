@@ -28,10 +28,9 @@ def receive(sock, batches, count):
     return got
 
 
-@pytest.mark.parametrize("key_bytes", [16, 32])
-def test_a_packet_opens_in_either_build_and_only_if_it_is_whole(key_bytes):
-    rng = Random(key_bytes)
-    key = rng.randbytes(key_bytes)
+def test_a_packet_opens_in_either_build_and_only_if_it_is_whole():
+    rng = Random(16)
+    key = rng.randbytes(16)
     ours, portable = make_cipher(key), PortableCipher(key)
     for size in [0, 1, 15, 16, 17, 100, 1160]:
         header, payload = (rng.getrandbits(32), rng.getrandbits(32)), rng.randbytes(size)
@@ -43,6 +42,38 @@ def test_a_packet_opens_in_either_build_and_only_if_it_is_whole(key_bytes):
         assert ours.open(packet) == payload
     with pytest.raises(Exception, match=r"32 bits|4294967295"):  # it would use a nonce again
         ours.seal(1, 1 << 32, b"")
+
+
+def test_sessions_that_come_and_go_never_use_each_other_s_keys():
+    rng, keys = Random(1), [bytes([n]) * 16 for n in range(4)]
+    held = dict.fromkeys(keys)
+    for number in range(500):
+        key, other = rng.sample(keys, 2)
+        if rng.random() < 0.3:
+            held = dict.fromkeys(keys)  # the next cipher takes a freed one's place in memory
+        cipher = held[key] = held[key] or make_cipher(key)
+        assert cipher.open(PortableCipher(other).seal(1, number, b"theirs")) is None
+        assert PortableCipher(key).open(cipher.seal(1, number, b"ours")) == b"ours"
+        del cipher
+
+
+def test_a_heap_on_huge_pages_keeps_its_objects_and_reuses_what_is_freed():
+    program = """if True:
+        import resource
+        from hivewise.node.runtime.syscalls import use_huge_pages
+        older = [[n] for n in range(300_000)]
+        use_huge_pages()
+        del older
+        peaks = []
+        for _ in range(3):
+            use_huge_pages()
+            rows = [[n] for n in range(700_000)]
+            assert all(row == [n] for n, row in enumerate(rows))
+            del rows
+            peaks.append(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+        assert peaks[2] < 1.3 * peaks[0], peaks
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
 
 
 def test_a_batch_goes_out_in_order_around_those_that_cannot():

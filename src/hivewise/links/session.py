@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, Final, TypeAlias
 
-from hivewise.links.cipher import make_cipher
+from hivewise.links.cipher import Cipher, make_cipher
 from hivewise.links.tls import Secrets
 from hivewise.links.wire import MAX_PAYLOAD, Address, Receiver
 from hivewise.pki.identity import Identity
@@ -25,9 +25,7 @@ class _Keys:
     def __init__(self, secrets: Secrets, dialled: bool) -> None:
         self.id: int = secrets.dialler_id if dialled else secrets.answerer_id
         self.far_id: int = secrets.answerer_id if dialled else secrets.dialler_id
-        cipher = make_cipher(secrets.key)
-        self.seal: Callable[[int, int, bytes], bytes] = cipher.seal
-        self.open: Callable[[bytes], bytes | None] = cipher.open
+        self.cipher: Cipher = make_cipher(secrets.key)
         self.sent = 0
         self.newest = 0
         # Bit i of `_missing` says that packet `_anchor - i` has not come. Only a gap moves
@@ -121,9 +119,9 @@ class SecureSession:
                 self._sessions[session.id] = session
 
     def _seal(self, number: int, payload: bytes) -> None:
-        send, seal = self._send, self._keys.seal
+        send, keys = self._send, self._keys
         if send is not None:
-            send(seal(self._keys.far_id, number, payload), self.address)
+            send(keys.cipher.seal(keys.far_id, number, payload), self.address)
 
 
 class Intake:
@@ -147,8 +145,7 @@ class Intake:
         if session is None:
             return self._sessionless(data, address)
         keys, number = session._keys, _word_at(data, 4)
-        open_packet = keys.open
-        payload = open_packet(data)
+        payload = keys.cipher.open(data)
         if payload is None:
             return self._count("forged", address)
         if number == FAREWELL:

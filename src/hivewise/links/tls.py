@@ -79,7 +79,9 @@ class Tls:
 
     __slots__ = ("_connection",)
 
-    def __init__(self, context: SSL.Context, own: Credentials | None = None, *, dialler: bool) -> None:
+    def __init__(
+        self, context: SSL.Context, own: Credentials | None = None, *, dialler: bool
+    ) -> None:
         """`own` is needed unless the context has them."""
         self._connection = SSL.Connection(context)
         if own is not None:

@@ -22,6 +22,7 @@ from hivewise.node.http.server import Server, tls_context
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.logs import log_to_stderr
 from hivewise.node.runtime.loop import run as run_loop
+from hivewise.node.runtime.syscalls import use_huge_pages
 from hivewise.node.store.archive import Archive
 from hivewise.pki.certs import Credentials
 from hivewise.routing.interface import RouterFactory
@@ -113,6 +114,8 @@ def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | N
     sys.setswitchinterval(0.0005)
     # Queries make many short-lived objects, and a full collection stalls a hub.
     gc.set_threshold(10_000, 10, 20)
+    if config.kind == "fog":
+        use_huge_pages()
     run_loop(main())
 
 

@@ -48,6 +48,15 @@ def run_queue() -> tuple[float, int]:
     return int(queued_ns) / 1e9, int(runs)
 
 
+def use_huge_pages() -> None:
+    """For a process with a large heap, where finding pages takes much of each packet's time.
+
+    It then keeps the memory that Python frees, for reuse. See journal/packets.md.
+    """
+    if native is not None:
+        native.use_huge_pages()
+
+
 def handle_of(file: Any) -> object:
     """What `wait` and the calls in `datagrams.py` take in its place."""
     return file if native is None else file.fileno()
