@@ -44,12 +44,17 @@ EVENTS: Final[dict[str, str | None]] = {
 }
 """Each event, with the log line of those that an operator can act on."""
 
+_KEPT_OUT: Final = frozenset(
+    {"callers_waiting", "turned_away", "handshakes_full", "handshake_put_off", "cookie_demanded"}
+)
+
 _log = logging.getLogger(__name__)
 
 
 class Events:
     def __init__(self, agenda: Agenda) -> None:
         self._counts: dict[str, int] = {}
+        self.kept_out = 0
         self._agenda = agenda
         self._logged_at: dict[str, float] = {}
         self._latest: dict[str, tuple[float, str]] = {}
@@ -58,11 +63,9 @@ class Events:
     def counters(self) -> dict[str, int]:
         return dict.fromkeys(EVENTS, 0) | self._counts
 
-    def total(self, *events: str) -> int:
-        return sum(self._counts.get(event, 0) for event in events)
-
     def count(self, event: str, address: Address, detail: str = "") -> None:
         count = self._counts[event] = self._counts.get(event, 0) + 1
+        self.kept_out += event in _KEPT_OUT
         if (line := EVENTS[event]) is not None:
             where = f"{address[0]} port {address[1]}{detail and f': {detail}'}"
             text = f"{line} ({where}; {count} so far)"

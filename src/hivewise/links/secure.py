@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Callable
+from math import inf
 from typing import Final
 
 from OpenSSL import SSL
@@ -12,7 +13,7 @@ from hivewise.links.answering import Answerer
 from hivewise.links.calls import Calls
 from hivewise.links.clones import Clones
 from hivewise.links.dialling import Dial
-from hivewise.links.events import Events
+from hivewise.links.events import LOG_EVERY_S, Events
 from hivewise.links.handshake import (
     HEADER_BYTES,
     ID_BYTES,
@@ -99,6 +100,7 @@ class SecureWire:
         # A phone seldom needs these, and they are most of a wire's memory.
         self._context: SSL.Context | None = None
         self._answerer: Answerer | None = None
+        self._tidied_at = -inf
         self._review_regularly()
 
     def dial(self, address: Address, brief: bool = False) -> None:
@@ -128,7 +130,8 @@ class SecureWire:
         self.tickets.belong_to(credentials.identity)
         self.revocations.reload(credentials)
         self.events.log_afresh()
-        self._review()
+        self._warn_of_own_certificate()
+        self._review(inf)
         self.revocations.on_change()
 
     def check_paths(self) -> None:
@@ -145,13 +148,7 @@ class SecureWire:
     def turned_away(self) -> int:
         """Rises each time that a caller is kept out for lack of room, and each second until the
         last one's turn has come."""
-        return self.events.total(
-            "callers_waiting",
-            "turned_away",
-            "handshakes_full",
-            "handshake_put_off",
-            "cookie_demanded",
-        )
+        return self.events.kept_out
 
     @property
     def held(self) -> tuple[int, int]:
@@ -279,15 +276,21 @@ class SecureWire:
 
     def _review_regularly(self) -> None:
         self.agenda.at(self.agenda.now + REVIEW_S, self._review_regularly)
-        self.revocations.prune()
-        self.tickets.prune()
-        self._clones.forget_closed()
-        self._review()
-
-    def _review(self) -> None:
-        self._warn_of_own_certificate()
         now = self._clock()
-        for session in list(self._sessions.values()):
+        if abs(now - self._tidied_at) >= LOG_EVERY_S:
+            self._tidied_at = now
+            self.revocations.prune()
+            self.tickets.prune()
+            self._warn_of_own_certificate()
+        self._clones.forget_closed()
+        if self._sessions:
+            self._review(now if now <= self.credentials.authorities_expire_at else inf)
+
+    def _review(self, expiring_by: float) -> None:
+        """Judges only the certificates that expire by then, since a hub has thousands. Any other
+        fault comes with a reload or a revocation."""
+        now = self._clock()
+        for session in [s for s in self._sessions.values() if s.identity.expires_at < expiring_by]:
             fault = self.revocations.fault(session.identity)
             # A certificate that was valid once is "not yet" so only if our clock has fallen back.
             if fault is not None and fault is not Fault.NOT_YET_VALID:

@@ -2,6 +2,7 @@
 
 from collections.abc import Container, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
 
@@ -42,6 +43,11 @@ __all__ = [
 ]
 
 RENEW_WITHIN_S: Final = 30 * DAY_S
+
+
+@lru_cache(maxsize=8)
+def _dates_of(root: x509.Certificate) -> tuple[float, float]:
+    return root.not_valid_before_utc.timestamp(), root.not_valid_after_utc.timestamp()
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,11 +119,16 @@ class Credentials:
         """When this device's certificate, or the authority behind it, lapses."""
         return self._within_authority(self.identity).expires_at
 
+    @property
+    def authorities_expire_at(self) -> float:
+        """When the first of them does."""
+        return min([_dates_of(root)[1] for root in self.authorities.values()])
+
     def fault(self, identity: Identity, unix_s: float, revoked: Container[int]) -> Fault | None:
         """Judge a certificate whose signature has been checked already."""
         if identity.issuer not in self.authorities:
             return Fault.UNTRUSTED
-        if any(mark in revoked for mark in identity.marks):
+        if revoked and any(mark in revoked for mark in identity.marks):
             return Fault.REVOKED
         return self._within_authority(identity).untimely(unix_s)
 
@@ -140,8 +151,9 @@ class Credentials:
         return None
 
     def _within_authority(self, identity: Identity) -> Identity:
-        root = self.authorities[identity.issuer]
+        first, last = _dates_of(self.authorities[identity.issuer])
+        if first <= identity.valid_from and identity.expires_at <= last:
+            return identity
         return identity._replace(
-            valid_from=max(identity.valid_from, root.not_valid_before_utc.timestamp()),
-            expires_at=min(identity.expires_at, root.not_valid_after_utc.timestamp()),
+            valid_from=max(identity.valid_from, first), expires_at=min(identity.expires_at, last)
         )

@@ -1,6 +1,7 @@
 """Keys, names and certificates."""
 
 import hashlib
+import re
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from datetime import UTC, datetime
@@ -29,6 +30,7 @@ ROLE_FIELD: Final = x509.NameOID.ORGANIZATIONAL_UNIT_NAME
 """In a certificate's subject. Without it, the certificate is a phone's."""
 FIRST_FIELD: Final = x509.NameOID.GENERATION_QUALIFIER
 """Only in the subject of the first certificate that an authority signs for a name."""
+_NAME: Final = re.compile(r"[^\s\x00-\x1f\ud800-\udfff]+")
 _UNREADABLE: Final = (
     *(ValueError, TypeError, KeyError, UnsupportedAlgorithm),
     *(x509.InvalidVersion, x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
@@ -69,13 +71,14 @@ class Identity(NamedTuple):
 
     @classmethod
     def of(cls, certificate: x509.Certificate) -> Self:
+        subject = certificate.subject
         return cls(
-            common_name(certificate.subject),
+            common_name(subject),
             certificate.serial_number,
             common_name(certificate.issuer),
             certificate.not_valid_before_utc.timestamp(),
             certificate.not_valid_after_utc.timestamp(),
-            _role(certificate.subject),
+            _role(subject),
             alias_key(public_bytes(check_public_key(certificate.public_key()))),
         )
 
@@ -121,7 +124,7 @@ def read_identities(pem: bytes) -> list[Identity]:
 
 
 def check_name(name: str) -> str:
-    if name.split() != [name] or any(c < " " or "\ud800" <= c <= "\udfff" for c in name):
+    if not _NAME.fullmatch(name):
         raise CertificateError(f"a name is text without spaces or control characters: {name!r}")
     if len(name.encode()) > MAX_NAME_BYTES:
         raise CertificateError(f"the name {name!r} is longer than {MAX_NAME_BYTES} bytes")
