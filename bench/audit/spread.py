@@ -198,8 +198,8 @@ async def _reload(node: Node) -> None:
 
 
 def part(world: Path, plan: Path, machine: int, start: float, out: Path, disks: Path) -> None:
-    places = {"out": out, "disks": disks, "options": Options(progress=say)}
-    asyncio.run(Struck(world, plan, machine, start_unix_s=start, settle_s=40, **places).run())
+    options = Options(settle_s=40, progress=say)
+    asyncio.run(Struck(world, plan, machine, start, out, disks, options).run())
 
 
 def main() -> None:

@@ -40,7 +40,7 @@ class Script:
         self.log, self.replies = RunLog(folder), ReplyLog(folder)
         self.tapes = {name: Tapes.blank() for name in self.names}
         self.questions, self.observations, self.held, self.events = [], [], [], []
-        self.version = 0
+        self.version, self.machine_of = 0, None
         self._recorders = {
             name: Recorder.in_memory(self.tapes[name], name, lambda: self.now)
             for name in self.names
@@ -117,7 +117,7 @@ class Script:
         events = sorted((e for e in self.events if e.action != "ready"), key=lambda e: e.at_s)
         world = World(roads, self.devices, observations, questions, events)
         names = Names({name: [name.encode()] for name in self.names})
-        merge(self.folder, 0.0, self.tapes, world=world, names=names)
+        merge(self.folder, 0.0, self.tapes, world=world, names=names, machine_of=self.machine_of)
         return world
 
     def check(self, **info):

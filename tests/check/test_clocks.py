@@ -5,7 +5,6 @@ from itertools import permutations
 import pytest
 
 from hivewise.lab.check import CheckError, check_run, render
-from hivewise.lab.records import record_machine
 from hivewise.routing import messages
 from tests.check.runs import context, faults
 
@@ -20,8 +19,7 @@ class Machines:
 
     def __init__(self, run, ahead_s, drift=0.0):
         self.run, self._ahead_s, self._drift, self._queries = run, ahead_s, drift, 0
-        for machine, names in enumerate(MACHINES):
-            record_machine(run.folder, names, machine)
+        run.machine_of = {name: n for n, names in enumerate(MACHINES) for name in names}
 
     def reads(self, name, true_s):
         return true_s + (self._ahead_s + self._drift * true_s) * (name in MACHINES[0])

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.gather import gather
+from hivewise.lab.run.gather import gather
 from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.plan import read_plan, write_plan
 from hivewise.lab.run.ports import reserve_ports

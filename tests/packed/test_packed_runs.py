@@ -10,9 +10,8 @@ import pytest
 
 from hivewise.lab.check import check_run
 from hivewise.lab.records import replies_part
+from hivewise.lab.run import runner
 from hivewise.lab.run.options import Options
-from hivewise.lab.run.packed import machine
-from hivewise.lab.run.packed.verdict import add_scores
 from hivewise.lab.run.plan import Packing, write_plan
 from hivewise.lab.run.ports import reserve_ports
 from hivewise.lab.world.parts import load_part, write_parts
@@ -92,7 +91,7 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
 
     with ExitStack() as stack:
         ports = stack.enter_context(reserve_ports(5))
-        planned = write_plan(world, plan, ["127.0.0.1"] * 2, ports, Options(), Packing(2))
+        write_plan(world, plan, ["127.0.0.1"] * 2, ports, Options(), Packing(2))
         kept, lost = (stack.enter_context(background(*part(n), home=tmp_path)) for n in (0, 1))
         replies = replies_part(records / "1", 3)
         eventually(lambda: replies.exists() and replies.read_text().count("\n") > 80)
@@ -100,11 +99,11 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
         assert kept.wait() == 0
     unfinished = hivewise("lab", "merge", world, records, "--plan", plan, "--out", tmp_path / "no")
     assert "slice-0 of machine 1 is missing" in unfinished.stderr
-    machine.play_part(world, plan, 1, records / "1", Options())
+    runner.play_part(world, plan, 1, records / "1", Options())
 
     def judged(run):
-        machine.merge(world, planned, [records], tmp_path / run, None)
-        return add_scores(tmp_path / run)
+        runner.merge(world, plan, [records], tmp_path / run)
+        return check_run(tmp_path / run)
 
     report = judged("run")
     assert broken_promises(report) == {}
@@ -114,7 +113,10 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
     assert len(questions[0]) + 80 <= report["asked"] < sum(map(len, questions))
     assert calm["good_share"] > 0.95
     assert after["asked"] > 0
-    assert report["overlay"]["nodes"] == 12
+    assert report["overlay"]["nodes_at_end"] == 12
+    assert report["sizing"]["fog_boxes"]["cores"]["devices"] == 2
+    assert 0 < after["cores"]["hubs"] < after["cores"]["all"]
+    assert 0 < report["routing"]["direct_ask_share"] <= 1
     checked = hivewise("lab", "check", tmp_path / "run")
     assert "Loops           kept" in checked.stdout
     assert json.loads((tmp_path / "run" / "report.json").read_text())["good"] == report["good"]

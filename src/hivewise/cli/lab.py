@@ -8,7 +8,7 @@ import json
 import signal
 import time
 from collections.abc import Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final, Literal
 
@@ -62,44 +62,34 @@ def errors_reported() -> Iterator[None]:
         raise typer.Exit(2) from None
 
 
-def run_until_signalled(work: Coroutine[None, None, None]) -> bool:
-    """SIGTERM or Ctrl-C cancels the work, once. Returns whether it ran to its end."""
+def run_until_signalled(work: Coroutine[None, None, None]) -> None:
+    """For work that is meant to end that way."""
+    with suppress(KeyboardInterrupt), _interruptible():
+        asyncio.run(work)
 
-    async def main() -> bool:
-        task = asyncio.create_task(work)
-        for signum in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(
-                signum, lambda: task.cancelling() or task.cancel()
-            )
-        try:
-            await task
-        except asyncio.CancelledError:
-            return False
-        return True
 
+@contextmanager
+def _interruptible() -> Iterator[None]:
+    """SIGTERM ends it as Ctrl-C does, so that it cleans up."""
+
+    def interrupt(*_: object) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        signal.raise_signal(signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a shell's `&` turns it off
+    signal.signal(signal.SIGTERM, interrupt)
     with errors_reported():
-        return asyncio.run(main())
+        yield
 
 
 @contextmanager
 def _stoppable() -> Iterator[None]:
-    """For work with no event loop. SIGTERM ends it as Ctrl-C does, so that it cleans up."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        with errors_reported():
+        with _interruptible():
             yield
     except KeyboardInterrupt:
-        _stopped_early()
-
-
-def _stopped_early() -> None:
-    typer.echo("stopped before the end of the world", err=True)
-    raise typer.Exit(130)
-
-
-def _run_to_the_end(work: Coroutine[None, None, None]) -> None:
-    if not run_until_signalled(work):
-        _stopped_early()
+        typer.echo("stopped before the end of the world", err=True)
+        raise typer.Exit(130) from None
 
 
 def _packing(processes: int | None, for_hubs: int | None, phones_over_s: float) -> "Packing | None":
@@ -195,23 +185,11 @@ def replay(
     settle: Settle = 50,
 ) -> None:
     """Start the devices, play the world in real time, and stop."""
-    from hivewise.lab.run.cluster.cluster import Cluster
-    from hivewise.lab.run.cluster.replay import play
+    from hivewise.lab.run import runner
 
     options = Options(links, lease_ms, hold_back=hold_back, settle_s=settle, progress=progress)
-    packing = _packing(processes, hub_processes, phones_over)
-
-    async def play_through() -> None:
-        async with Cluster(world, out, options) as cluster:
-            await play(cluster)
-
-    if packing is None:
-        _run_to_the_end(play_through())
-    else:
-        from hivewise.lab.run.packed import machine
-
-        with _stoppable():
-            machine.replay(world, out, packing, options)
+    with _stoppable():
+        runner.replay(world, out, options, _packing(processes, hub_processes, phones_over))
     typer.echo(f"Judge it with: hivewise lab check {out}")
 
 
@@ -250,12 +228,10 @@ def check(
 ) -> None:
     """Print the verdicts and measures. Exit with status 1 if a promise broke."""
     from hivewise.lab.check import broken, check_run, render
-    from hivewise.lab.run.packed import verdict
 
     with errors_reported():
-        sliced = verdict.has_scores(run)
-        report = verdict.add_scores(run) if sliced else check_run(run, world)
-    typer.echo(json.dumps(report) if as_json else (verdict.render if sliced else render)(report))
+        report = check_run(run, world)
+    typer.echo(json.dumps(report) if as_json else render(report))
     raise typer.Exit(1 if broken(report) else 0)
 
 
@@ -301,30 +277,12 @@ def part(
 
     A plan with --processes needs no --start and no --disks.
     """
-    from hivewise.lab.run.cluster.part import Part
-    from hivewise.lab.run.packed.machine import play_part
-    from hivewise.lab.run.plan import read_plan
+    from hivewise.lab.run import runner
 
-    with errors_reported():
-        packing = read_plan(plan_dir, world).packing
-    if packing:
-        with _stoppable():
-            options = Options(settle_s=settle, progress=progress)
-            return play_part(world, plan_dir, machine, out, options)
-    with errors_reported():
-        if start is None or disks is None:
-            raise ClusterError("a plan with a process for each device needs --start and --disks")
-        share = Part(
-            world,
-            plan_dir,
-            machine,
-            start_unix_s=start,
-            settle_s=settle,
-            out=out,
-            disks=disks,
-            options=Options(progress=progress),
-        )
-    _run_to_the_end(share.run())
+    options = Options(settle_s=settle, progress=progress)
+    with _stoppable():
+        runner.play_part(world, plan_dir, machine, out, options, start_unix_s=start, disks=disks)
+    progress(f"done: copy {out} to where `lab merge` will run")
 
 
 @app.command()
@@ -339,18 +297,10 @@ def merge(
     ] = None,
 ) -> None:
     """Join the machines' records into one run, for `lab check`."""
-    from hivewise.lab.run.cluster.gather import gather
-    from hivewise.lab.run.packed import machine
-    from hivewise.lab.run.plan import read_plan
+    from hivewise.lab.run import runner
 
     with errors_reported():
-        plan = read_plan(plan_dir, world)
-        if plan.packing is None:
-            outages = gather(world, plan, parts, out, faults)
-        elif faults is not None:
-            raise ClusterError("--faults needs a plan with a process for each device")
-        else:
-            outages = machine.merge(world, plan, parts, out, slice)
+        outages = runner.merge(world, plan_dir, parts, out, faults=faults, slice=slice)
     for outage in outages:
         devices = f"{outage.devices[0]} and {len(outage.devices) - 1} more"
         typer.echo(

@@ -57,19 +57,18 @@ def merge(
     *,
     world: World | None = None,
     names: Names | None = None,
+    machine_of: Mapping[str, int] | None = None,
 ) -> None:
     """Call once the nodes have stopped and each `ReplyLog` is closed.
 
     `zero_s` is what the recorders' clock read at the world's time 0. `tapes` holds the records of
     in-memory recorders, by device, and `names` their alias keys. Without them, both are read from
-    the run's folder. Without the `world`, replies keep their aliases.
+    the run's folder. Without the `world`, replies keep their aliases. `machine_of` says whose clock
+    each device's records are on, if there are several.
     """
     parts = run / records.PARTS
-    if tapes is None:
-        nodes = sorted(parts.glob("nodes/*"))
-        tapes = {bytes.fromhex(node.name).decode(): _read_tapes(node) for node in nodes}
-    machine_of = _read_machines(parts)
-    resolver = None if world is None else Resolver(world, names or _read_keys(parts))
+    tapes = read_tapes(run) if tapes is None else tapes
+    resolver = None if world is None else Resolver(world, names or read_keys(run))
     out, loads, placed = _Output(run), [], []
     at_start: dict[str, list[str]] = {}
     for batch in _batches(tapes):
@@ -113,6 +112,12 @@ def _batches(tapes: Mapping[str, Tapes]) -> Iterator[dict[str, Tapes]]:
     yield batch
 
 
+def read_tapes(run: Path) -> dict[str, Tapes]:
+    """Of the nodes that recorded on disk."""
+    nodes = sorted((run / records.PARTS).glob("nodes/*"))
+    return {bytes.fromhex(node.name).decode(): _read_tapes(node) for node in nodes}
+
+
 def _read_tapes(node: Path) -> Tapes:
     """A kill or a power cut may have left the last record of each start unfinished."""
     tapes = Tapes.blank()
@@ -126,16 +131,9 @@ def _read_tapes(node: Path) -> Tapes:
     return tapes
 
 
-def _read_machines(parts: Path) -> dict[str, int]:
-    """Empty for a run on one machine. A power cut may have emptied a file."""
-    files = sorted(parts.glob(f"nodes/*/{records.MACHINE_FILE}"))
-    texts = {bytes.fromhex(file.parent.name).decode(): file.read_text() for file in files}
-    return {device: int(text) for device, text in texts.items() if text.isdecimal()}
-
-
-def _read_keys(parts: Path) -> Names:
+def read_keys(run: Path) -> Names:
     names = Names()
-    for file in sorted(parts.glob(f"nodes/*/*{records.KEY_SUFFIX}")):
+    for file in sorted((run / records.PARTS).glob(f"nodes/*/*{records.KEY_SUFFIX}")):
         names.add(bytes.fromhex(file.parent.name).decode(), bytes.fromhex(file.stem))
     return names
 

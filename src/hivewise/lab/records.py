@@ -19,9 +19,6 @@ from hivewise.routing.interface import Outcome, Status
 FORMAT: Final = 1
 PARTS: Final = "parts"
 """The folder, inside a run, of the records that are not yet merged."""
-MACHINE_FILE: Final = "machine"
-"""Beside a node's records in a run over several machines: whose clock they are on."""
-
 KEY_SUFFIX: Final = ".key"
 """Beside a node's records, an empty file is named after each alias key that it has had."""
 
@@ -123,15 +120,6 @@ class Tapes(NamedTuple):
 
 def node_folder(run: Path, device: str) -> Path:
     return run / PARTS / "nodes" / device.encode().hex()  # a name need not be a safe file name
-
-
-def record_machine(run: Path, devices: Iterable[str], machine: int) -> None:
-    for device in devices:
-        folder = node_folder(run, device)
-        folder.mkdir(parents=True, exist_ok=True)
-        draft = folder / f"{MACHINE_FILE}.new"
-        draft.write_text(str(machine))
-        draft.replace(folder / MACHINE_FILE)
 
 
 def record_alias_key(run: Path, device: str, key: bytes) -> None:
@@ -270,6 +258,10 @@ class RunLog:
     def disks(self, held: Iterable[tuple[str, str]]) -> None:
         """(device, observation id) for what each disk holds at the end. History may be left out."""
         _write_table(self._run / "disks.csv", ("device", "id"), held)
+
+    def cores(self, used: Iterable[tuple[str, float]]) -> None:
+        """(device, the processor time that it took a second), for those that were measured."""
+        _write_table(self._run / "cores.csv", ("device", "cores"), used)
 
     def close(self) -> None:
         self._events.file.close()

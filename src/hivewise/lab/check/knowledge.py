@@ -31,11 +31,20 @@ def _mean_for_each(questions: Ints, values: Floats | Bools) -> Floats:
     return np.bincount(questions, values)[sizes > 0] / sizes[sizes > 0]
 
 
+def _judged(scores: Scores) -> Bools:
+    return scores.answered & (scores.actual_s > 0) & (scores.column("seconds") > 0)
+
+
+def errors(scores: Scores) -> Floats:
+    """Of the answers, relative to `actual_s`."""
+    judged = _judged(scores)
+    return _errors(scores.column("seconds")[judged], scores.actual_s[judged])
+
+
 def accuracy(run: Run, offers: Offers, scores: Scores) -> Section:
-    """Errors are relative to `actual_s`. The last two figures are for the same questions."""
-    judged = scores.answered & (scores.actual_s > 0) & (scores.column("seconds") > 0)
+    """The last two figures are for the same questions."""
+    judged = _judged(scores)
     seconds, low_s, high_s = (scores.column(name) for name in ("seconds", "low_s", "high_s"))
-    errors = _errors(seconds[judged], scores.actual_s[judged])
     covered = (low_s <= scores.actual_s) & (scores.actual_s <= high_s)
     rows = _sample(judged)
     questions, offered = offers.standing(scores.asked.only(rows))
@@ -45,8 +54,7 @@ def accuracy(run: Run, offers: Offers, scores: Scores) -> Section:
         questions, others = questions[:0], others[:0]
     rows = rows[np.unique(questions)]
     return {
-        "mean_error": mean(errors),
-        "median_error": percentile(errors, 50),
+        "median_error": percentile(errors(scores), 50),
         "coverage_80": mean(covered[judged]),
         **_consensus(scores, judged),
         "sample_routed_error": mean(_errors(seconds[rows], scores.actual_s[rows])),

@@ -51,7 +51,7 @@ class Labels:
         self._witnesses = (
             _Witnesses(run, offers, scores, journeys).of(self._suspects).sort("answer")
         )
-        askers, due_s = scores.asking
+        due_s, askers, _ = scores.asked
         theirs = np.isin(askers, scores.asked.asker[self._suspects])
         self._active = Spans.union([(askers[theirs], due_s[theirs], due_s[theirs] + ACTIVE_S)])
         self.small_groups = SmallGroups(run, journeys.links)

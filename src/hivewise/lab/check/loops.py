@@ -14,7 +14,7 @@ from scipy.sparse.csgraph import connected_components
 
 from hivewise.lab.check.findings import EXAMPLES, Finding, Findings, found
 from hivewise.lab.check.links import Links
-from hivewise.lab.check.lookup import Bools, History, Section, mean, percentile
+from hivewise.lab.check.lookup import Bools, History
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, HOP_LIMIT, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.citylinks import PAGING_S, RADIO_WAKE_S
@@ -185,13 +185,10 @@ class Journeys:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""
         return self._finding(self._tally.filter(pl.col("answered") & (pl.col("visits") == 0)))
 
-    def hops(self) -> Section:
-        hops = self._hops.filter("replied")["hops"].to_numpy()
-        return {
-            "mean": mean(hops),
-            "p99": percentile(hops, 99),
-            "counts": np.bincount(hops).tolist(),
-        }
+    def hops(self) -> list[int]:
+        """How many queries took none, one, and so on."""
+        counts: list[int] = np.bincount(self._hops.filter("replied")["hops"].to_numpy()).tolist()
+        return counts
 
     def _finding(self, faults: pl.DataFrame) -> Finding:
         examples = []

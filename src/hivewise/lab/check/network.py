@@ -1,5 +1,8 @@
 """What serving cost the nodes: load and memory."""
 
+from collections.abc import Sequence
+from itertools import zip_longest
+
 import numpy as np
 import polars as pl
 
@@ -9,17 +12,20 @@ from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
 
 
-def load(run: Run, journeys: Journeys) -> Section:
+def served(run: Run, journeys: Journeys) -> pl.DataFrame:
+    """For each device and second, the queries that it served and refused."""
     if run.needs("load.csv", "load by the nodes' own clocks, and busy refusals"):
         rows = run.read("load.csv", {"device": str, "second": int, "served": int, "busy": int})
-        rows = rows.with_columns(device=run.devices(rows["device"], "load.csv"))
-    else:
-        rows = (
-            journeys.visits.join(journeys.queries, on="query")
-            .filter(pl.col("device") != pl.col("asker"))
-            .group_by("device", second=pl.col("due_s").floor().cast(pl.Int64))
-            .agg(served=pl.len(), busy=0)
-        )
+        return rows.with_columns(device=run.devices(rows["device"], "load.csv"))
+    return (
+        journeys.visits.join(journeys.queries, on="query")
+        .filter(pl.col("device") != pl.col("asker"))
+        .group_by("device", second=pl.col("due_s").floor().cast(pl.Int64))
+        .agg(served=pl.len(), busy=0)
+    )
+
+
+def load(run: Run, rows: pl.DataFrame) -> Section:
     devices, second, served, busy = (
         rows.sort("second", "device")[name].to_numpy()
         for name in ("device", "second", "served", "busy")
@@ -50,6 +56,21 @@ def load(run: Run, journeys: Journeys) -> Section:
         "busy": int(busy.sum()),
         "top1_share": top_share(totals),
         "max_ratio_per_second": highest.round(3).tolist(),
+    }
+
+
+def added(loads: Sequence[Section]) -> Section:
+    """Of several machines' devices."""
+    if len(loads) == 1:
+        return loads[0]
+    fullest = max(loads, key=lambda load: load["max_ratio"])
+    busiest = filter(None, (load["busiest"] for load in loads))
+    ratios = zip_longest(*(load["max_ratio_per_second"] for load in loads), fillvalue=0)
+    return fullest | {
+        "busiest": max(busiest, key=lambda peak: peak["served"], default=None),
+        **{key: sum(load[key] for load in loads) for key in ("served", "busy")},
+        "top1_share": None,
+        "max_ratio_per_second": list(map(max, ratios)),
     }
 
 

@@ -18,7 +18,7 @@ def check(run: Run, offers: Offers, scores: Scores) -> Findings:
     faults = {
         "missing": ~replied,
         "duplicate": scores.reply_count > 1,
-        "late": replied & ~scores.in_time,
+        "late": scores.late,
         "malformed": replied & ~_well_formed(run, scores),
         "unvouched": scores.says("degraded", "false") & ~_is_vouched(run, scores),
         "false_tags": scores.answered & ~_truly_tagged(offers, scores),

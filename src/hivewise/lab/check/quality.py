@@ -6,7 +6,6 @@ import numpy as np
 
 from hivewise.lab.check.findings import Finding, Findings, listed
 from hivewise.lab.check.labels import Labels
-from hivewise.lab.check.lookup import Section, mean, share
 from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import DEADLINE_S, Run
@@ -17,29 +16,23 @@ _OWN_VERDICT_ANSWERS: Final = 100
 """A stable period with fewer answers is judged only together with the others."""
 
 
-def check(run: Run, offers: Offers, scores: Scores, journeys: Journeys) -> tuple[Findings, Section]:
+def check(
+    run: Run, offers: Offers, scores: Scores, journeys: Journeys
+) -> tuple[Findings, dict[str, int]]:
+    """Also counts the missing labels by stricter rules than the promise's."""
     judge = Labels(run, offers, scores, journeys)
-    missing, ungraced = judge.missing(), judge.missing(grace_s=0)["count"]
+    missing = judge.missing()
     unexcepted = judge.missing(exception=False) if judge.small_groups.matter else missing
-    needless = int((scores.labelled & scores.good).sum())
-    stable, poor = _stable_periods(run, scores)
-    labels = {
-        "degraded": int(scores.labelled.sum()),
+    counts = {
         "missing": missing["count"],
-        "missing_without_grace": ungraced,
-        "missing_without_grace_share": share(ungraced, scores.answered.sum()),
+        "missing_without_grace": judge.missing(grace_s=0)["count"],
         "missing_with_idle_askers": judge.missing(idle_askers=True)["count"],
         "missing_without_exception": unexcepted["count"],
-        "needless": needless,
-        "needless_share": share(needless, scores.good.sum()),
     }
-    return {"missing_label": missing, "poor_stable_period": poor}, {
-        "labels": labels,
-        "stable": stable,
-    }
+    return {"missing_label": missing, "poor_stable_period": _poor_periods(run, scores)}, counts
 
 
-def _stable_periods(run: Run, scores: Scores) -> tuple[Section, Finding]:
+def _poor_periods(run: Run, scores: Scores) -> Finding:
     due_s = scores.asked.due_s
     period = run.timeline.stable_period(due_s, due_s + DEADLINE_S)
     judged = scores.answered & (period >= 0)
@@ -57,4 +50,4 @@ def _stable_periods(run: Run, scores: Scores) -> tuple[Section, Finding]:
         f" from {due_s[part][0]:.0f} s to {due_s[part][-1]:.0f} s"
         for part in poor
     ]
-    return {"answers": len(fine), "near_best_share": mean(fine)}, listed(faults)
+    return listed(faults)

@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from hivewise.lab.check.lookup import Bools, Section, mean, percentile, take
+from hivewise.lab.check.lookup import Bools, take
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.reach import Reach
 from hivewise.lab.check.run import DEADLINE_S, TICK_S, Run
@@ -19,7 +19,6 @@ LAST_QUARTER_S: Final = 0.75 * DEADLINE_S
 NEWS_S: Final = 10.0
 _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
-_LEVELS: Final = {"p50": 50, "p99": 99, "max": 100}
 
 
 def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
@@ -30,16 +29,6 @@ def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
         "early_stale": scores.stale & (scores.wait_s < LAST_QUARTER_S - TICK_S),
         "needless_stale": _asker_knew(offers, scores),
         "outdated_stale": _outdated(run, offers, scores),
-    }
-
-
-def stale_answers(scores: Scores) -> Section:
-    ages_ms = scores.age_s[scores.stale] * 1000
-    return {
-        "answers": len(ages_ms),
-        "share": mean(scores.stale[scores.answered]),
-        "near_best": int((scores.stale & scores.near_best).sum()),
-        **{f"age_{name}_ms": percentile(ages_ms, at) for name, at in _LEVELS.items()},
     }
 
 

@@ -47,8 +47,6 @@ class Scores:
         contexts = run.contexts(questions.segment, run.world.question_slots())
         everyone = Asked(questions.at_s, questions.device.astype(np.int64), contexts)
         self.asked = everyone.only(self.question)
-        self.asking = self.asked.asker, self.asked.due_s
-        """Who asked anything, and when. Whoever scores only a slice of a run sets it to all."""
 
         first = self.all_replies.sort("replied_s").unique("question", keep="first")
         self.replies = pl.DataFrame({"question": self.question}).join(
@@ -57,6 +55,7 @@ class Scores:
         self.wait_s: Floats = self.column("replied_s") - self.asked.due_s
         """NaN where there was no reply."""
         self.in_time = self.wait_s <= DEADLINE_S + TICK_S
+        self.late = (self.reply_count > 0) & ~self.in_time
         self.answered = self.says("outcome", "answer")
         self.labelled = self.answered & self.says("degraded", "true")
         self.confidence = np.where(self.answered, np.nan_to_num(self.column("confidence")), 0)

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Section, Spans, percentile
+from hivewise.lab.check.lookup import Bools, Section, Spans, percentile
 from hivewise.lab.check.run import DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.world import Floats, Ints
@@ -14,23 +14,26 @@ _GIVING_UP_S: Final = DEADLINE_S - 0.025
 """When the client refuses by itself. An earlier stall cannot make that late."""
 
 
-def late_replies(run: Run, scores: Scores) -> Section:
+def explained_by_stalls(run: Run, scores: Scores) -> Bools:
     """A stall excuses nothing. It explains a reply if it held that up by its whole lateness."""
-    stalls = run.read("stalls.csv", {"process": str, "from_s": float, "to_s": float})
-    rows = np.flatnonzero((scores.reply_count > 0) & ~scores.in_time)
-    late_s = scores.wait_s[rows] - DEADLINE_S
-    window = scores.asked.due_s[rows] + _GIVING_UP_S, scores.column("replied_s")[rows]
-    stalled_s = _stalled_s(run, stalls, scores.asked.asker[rows], *window)
-    explained = int((stalled_s >= late_s).sum())
-    lengths_ms = (stalls["to_s"] - stalls["from_s"]).to_numpy() * 1000
+    explained, rows = scores.late.copy(), np.flatnonzero(scores.late)
+    if len(rows):
+        window = scores.asked.due_s[rows] + _GIVING_UP_S, scores.column("replied_s")[rows]
+        stalled_s = _stalled_s(run, _read(run), scores.asked.asker[rows], *window)
+        explained[rows] = stalled_s >= scores.wait_s[rows] - DEADLINE_S
+    return explained
+
+
+def summary(run: Run) -> Section:
+    stalls = _read(run)
     return {
-        "replies": len(rows),
-        "stalled": explained,
-        "not_stalled": len(rows) - explained,
-        "latest_by_ms": percentile(late_s * 1000, 100),
         "stalls": len(stalls) if run.has("stalls.csv") else None,
-        "longest_stall_ms": percentile(lengths_ms, 100),
+        "longest_stall_ms": percentile((stalls["to_s"] - stalls["from_s"]).to_numpy() * 1000, 100),
     }
+
+
+def _read(run: Run) -> pl.DataFrame:
+    return run.read("stalls.csv", {"process": str, "from_s": float, "to_s": float})
 
 
 def _stalled_s(

@@ -45,8 +45,10 @@ _MEASURES: Final = {
     "Fullest node": "{load[fullest][device]} at {max_load_ratio:.2f} of its capacity",
     "Load": "busiest {load[busiest][device]} at {load[busiest][served]:,} q/s; top 1% serve"
     " {load[top1_share]:.0%}; {load[busy]:,} busy refusals",
-    "Links": "top 1% hold {top1_link_share:.1%} of link ends; a phone's median is"
-    " {overlay[phone_median_degree]:.0f}, the highest {overlay[max_degree]:.0f}",
+    "Links": "top 1% hold {top1_link_share:.1%} of link ends; at the end a phone's median is"
+    " {overlay[phone_median_degree_at_end]:.0f}, and a box has up to"
+    " {sizing[fog_boxes][links][max]:,.0f}, {sizing[most_links_over_median]:.1f} times the median",
+    "Experts": "{sizing[phones][expert][mean]:.1%} of phones are treated as one",
     "Clustering": "a phone shares {overlay[neighbours_shared_with_similar]:.1%} of neighbours with"
     " the most similar phone, {overlay[neighbours_shared_with_random]:.1%} with a random one",
     "Routing": "{routing[direct_ask_share]:.1%} of asks go straight to the expert;"
@@ -67,6 +69,11 @@ _EVENT: Final = (
     " next 10 s {good_share_next_10s:.1%} good, p99 {p99_ms_next_10s:.0f} ms"
 )
 _SHOWN_EVENTS: Final = 12
+_PERIOD: Final = (
+    "  {from_s:5.0f} to {to_s:4.0f} s: {good_share:.2%} good, worst 5 s {good_share_worst_5s:.2%},"
+    " at 98% after {recovery_s} s; p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms; {late[replies]:,}"
+    " late; {labels[needless_share]:.1%} needless labels; {cores[all]:.1f} cores"
+)
 
 
 class _Lenient(Formatter):
@@ -75,7 +82,7 @@ class _Lenient(Formatter):
     def get_field(self, field_name: str, args: Any, kwargs: Any) -> Any:
         try:
             return super().get_field(field_name, args, kwargs)
-        except TypeError:
+        except (KeyError, TypeError):
             return None, field_name
 
     def format_field(self, value: Any, format_spec: str) -> str:
@@ -116,6 +123,8 @@ def _lines(report: Section) -> Iterator[str]:
         yield from (form.format(_EVENT, **event) for event in events[:_SHOWN_EVENTS])
         if len(events) > _SHOWN_EVENTS:
             yield f"  and {len(events) - _SHOWN_EVENTS} more in report.json"
+    if len(periods := report["periods"]) > 1:
+        yield from ("\nPeriods", *(form.format(_PERIOD, **period) for period in periods))
     if warnings := list(_findings(report["warnings"])):
         yield from ("\nWarnings", *warnings)
     if report["unchecked"]:

@@ -74,6 +74,9 @@ class Timeline:
         moment = np.full(len(devices), at_s)
         return self.running_since(devices, moment, moment) < inf
 
+    def running_at(self, devices: Ints, at_s: float) -> Ints:
+        return devices[self._runs(devices, at_s)]
+
     def running_since(self, devices: Ints, from_s: Floats, to_s: Floats) -> Floats:
         """Since when each device has run without a break. Infinity unless it runs throughout."""
         since_s, rows = np.full(len(devices), -inf), np.flatnonzero(~self._always_runs[devices])

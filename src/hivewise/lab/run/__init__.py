@@ -1,4 +1,9 @@
-"""A world played on real sockets, in real time, on one machine or several.
+"""A world played on real sockets, in real time, on one machine or several. Start at `runner`.
 
-`cluster` gives each device a process, and `packed` puts many in each. The modules here serve both.
+plan      who runs which device, on which machine
+cluster   hosts each device in a process of its own, with its disk and its API
+packed    hosts many devices in each process
+lives     reads what either kind of host recorded
+gather    makes one run of that, with the machines that were lost
+slices    the same for a world in parts, a slice of the map at a time
 """

@@ -16,7 +16,7 @@ class ClusterError(Exception):
 
 
 def refuse_if_used(out: Path) -> None:
-    if (out / "events.csv").exists():
+    if (out / "events.csv").exists() or any(out.glob("score-*.json")):
         raise ClusterError(f"{out} holds a run or a world already: choose another folder")
 
 

@@ -64,6 +64,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def machines(self) -> int:
         return len(self.hosts)
 
+    @property
+    def processes(self) -> int:
+        """On each machine, if they are packed. Else 0."""
+        return self.packing.processes if self.packing else 0
+
     @cached_property
     def sockets(self) -> list[Address]:
         """Of each device in the world's order, or of each packed process, machine by machine."""
@@ -83,8 +88,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     def processes_of(self, machine: int) -> range:
         self._check(machine)
-        each = self.packing.processes if self.packing else 0
-        return range(machine * each, (machine + 1) * each)
+        return range(machine * self.processes, (machine + 1) * self.processes)
 
     def info(
         self, world_dir: Path, end_s: float, outages: list[Outage], extra: dict[str, Any]

@@ -26,6 +26,7 @@ from hivewise.lab.records import ReplyLog, StallLog
 from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.processes import schedule_apart
 from hivewise.lab.run.cluster.site import Node
+from hivewise.lab.run.lives import FLUSH_S
 from hivewise.lab.world import Ints, Observations, Questions, World
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation
@@ -34,7 +35,6 @@ QUESTIONS_PER_S: Final = 5000
 """The most for one process. A generator that lagged would be scored as a slow city."""
 DEVICES: Final = 250
 """For one process, which has a connection to each and may be allowed only 1,024 open files."""
-FLUSH_S: Final = 0.25
 _CHUNK_ROWS: Final = 256
 _TICK_S: Final = 0.001
 _NICENESS: Final = -10

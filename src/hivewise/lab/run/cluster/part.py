@@ -14,41 +14,29 @@ from typing import Final
 
 import msgspec
 
-from hivewise.lab.records import record_machine
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.cluster.replay import play
 from hivewise.lab.run.cluster.site import Site
+from hivewise.lab.run.lives import PULSE_FILE, PULSE_S, Pulse
 from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.plan import read_plan
 from hivewise.lab.world import CUTS
 from hivewise.node import folder
 from hivewise.pki.authority import Authority
 
-PULSE_FILE: Final = "pulse.json"
-PULSE_S: Final = 0.1
 LEAD_S: Final = 3.0
 """The time that load generators get to start and connect."""
 
 
-class Pulse(msgspec.Struct, frozen=True):
-    machine: int
-    zero_unix_s: float
-    from_s: float | None
-    """From when this life's apps played. None for one that was there from the start."""
-    alive_s: float
-
-
 class Part(Cluster):
-    """Nodes start at `start_unix_s`, and the world's time 0 comes `settle_s` later."""
+    """Nodes start at `start_unix_s`, and the world's time 0 comes `options.settle_s` later."""
 
     def __init__(
         self,
         world_dir: Path,
         plan_dir: Path,
         machine: int,
-        *,
         start_unix_s: float,
-        settle_s: float,
         out: Path,
         disks: Path,
         options: Options,
@@ -61,7 +49,7 @@ class Part(Cluster):
         )
         super().__init__(world_dir, out / f"life-{lives}", options)
         self._plan_dir, self._machine, self._disks = plan_dir, machine, disks.absolute()
-        self._start, self._zero = start_unix_s, start_unix_s + settle_s
+        self._start, self._zero = start_unix_s, start_unix_s + options.settle_s
         self._rejoining = any(out.glob(f"life-*/{PULSE_FILE}")) or time.time() > self._zero - LEAD_S
         self._label = self._disks / "run"
         """Written once the disks are whole. It says which machine of which run they belong to."""
@@ -88,7 +76,6 @@ class Part(Cluster):
         return Site(self.world, map, self._plan.sockets, here, self._disks, self._plan.machines)
 
     async def _bring_up(self) -> None:
-        record_machine(self.out, self._names, self._machine)
         self._new_disks = not self._label.exists()
         if self._new_disks:
             shutil.copytree(self._plan_dir / "authority", self.site.authority)
@@ -142,7 +129,7 @@ class Part(Cluster):
         self.record("kill", names)
 
     def _conclude(self) -> None:
-        self.options.progress(f"done: copy {self.out.parent} to where `lab merge` will run")
+        """Its records are merged with the other machines'."""
 
     async def _pulse(self) -> None:
         while True:

@@ -5,6 +5,6 @@ switch     a process's socket and event loop, with city links beneath its device
 devices    their routers, models and events
 apps       their riders' questions and observations
 worker     one process from start to end, which `director` keeps in step with the others
-journal    what a process records, which `gather` turns into a run
-slices     judging a world in parts, a slice of the map at a time
+journal    what a process records
+launcher   forks one machine's processes
 """

@@ -16,8 +16,8 @@ from hivewise.api.questions import DEADLINE_MS, HOP_LIMIT, inside
 from hivewise.lab.disk import fresh_legs
 from hivewise.lab.records import ReplyLog, StallLog
 from hivewise.lab.run.packed.devices import Devices, Packed
-from hivewise.lab.run.packed.slices import query_ids, question_numbers
 from hivewise.lab.run.packed.switch import Switch, clock
+from hivewise.lab.run.slices import query_ids, question_numbers
 from hivewise.lab.world import Ints
 from hivewise.lab.world.parts import Part
 from hivewise.model.context import Context, context_of

@@ -16,24 +16,31 @@ import msgspec
 import numpy as np
 import polars as pl
 
+from hivewise.api.questions import DEADLINE_MS
 from hivewise.files.maps import read_map
-from hivewise.lab.merge import merge
+from hivewise.lab.check import check_slice
 from hivewise.lab.names import Names
-from hivewise.lab.records import Outage, RunLog
+from hivewise.lab.records import Outage, RunInfo, RunLog
 from hivewise.lab.resolving import Resolver
+from hivewise.lab.run.gather import losses, write_run
+from hivewise.lab.run.lives import added, find_lives
 from hivewise.lab.run.options import ClusterError
-from hivewise.lab.run.packed.gather import Records, copy_app_records, outages
-from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
-from hivewise.lab.run.packed.verdict import Machine, survey, write_score
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import Device, Ints, Observations, Questions, World
-from hivewise.lab.world.parts import Part, read_recipe
+from hivewise.lab.world.parts import Part, Recipe
 from hivewise.model.citymap import CityMap
 
 _NUMBER_BITS: Final = 32
 _SLICE_BITS: Final = 10
 _MACHINE_FILE: Final = "machine.json"
-_OF_APPS: Final = ("apps", "stalls")
+_FOR_ALL: Final = ("events", "stalls")
+_OF_DEVICES: Final = ("snapshots.jsonl", "load.csv", "cores.csv")
+"""These are not about any zone. Each machine's go to the slice of its own number."""
+
+
+class _Machine(msgspec.Struct):
+    index: int
+    info: RunInfo
 
 
 def question_numbers(part: Part, rows: Ints) -> Ints:
@@ -68,17 +75,15 @@ def note_part(part: Part, out: Path) -> None:
     pl.DataFrame(columns).write_parquet(out / "questions.parquet")
 
 
-def cut(world_dir: Path, plan: Plan, machine: int, out: Path) -> None:
+def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) -> None:
     """Writes a folder `slice-K` for each slice, beside the machine's journals."""
-    if read_recipe(world_dir) is None:
-        return
-    journals = [out / f"{process}{JOURNAL_SUFFIX}" for process in plan.processes_of(machine)]
-    records, merged = Records(), out / "merged"
-    for journal in journals:
-        records.add(journal)
-    copy_app_records(journals, merged)
-    merge(merged, records.zero_unix_s, records.tapes)
-    records.tapes.clear()
+    lives, merged = find_lives([out], plan.processes), out / "merged"
+    played_s = recipe.seconds + DEADLINE_MS / 1000
+    end_s = max(played_s, lives[-1].pulse.alive_s)
+    hosts = {life.host: list(life.tapes) for life in lives}
+    outages, kills = losses(lives, hosts, [], recipe.seconds, end_s)
+    names = write_run(lives, info := plan.info(world_dir, end_s, outages, {}), kills, merged)
+    del lives
 
     slice_of = _slice_of(read_map(world_dir / "segments.csv"), plan.machines)
     by_segment = pl.col("segment").cast(pl.Int64).replace_strict(slice_of)
@@ -92,32 +97,29 @@ def cut(world_dir: Path, plan: Plan, machine: int, out: Path) -> None:
         for index, folder in enumerate(folders):
             groups.get((index,), rows.clear()).write_parquet(folder / f"{name}.parquet")
 
-    deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
-
     def read(name: str) -> pl.DataFrame:
         return pl.read_csv(merged / f"{name}.csv", infer_schema=False)
 
+    deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
     deal("offers", read("offers"), by_segment)
     deal("replies", read("replies"), by_id)
     deal("visits", visits := read("visits"), by_id)
     visited = visits.select("device", slice=by_id).unique()
-    del visits
     deal("link_changes", read("link_changes").join(visited, on="device"), pl.col("slice"))
+    askers = pl.read_parquet(out / "questions.parquet").select(number="device", slice=by_segment)
     devices = pl.read_parquet(out / "devices.parquet")
-    keys = pl.Series([records.names.keys[name] for name in devices["name"]])
-    events = [(e.at_s, e.action, " ".join(e.names)) for e in records.events]
-    summary = msgspec.json.encode(survey(machine, records, merged, devices))
-    for_all = {
-        **{name: read(name) for name in _OF_APPS},
-        "devices": devices.with_columns(keys=keys),
-        "events": pl.DataFrame(
-            events, {"at_s": float, "action": str, "devices": str}, orient="row"
-        ),
-    }
-    for folder in folders:
-        for name, rows in for_all.items():
-            rows.write_parquet(folder / f"{name}.parquet")
-        (folder / _MACHINE_FILE).write_bytes(summary)  # last: it says that the folder is whole
+    askers = askers.unique().join(devices.select("number", device="name"), on="number")
+    deal("apps", read("apps").join(askers.drop("number"), on="device"), pl.col("slice"))
+    keys = pl.Series([names.keys[name] for name in devices["name"]])
+    for_all = {name: read(name) for name in _FOR_ALL} | {"devices": devices.with_columns(keys=keys)}
+    for name, rows in for_all.items():
+        rows.write_parquet(merged / f"{name}.parquet")
+        for folder in folders:
+            shutil.copy(merged / f"{name}.parquet", folder)
+    for name in _OF_DEVICES:
+        shutil.copy(merged / name, folders[machine])
+    for folder in folders:  # last: it says that the folder is whole
+        (folder / _MACHINE_FILE).write_bytes(msgspec.json.encode(_Machine(machine, info)))
     shutil.rmtree(merged)
 
 
@@ -127,12 +129,12 @@ def judge(
     """Scores one slice into `out`, from every machine's folder for it among the `parts`."""
     plan.processes_of(index)
     found = (file for part in parts for file in part.rglob(f"slice-{index}/{_MACHINE_FILE}"))
-    read = {file.parent: msgspec.json.decode(file.read_bytes(), type=Machine) for file in found}
+    read = {file.parent: msgspec.json.decode(file.read_bytes(), type=_Machine) for file in found}
     folders = {machine.index: folder for folder, machine in read.items()}
     if missing := [machine for machine in range(plan.machines) if machine not in folders]:
         raise ClusterError(f"the folder slice-{index} of machine {missing[0]} is missing")
-    machines = [read[folders[machine]] for machine in range(plan.machines)]
-    if len({machine.zero_unix_s for machine in machines}) > 1:
+    infos = [read[folders[machine]].info for machine in range(plan.machines)]
+    if len({info.extra["zero_unix_s"] for info in infos}) > 1:
         raise ClusterError("these parts are not all of one run")
 
     def table(name: str) -> pl.DataFrame:
@@ -142,13 +144,15 @@ def judge(
 
     devices, questions = table("devices").sort("number"), table("questions").sort("question")
     world = _world_of(read_map(world_dir / "segments.csv"), devices, questions)
-    run, end_s = out / f"slice-{index}", max(machine.end_s for machine in machines)
+    run, end_s = out / f"slice-{index}", max(info.end_s or 0 for info in infos)
+    lost = [outage for info in infos for outage in info.outages]
     with closing(RunLog(run)) as log:
-        lost = outages((each for machine in machines for each in machine.lost), end_s)
-        log.info(plan.info(world_dir, end_s, lost, {}))
-    for name in (*_OF_APPS, "link_changes"):
+        log.info(plan.info(world_dir, end_s, lost, added([info.extra for info in infos])))
+    for name in _OF_DEVICES:
+        shutil.copy(folders[index] / name, run)
+    for name in ("apps", "stalls", "link_changes"):
         table(name).write_csv(run / f"{name}.csv")
-    table("events").sort("at_s", maintain_order=True).write_csv(run / "events.csv")
+    table("events").write_csv(run / "events.csv")
     offers, visits = table("offers"), table("visits")
     offers.write_csv(run / "offers.csv")
     visits.write_csv(run / "visits.csv")
@@ -161,8 +165,7 @@ def judge(
     replies = table("replies")
     rows = np.searchsorted(questions["question"], replies["question"].cast(pl.Int64))
     resolver.resolve(replies.with_columns(question=rows)).write_csv(run / "replies.csv")
-    write_score(run, world, machines[index], plan.machines, out)
-    (run / "misses.csv").replace(out / f"misses-{index}.csv")
+    check_slice(run, world, index, plan.machines, out)
     shutil.rmtree(run)
     return lost
 
