@@ -82,7 +82,8 @@ class Snapshots:
         """`load` is what each device served in each second."""
         run, counters = self._run, Counter[str]()
         served = load.group_by("device").agg(pl.col("served").sum(), peak=pl.col("served").max())
-        loads = {device: (total / run.end_s, peak) for device, total, peak in served.iter_rows()}
+        seconds = max(run.end_s, int(load["second"].to_numpy().max(initial=0)) + 1)
+        loads = {device: (total / seconds, peak) for device, total, peak in served.iter_rows()}
         cores = dict(run.read("cores.csv", {"device": str, "cores": float}).iter_rows())
         rows: dict[str, dict[str, Section]] = {"phones": {}, "fog_boxes": {}}
         for device, shot in self.last.items():
