@@ -29,8 +29,8 @@ from bench.rivals.designs import DESIGNS, Machines, missing
 from bench.rivals.worlds import RAMP_S, SHAPES, make_world
 from bench.targets_text import details, summary
 from hivewise.lab.check import check_run
-from hivewise.lab.run.cluster.gather import gather
 from hivewise.lab.run.cluster.part import Part
+from hivewise.lab.run.gather import gather
 from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import read_plan, write_plan
 from hivewise.lab.world import write_world
@@ -130,10 +130,9 @@ def play(number: int, args: argparse.Namespace) -> None:
             folder / "plan",
             args.machine,
             start_unix_s=start_unix_s,
-            settle_s=args.settle_s,
             out=folder / "records",
             disks=folder / "disks",
-            options=Options(**setup.options),
+            options=Options(settle_s=args.settle_s, **setup.options),
         )
         asyncio.run(part.run())
         shelf.meet(f"played-{number}", folder)  # others may still need this part of a centre

@@ -1,6 +1,5 @@
 """A checked run's figures, in one line."""
 
-from collections import Counter
 from collections.abc import Iterable
 from functools import reduce
 from itertools import groupby
@@ -51,10 +50,7 @@ LONGEST_DIP = 12
 
 
 def summary(report: dict, machine_cores: float = 0.0, good_a_second: bool = False) -> str:
-    extra, cores = report["run"]["extra"], Counter[str]()
-    for machine in extra.get("lives", [extra]):
-        cores.update(machine["cpu_cores"])
-    cores["busiest"] = max(m["cpu_cores"].get("busiest", 0) for m in extra.get("lives", [extra]))
+    cores = report["run"]["extra"]["cpu_cores"]
     used = sum(count for who, count in cores.items() if who != "busiest")
     shares = [(who, round(count, 1)) for who, count in [*cores.items(), ("machine", machine_cores)]]
     broken = [

@@ -1,5 +1,9 @@
 """Puts devices' names in place of the aliases in a run's replies, once the run is over."""
 
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import chain
+
 import numpy as np
 import polars as pl
 
@@ -18,14 +22,23 @@ class Resolver:
         self._segments = pl.Series(list(world.city.zone_of), dtype=pl.Int64)
         self._zones = pl.Series(list(world.city.zone_of.values()), dtype=pl.Int64)
         self._served: dict[str, int] = {}
+        self._hints = defaultdict[int, list[pl.Series]](list)
+        self._untried: dict[int, Iterator[str]] = {}
         self._shown = [pl.DataFrame(schema=_SHOWN)]
 
-    def expect(self, offers: pl.DataFrame, load: pl.DataFrame) -> None:
-        """A phone appears in the zones of its offers, or else as a relay, which serves many."""
-        zones = offers.select("device", self._zone_of(offers["segment"])).unique()
-        for device, zone in zones.drop_nulls().iter_rows():
-            self._names.expect(device, zone)
-        self._served |= dict(load.group_by("device").agg(pl.col("served").sum()).iter_rows())
+    def expect(self, seen: pl.DataFrame, load: pl.DataFrame | None = None) -> None:
+        """A phone appears at the segments where it was `seen`, or as a relay, which serves many."""
+        zones = seen.select("device", self._zone_of(seen["segment"])).unique().drop_nulls()
+        for (zone,), its in zones.partition_by("zone", as_dict=True).items():
+            self._hints[zone].append(its["device"])
+        if load is not None:
+            self._served |= dict(load.group_by("device").agg(pl.col("served").sum()).iter_rows())
+
+    def _candidates(self, zone: int, likely: list[str]) -> Iterator[str]:
+        """Each device is tried once for a zone, the likeliest first."""
+        if zone not in self._untried:
+            self._untried[zone] = chain(*self._hints[zone], likely, self._names.keys)
+        return self._untried[zone]
 
     def resolve(self, replies: pl.DataFrame) -> pl.DataFrame:
         """An alias that nobody has is left, for the checker to find."""
@@ -47,7 +60,10 @@ class Resolver:
             .collect(engine="streaming")
         )
         likely = sorted(self._served, key=self._served.__getitem__, reverse=True)
-        devices = [self._names.resolve(name, zone, likely) for name, zone in shown.iter_rows()]
+        devices = [
+            self._names.resolve(name, zone, self._candidates(zone, likely))
+            for name, zone in shown.iter_rows()
+        ]
         self._shown.append(shown.with_columns(device=pl.Series(devices, dtype=pl.String)))
         aliases = self._shown[-1].filter(pl.col("name") != pl.col("device")).unique("name")
         if aliases.is_empty():

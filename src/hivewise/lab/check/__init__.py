@@ -52,6 +52,8 @@ def _whole(run: Run) -> Section:
         "durability": durability.check(run, observed),
         "warnings": {"late_offer": late_offers, "clocks_apart": clocks_apart},
     }
+    if snapshots.hide_messages:
+        run.unchecked.append("privacy of the messages sent: the router showed its observer none")
     if run.info.hold_back:
         findings["privacy"]["late_step"] = late_steps
     shape = Overlay(run, offers, snapshots.is_hub).shape(judge.journeys)

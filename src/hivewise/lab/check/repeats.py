@@ -70,8 +70,9 @@ def _outdated(run: Run, offers: Offers, scores: Scores) -> Bools:
     said = offers.named_by(nodes, contexts, scores.replies[rows])
     changed_s = np.minimum(take(offers.changed_s, said, inf), due_s)
     calm_s = changed_s.copy()
+    boxes = set(np.flatnonzero(run.is_fog).tolist())
     for event in timeline.disturbances if len(rows) else ():
-        if event.action in CUTS or run.is_fog[list(event.devices)].any():
+        if event.action in CUTS or not boxes.isdisjoint(event.devices):
             upset = event.at_s < calm_s + _TELLING_S
             calm_s[upset] = np.maximum(calm_s[upset], event.at_s + STABLE_AFTER_S)
     told_s = calm_s + _TELLING_S

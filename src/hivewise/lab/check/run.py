@@ -45,7 +45,6 @@ class Run:
         self.unchecked: list[str] = []
         """Each check that could not be made, and why."""
         self._segments = np.sort([segment.segment for segment in self.world.segments])
-        self._name_type = pl.Enum(self.names)
 
     def _read_info(self) -> RunInfo:
         path = self.folder / "run.json"
@@ -93,7 +92,9 @@ class Run:
 
     def devices(self, names: pl.Series, file: str | None = None) -> Ints:
         """Each name's row in devices.csv. An unknown one is -1, or an error if a file is named."""
-        numbers = names.cast(self._name_type, strict=False).to_physical()
+        distinct = names.cast(str).unique()
+        rows = pl.Series(list(map(self.world.index_of.get, distinct.to_list())), dtype=pl.Int64)
+        numbers = names.cast(str).replace_strict(distinct, rows, return_dtype=pl.Int64)
         if file and numbers.has_nulls():
             unknown = names.filter(numbers.is_null())[0]
             raise CheckError(f"{self.folder / file}: {unknown!r} is not a device of the world")

@@ -43,6 +43,11 @@ class Snapshots:
         self.is_hub = run.is_fog.copy()
         self.is_hub[[device for device, shot in last.items() if shot.status.role in _HUBS]] = True
 
+    @property
+    def hide_messages(self) -> bool:
+        """Whether the routers sent packets, and showed their observers nothing."""
+        return any(s.packets for s in self._shots) and not any(s.messages for s in self._shots)
+
     def tables(self, offers: Offers) -> Section:
         known = len(np.unique(offers.context[offers.confidence > 0]))
         entries = np.array([shot.entries for shot in self.last.values()], np.int64)
@@ -164,6 +169,4 @@ def _read(run: Run) -> list[_Snapshot]:
     except msgspec.DecodeError as error:
         raise CheckError(f"{path}: {error}") from None
     run.devices(pl.Series([shot.device for shot in snapshots], dtype=pl.String), path.name)
-    if any(shot.packets for shot in snapshots) and not any(shot.messages for shot in snapshots):
-        run.unchecked.append("privacy of the messages sent: the router showed its observer none")
     return sorted(snapshots, key=lambda shot: shot.at_s)

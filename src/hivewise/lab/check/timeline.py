@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from hivewise.lab.check.lookup import Bools, History, Spans, take
+from hivewise.lab.check.lookup import Bools, History, Parts, Spans, joined_parts, take
 from hivewise.lab.check.reach import Reach
 from hivewise.lab.world import Event, Floats, Ints
 from hivewise.lab.world.blocks import ARROW
@@ -39,35 +39,39 @@ class Timeline:
             Happening(at_s, action, [index_of[name] for name in names if name != ARROW])
             for at_s, action, names in events
         ]
-        life = _Life(devices)
+        life = _Life()
         for at_s, action, names in self.events:
-            for device in names:
-                life.apply(at_s, action, device)
-        life.finish()
-        self.starts = life.starts
-        self._lives = life
-        spans = np.array(life.spans, float).reshape(-1, 3)
-        unbroken = (spans[:, 1] == -inf) & (spans[:, 2] == inf)
-        self._always_runs = np.isin(np.arange(devices), spans[unbroken, 0])
-        device, self._from_s, self._to_s = spans[~unbroken].T
-        self._spans = History(device.astype(np.int64), self._from_s)
-        wipes = [(d, e.at_s) for e in self.events if e.action == "wipe" for d in e.devices]
-        device, self._wiped_s = np.array(wipes, float).reshape(-1, 2).T
-        self._wipes = History(device.astype(np.int64), self._wiped_s)
-        self.most_disks = int(np.bincount(device.astype(np.int64)).max(initial=0)) + 1
+            for name in names:
+                life.apply(at_s, action, name)
+        untouched = np.setdiff1d(np.arange(devices), life.finish(), assume_unique=True)
+        self.starts, self._leavings = life.starts, life.leavings
+        always = np.full(len(untouched), inf)
+        self._running = joined_parts([_parts(life.spans), (untouched, -always, always)])
+        device, from_s, to_s = self._running
+        broken = (from_s > -inf) | (to_s < inf)
+        self._always_runs = np.isin(np.arange(devices), device[~broken])
+        self._from_s, self._to_s = from_s[broken], to_s[broken]
+        self._spans = History(device[broken], self._from_s)
+        device, self._wiped_s = self._when(("wipe",))
+        self._wipes = History(device, self._wiped_s)
+        self.most_disks = int(np.bincount(device).max(initial=0)) + 1
         self.disturbances = [event for event in self.events if _disturbs(event)]
+        self._disturbed_s = np.array([-inf, *(event.at_s for event in self.disturbances)])
         self.reach = Reach(events, index_of, is_fog, self._runs)
 
     @cached_property
     def running(self) -> Spans:
-        return _spans(self._lives.spans)
+        return Spans(*self._running)
 
     def could_answer(self, devices: Ints, from_s: Floats, to_s: Floats) -> Bools:
         """Whether each was running, starting or leaving at any moment of its window."""
-        able, lives = self._always_runs[devices], self._lives
-        for spans in (lives.spans, [start[:3] for start in lives.starts], lives.leavings):
+        able = self._always_runs[devices]
+        starting = _parts([start[:3] for start in self.starts])
+        for device, start_s, end_s in (self._running, starting, _parts(self._leavings)):
             rows = np.flatnonzero(~able)
-            able[rows[_spans(spans).within(devices[rows], from_s[rows], to_s[rows])[0]]] = True
+            theirs = np.isin(device, devices[rows])
+            spans = Spans(device[theirs], start_s[theirs], end_s[theirs])
+            able[rows[spans.within(devices[rows], from_s[rows], to_s[rows])[0]]] = True
         return able
 
     def _runs(self, devices: Ints, at_s: float) -> Bools:
@@ -91,9 +95,15 @@ class Timeline:
         return stop_s, self._next(("start", "wipe"), devices, np.nextafter(stop_s, -inf))
 
     def _next(self, actions: Sequence[str], devices: Ints, after_s: Floats) -> Floats:
+        if not len(devices):
+            return after_s
+        device, at_s = self._when(actions)
+        return take(at_s, History(device, at_s).following(devices, after_s), inf)
+
+    def _when(self, actions: Sequence[str]) -> tuple[Ints, Floats]:
         rows = [(d, e.at_s) for e in self.events if e.action in actions for d in e.devices]
         device, at_s = np.array(rows, float).reshape(-1, 2).T
-        return take(at_s, History(device.astype(np.int64), at_s).following(devices, after_s), inf)
+        return device.astype(np.int64), at_s
 
     def disk(self, devices: Ints, at_s: Floats) -> Ints:
         """How many times each device had been wiped before that moment."""
@@ -104,14 +114,14 @@ class Timeline:
 
     def stable_period(self, from_s: Floats, to_s: Floats) -> Ints:
         """The number of the stable period that holds each window, or -1."""
-        times = np.array([-inf, *(event.at_s for event in self.disturbances)])
+        times = self._disturbed_s
         period = np.searchsorted(times, to_s, side="right") - 1
         return np.where(from_s - times[period] >= STABLE_AFTER_S, period, -1)
 
 
-def _spans(rows: Sequence[tuple[int, float, float]]) -> Spans:
+def _parts(rows: Sequence[tuple[int, float, float]]) -> Parts:
     devices, from_s, to_s = np.array(rows, float).reshape(-1, 3).T
-    return Spans(devices.astype(np.int64), from_s, to_s)
+    return devices.astype(np.int64), from_s, to_s
 
 
 def _disturbs(event: Happening) -> bool:
@@ -133,14 +143,14 @@ _FROM_ANY_STATE: Final = {"leave": "down", "kill": "down", "absent": "down", "wi
 class _Life:
     """Turns events into the spans in which each device was running, or starting."""
 
-    def __init__(self, devices: int) -> None:
-        self._states = [("up", -inf)] * devices
+    def __init__(self) -> None:
+        self._states: dict[int, tuple[str, float]] = {}
         self.spans: list[tuple[int, float, float]] = []
         self.starts: list[Start] = []
         self.leavings: list[tuple[int, float, float]] = []
 
     def apply(self, at_s: float, action: str, device: int) -> None:
-        state, since_s = self._states[device]
+        state, since_s = self._states.get(device, ("up", -inf))
         after = _FROM_ANY_STATE.get(action) or _NEXT_STATE[state].get(action)
         if after is None:
             return
@@ -152,6 +162,8 @@ class _Life:
             self.starts.append(Start(device, since_s, at_s, action == "ready"))
         self._states[device] = after, at_s
 
-    def finish(self) -> None:
-        for device in range(len(self._states)):
+    def finish(self) -> list[int]:
+        """Returns the devices that any event changed."""
+        for device in self._states:
             self.apply(inf, "kill", device)
+        return list(self._states)

@@ -5,6 +5,7 @@ the zones, with all that every machine recorded about them, is a run in itself. 
 slices as machines. A query's id carries its slice, since a node records no more of a visit.
 """
 
+import gc
 import shutil
 from collections.abc import Sequence
 from contextlib import closing
@@ -127,6 +128,21 @@ def judge(
     world_dir: Path, plan: Plan, parts: Sequence[Path], index: int, out: Path
 ) -> list[Outage]:
     """Scores one slice into `out`, from every machine's folder for it among the `parts`."""
+    run = out / f"slice-{index}"
+    gc.disable()  # it would walk a city's millions of names and events again and again
+    try:
+        world, lost = _join(world_dir, plan, parts, index, run)
+        check_slice(run, world, index, plan.machines, out)
+    finally:
+        gc.enable()
+    shutil.rmtree(run)
+    return lost
+
+
+def _join(
+    world_dir: Path, plan: Plan, parts: Sequence[Path], index: int, run: Path
+) -> tuple[World, list[Outage]]:
+    """Makes a run of the slice."""
     plan.processes_of(index)
     found = (file for part in parts for file in part.rglob(f"slice-{index}/{_MACHINE_FILE}"))
     read = {file.parent: msgspec.json.decode(file.read_bytes(), type=_Machine) for file in found}
@@ -144,30 +160,26 @@ def judge(
 
     devices, questions = table("devices").sort("number"), table("questions").sort("question")
     world = _world_of(read_map(world_dir / "segments.csv"), devices, questions)
-    run, end_s = out / f"slice-{index}", max(info.end_s or 0 for info in infos)
+    end_s = max(info.end_s or 0 for info in infos)
     lost = [outage for info in infos for outage in info.outages]
     with closing(RunLog(run)) as log:
         log.info(plan.info(world_dir, end_s, lost, added([info.extra for info in infos])))
     for name in _OF_DEVICES:
         shutil.copy(folders[index] / name, run)
-    for name in ("apps", "stalls", "link_changes"):
+    for name in ("apps", "stalls", "link_changes", "events"):
         table(name).write_csv(run / f"{name}.csv")
-    table("events").write_csv(run / "events.csv")
     offers, visits = table("offers"), table("visits")
     offers.write_csv(run / "offers.csv")
     visits.write_csv(run / "visits.csv")
     resolver = Resolver(world, Names(dict(devices.select("name", "keys").iter_rows())))
     visited = visits.select("device", question=pl.col("id").cast(pl.Int64) % (1 << _NUMBER_BITS))
-    nobody = pl.DataFrame(schema={"device": str, "served": int})
-    for seen in (offers, visited.join(questions.select("question", "segment"), on="question")):
-        resolver.expect(seen.select("device", pl.col("segment").cast(pl.Int64)), nobody)
+    for seen in (visited.join(questions.select("question", "segment"), on="question"), offers):
+        resolver.expect(seen.select("device", pl.col("segment").cast(pl.Int64)))
     del offers, visits
     replies = table("replies")
     rows = np.searchsorted(questions["question"], replies["question"].cast(pl.Int64))
     resolver.resolve(replies.with_columns(question=rows)).write_csv(run / "replies.csv")
-    check_slice(run, world, index, plan.machines, out)
-    shutil.rmtree(run)
-    return lost
+    return world, lost
 
 
 def _world_of(city: CityMap, devices: pl.DataFrame, questions: pl.DataFrame) -> World:
