@@ -35,6 +35,8 @@ _PORT: Final = 7400
 _READS: Final = 512
 _TICK_S: Final = 0.001
 """A node's own timers are no finer."""
+_NAP_S: Final = 0.002
+"""With nothing due. Waking costs more than a packet does, and a node naps for the same reason."""
 _TURN_S: Final = 0.002
 """After this long the loop looks at the apps again, however much else is due."""
 _STALE_S: Final = 1.0
@@ -220,7 +222,7 @@ class Switch:
             self._take_turn(self._fog, now, _TURN_S)
             self._take_turn(self._rest, clock(), _TURN_S if self._fog.due else _TICK_S)
             if not (self._fog.due or self._rest.due):
-                time.sleep(max((self._tick + 1) * _TICK_S - clock(), 0.0))
+                time.sleep(max(self._tick * _TICK_S + _NAP_S - clock(), 0.0))
             now = clock()
 
     def _take_turn(self, lane: _Lane, now: float, for_s: float) -> None:
@@ -257,7 +259,9 @@ class Switch:
             due = max(station.agenda.due(), now)
             if due < station.wakes_at:
                 station.wakes_at = due
-                self._schedule(_Event(due, station, None, 0, None), due + _TICK_S)
+                # A hub does a slice of its repair at each wake, so what is due waits for no tick.
+                when = due + _TICK_S if due > now else 0.0
+                self._schedule(_Event(due, station, None, 0, None), when)
             began, now = now, clock()
             station.busy_s += now - began
         before_sending = self.before_sending

@@ -9,6 +9,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from math import ceil
 from pathlib import Path
 from typing import Final
 
@@ -43,7 +44,8 @@ _STEP_S: Final = 0.01
 _WATCH_S: Final = 0.05
 _LOOK_S: Final = 0.002
 """How long devices are asked for their status before the switch runs again."""
-_HUBS_A_REPORT: Final = 3
+_HUB_LOOK_S: Final = 10.0
+"""Each hub is asked for its status at least this often, for the progress line."""
 _PHONES_A_BOX: Final = 100
 """With more, `init` comes before the phones start, and not once they have settled."""
 _NEVER: Final = 1 << 30
@@ -263,7 +265,7 @@ class Worker:
             raise ClusterError("the director on machine 0 has gone silent")
         if self._apps is None:
             self._switch.run_until(now + 0.001)  # to hear the director
-        for _ in range(min(len(self._hubs), _HUBS_A_REPORT)):
+        for _ in range(ceil(len(self._hubs) * REPORT_S / _HUB_LOOK_S)):
             self._hubs.rotate()
             self._look_at(self._hubs[0])
         self._reported = now, time.process_time()
