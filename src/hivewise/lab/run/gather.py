@@ -87,8 +87,8 @@ def write_run(
     out: Path,
     world: World | None = None,
     machine_of: Mapping[str, int] | None = None,
-) -> Names:
-    """Without the `world`, replies keep their aliases. Returns the keys to those."""
+) -> None:
+    """Without the `world`, replies keep their aliases."""
     zero, last_lives = lives[0].pulse.zero_unix_s, {life.host: life for life in lives}.values()
     info.extra.update(added([life.costs for life in lives]), zero_unix_s=zero)
     with closing(RunLog(out)) as log:
@@ -117,7 +117,6 @@ def write_run(
         for name, keys in life.names.keys.items():
             names.keys.setdefault(name, []).extend(keys)
     merge(out, zero, tapes, world=world, names=names, machine_of=machine_of)
-    return names
 
 
 def _told(names: list[str], outside: Sequence[Row]) -> list[Row]:

@@ -66,7 +66,7 @@ def find_lives(parts: Sequence[Path], processes: int) -> list[Life]:
     """In the order in which they ended. `processes` is how many a packed machine has, or 0."""
     pattern = f"*{journal.JOURNAL_SUFFIX}" if processes else PULSE_FILE
     paths = {path.resolve() for part in parts for path in part.rglob(pattern)}
-    lives = [_of_journal(path, processes) if processes else _of_folder(path) for path in paths]
+    lives = [read_life(path, processes) for path in paths]
     if not lives:
         raise ClusterError(f"no part of a run is in {' '.join(map(str, parts))}")
     if len({life.pulse.zero_unix_s for life in lives}) > 1:
@@ -75,6 +75,10 @@ def find_lives(parts: Sequence[Path], processes: int) -> list[Life]:
     lives.sort(key=lambda life: (life.pulse.alive_s, len(life.costs)))
     latest = {(life.host, life.pulse.from_s): life for life in lives}
     return sorted(latest.values(), key=lambda life: life.pulse.alive_s)
+
+
+def read_life(path: Path, processes: int) -> Life:
+    return _of_journal(path, processes) if processes else _of_folder(path)
 
 
 def added(costs: Sequence[dict[str, Any]]) -> dict[str, Any]:

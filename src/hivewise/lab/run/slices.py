@@ -7,9 +7,13 @@ slices as machines. A query's id carries its slice, since a node records no more
 
 import gc
 import shutil
+from collections import ChainMap
 from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from dataclasses import fields
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any, Final
 
@@ -24,8 +28,9 @@ from hivewise.lab.names import Names
 from hivewise.lab.records import Outage, RunInfo, RunLog
 from hivewise.lab.resolving import Resolver
 from hivewise.lab.run.gather import losses, write_run
-from hivewise.lab.run.lives import added, find_lives
+from hivewise.lab.run.lives import added, read_life
 from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.packed.journal import JOURNAL_SUFFIX
 from hivewise.lab.run.plan import Plan
 from hivewise.lab.world import Device, Ints, Observations, Questions, World
 from hivewise.lab.world.parts import Part, Recipe
@@ -41,7 +46,8 @@ _OF_DEVICES: Final = ("snapshots.jsonl", "load.csv", "cores.csv")
 
 class _Machine(msgspec.Struct):
     index: int
-    info: RunInfo
+    infos: list[RunInfo]
+    """Of each of its processes."""
 
 
 def question_numbers(part: Part, rows: Ints) -> Ints:
@@ -78,13 +84,11 @@ def note_part(part: Part, out: Path) -> None:
 
 def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) -> None:
     """Writes a folder `slice-K` for each slice, beside the machine's journals."""
-    lives, merged = find_lives([out], plan.processes), out / "merged"
-    played_s = recipe.seconds + DEADLINE_MS / 1000
-    end_s = max(played_s, lives[-1].pulse.alive_s)
-    hosts = {life.host: list(life.tapes) for life in lives}
-    outages, kills = losses(lives, hosts, [], recipe.seconds, end_s)
-    names = write_run(lives, info := plan.info(world_dir, end_s, outages, {}), kills, merged)
-    del lives
+    merged, processes = out / "merged", plan.processes_of(machine)
+    shutil.rmtree(merged, ignore_errors=True)
+    with ProcessPoolExecutor(len(processes), get_context("spawn")) as pool:
+        work = pool.map(partial(_merge_journal, world_dir, recipe, plan, out), processes)
+        infos, keys_of = zip(*work, strict=True)
 
     slice_of = _slice_of(read_map(world_dir / "segments.csv"), plan.machines)
     by_segment = pl.col("segment").cast(pl.Int64).replace_strict(slice_of)
@@ -99,7 +103,8 @@ def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) ->
             groups.get((index,), rows.clear()).write_parquet(folder / f"{name}.parquet")
 
     def read(name: str) -> pl.DataFrame:
-        return pl.read_csv(merged / f"{name}.csv", infer_schema=False)
+        files = [merged / str(process) / f"{name}.csv" for process in processes]
+        return pl.scan_csv(files, infer_schema=False, glob=False).collect()
 
     deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
     deal("offers", read("offers"), by_segment)
@@ -111,17 +116,32 @@ def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) ->
     devices = pl.read_parquet(out / "devices.parquet")
     askers = askers.unique().join(devices.select("number", device="name"), on="number")
     deal("apps", read("apps").join(askers.drop("number"), on="device"), pl.col("slice"))
-    keys = pl.Series([names.keys[name] for name in devices["name"]])
+    keys = pl.Series(list(map(ChainMap(*keys_of).__getitem__, devices["name"])))
     for_all = {name: read(name) for name in _FOR_ALL} | {"devices": devices.with_columns(keys=keys)}
     for name, rows in for_all.items():
         rows.write_parquet(merged / f"{name}.parquet")
         for folder in folders:
             shutil.copy(merged / f"{name}.parquet", folder)
-    for name in _OF_DEVICES:
-        shutil.copy(merged / name, folders[machine])
+    for name in ("load", "cores"):
+        read(name).write_csv(folders[machine] / f"{name}.csv")
+    snapshots = (merged / str(process) / "snapshots.jsonl" for process in processes)
+    (folders[machine] / "snapshots.jsonl").write_bytes(b"".join(map(Path.read_bytes, snapshots)))
     for folder in folders:  # last: it says that the folder is whole
-        (folder / _MACHINE_FILE).write_bytes(msgspec.json.encode(_Machine(machine, info)))
+        (folder / _MACHINE_FILE).write_bytes(msgspec.json.encode(_Machine(machine, list(infos))))
     shutil.rmtree(merged)
+
+
+def _merge_journal(
+    world_dir: Path, recipe: Recipe, plan: Plan, out: Path, process: int
+) -> tuple[RunInfo, dict[str, list[bytes]]]:
+    """Makes a run of one process's records. Returns its settings and its devices' alias keys."""
+    gc.disable()
+    life = read_life(out / f"{process}{JOURNAL_SUFFIX}", plan.processes)
+    end_s = max(recipe.seconds + DEADLINE_MS / 1000, life.pulse.alive_s)
+    outages, kills = losses([life], {process: list(life.tapes)}, [], recipe.seconds, end_s)
+    info = plan.info(world_dir, end_s, outages, {})
+    write_run([life], info, kills, out / "merged" / str(process))
+    return info, life.names.keys
 
 
 def judge(
@@ -149,7 +169,7 @@ def _join(
     folders = {machine.index: folder for folder, machine in read.items()}
     if missing := [machine for machine in range(plan.machines) if machine not in folders]:
         raise ClusterError(f"the folder slice-{index} of machine {missing[0]} is missing")
-    infos = [read[folders[machine]].info for machine in range(plan.machines)]
+    infos = [info for machine in range(plan.machines) for info in read[folders[machine]].infos]
     if len({info.extra["zero_unix_s"] for info in infos}) > 1:
         raise ClusterError("these parts are not all of one run")
 
