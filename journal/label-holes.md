@@ -73,13 +73,22 @@ box that it knows, and a box is added meanwhile, which it could reach. Its offer
 address for that box, and the box cannot call it. Hubs would have to label for as long as any phone may
 have been away since the list grew. The schedules now count that way as blocked, and the README says so.
 
-## Left: too many volunteers when every box dies
+## Too many volunteers when every box dies
 
-With 16 boxes lost at once among 300 willing phones, about ten standbys step up together, and each fills
-all 15 seats before they meet. Up to 94 phones were hubs, and 15 again after 12 s at full speed, but not
-within 24 s in one of two runs at a tenth of it. Waiting 4 s before recruiting only delayed that. Waiting
-10 s to refill a seat, or letting one hub recruit, left 30 to 59. Standbys should probably step up in the
-roster's order, and phones call them in that order.
+With 16 boxes lost at once among 300 willing phones, about ten standbys stepped up together, and each filled
+all 15 seats before they met. Waiting 4 s before recruiting only delayed that. Waiting 10 s to refill a seat,
+or letting one hub recruit, left 30 to 59 hubs.
+
+Now a standby waits 3 s more for each stronger one that answers its pings, up to 10 s, since that one may be
+asleep. Every phone pings the three strongest, and calls them in order. Simulated, two seeds each, with 60
+questions a second:
+
+| | Speed | Most hubs | Hubs after 24 s | Answered after 16 s | After 24 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| All at once | 1 | 62, 81 | 34, 30 | 43, 23% | 57, 40% |
+| In turn | 1 | 15, 15 | 15, 15 | 98, 99% | 100, 100% |
+| All at once | 0.1 | 58, 60 | 30, 15 | 14, 34% | 43, 47% |
+| In turn | 0.1 | 18, 17 | 15, 15 | 95, 93% | 100, 97% |
 
 ## A retired agent
 
@@ -87,6 +96,4 @@ A later sweep of 3,195 schedules missed one more label. A phone's agent was reti
 healed. The phone reached the other side, but [waited for that agent](coming-back.md), since no hub there
 reported it missing: it was on their list no longer. A phone now takes another list number for another side.
 
-The same sweep had one second visit, which is left. An expert restarted 50 ms after a crash, and got the resend
-of an ask that it had already answered. Only the simulator restarts so fast, but a deadline can be 3 s. A node
-could ignore asks that belong to a query until it has run that long.
+The same sweep had one second visit, and five slow recoveries. [They have their own entry](restarts.md).

@@ -11,7 +11,7 @@ from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Roster
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import HOMES, PING_S, PROBE_S, SEARCH_S, USUAL_KEEP_ALIVE_S
+from hivewise.routing.params import GRACE_S, HOMES, PING_S, PROBE_S, SEARCH_S, USUAL_KEEP_ALIVE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.ring import FIRST_LISTED
@@ -19,6 +19,8 @@ from hivewise.routing.rosters import better_roster, roster_of
 
 _FIRST_PINGS: Final = 8
 """Most often some of these answer, and the whole roster need not be tried."""
+_LEADING: Final = 3
+"""Every phone pings so many of the strongest standbys, of which the first will step up."""
 _PINGS: Final = 34
 """At once. A long roster takes a few such rounds, all within `PING_S`."""
 _SLOWEST_ROUND_S: Final = 4 * PING_S
@@ -31,7 +33,7 @@ def _round_s(searched_s: float) -> float:
 
 class Search:
     __slots__ = (
-        "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_kept_out", "_links",
+        "_ahead_heard_at", "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_kept_out", "_links",
         "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials", "_usual_dials",
         "_usual_heard_at", "alone_at", "roster", "usual",
     )  # fmt: skip
@@ -44,6 +46,7 @@ class Search:
         self.usual: list[Address] = []
         """The homes to go back to, its agent first. Any other costs a handshake and a summary."""
         self._usual_heard_at: dict[Address, float] = {}
+        self._ahead_heard_at: dict[Address, float] = {}
         self._ping_at = self._hub_heard_at = -inf
         self._pinged, self._round_s, self._missed_at = 0, PING_S, inf
         self._kept_out: dict[Address, Backoff] = {}
@@ -65,6 +68,8 @@ class Search:
     def answered(self, address: Address) -> None:
         now = self._host.agenda.now
         self._answered.setdefault(address, now)
+        if self._links.willing and address in self._ahead():
+            self._ahead_heard_at[address] = now
         if address not in self.known().standbys:
             if now > self._hub_heard_at + self._round_s + PING_S:  # so it was cut off till now
                 self._dials, self._usual_dials = Backoff(-inf), Backoff(-inf, PATIENCE_S)
@@ -150,7 +155,17 @@ class Search:
             return False
         alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at + self._round_s))
         chosen = settings.address in settings.seeds or settings.address in self.known().standbys
-        return alone_s > PROBE_S and (chosen or settings.founder)
+        # Each that stepped up would fill all the seats, so they take turns. One may be asleep.
+        ahead = self._ahead_heard_at = {
+            to: at for to, at in self._ahead_heard_at.items() if agenda.now < at + _SLOWEST_ROUND_S
+        }
+        turn_s = min(PROBE_S * (1 + len(ahead)), GRACE_S)
+        return alone_s > turn_s and (chosen or settings.founder)
+
+    def _ahead(self) -> list[Address]:
+        """The standbys that should step up before this phone, the strongest first."""
+        standbys, own = self.known().standbys[::-1], self._host.settings.address
+        return standbys[: standbys.index(own)] if own in standbys else standbys
 
     def strangers(self) -> list[Address]:
         known = self.known()
@@ -171,7 +186,7 @@ class Search:
         else:
             self._round_s = _round_s(now - self.alone_at)
         few = random.sample(others, min(len(others), _FIRST_PINGS))
-        self._ping([*advised, *hubs, *seeds, *few], self._round_s)
+        self._ping([*advised, *hubs, *seeds, *self._ahead()[:_LEADING], *few], self._round_s)
 
     def _ping(self, addresses: list[Address], round_s: float) -> None:
         addresses, now = list(dict.fromkeys(addresses)), self._host.agenda.now
@@ -206,7 +221,9 @@ class Search:
         linked = {link.session.address: link for link in links.all.values()}
         standbys = self.known().standbys  # they answer pings whether or not they are hubs yet
         usual = [address for address in dict.fromkeys(self.usual) if address in self._answered]
-        others = sorted([to for to in self._answered if to not in usual], key=standbys.__contains__)
+        places = {to: len(standbys) - place for place, to in enumerate(standbys)}
+        others = [to for to in self._answered if to not in usual]
+        others.sort(key=lambda to: places.get(to, 0))
         # Where all were silent for a while, its own homes will probably be back with the others.
         strangers_s = STEP_S * (bool(self.usual) and now > self.alone_at + PATIENCE_S)
         hopeful = any(self.is_there(address) for address in self.usual)

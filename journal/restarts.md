@@ -1,0 +1,47 @@
+# What restarts and pauses left behind
+
+About one fresh [schedule](schedules.md) in 500 still failed, and each change to routing moved the failures to
+other seeds. Nearly all were among the tenth with over 100 boxes: of 3,951 with up to 60, one failed. They
+came down to a few causes.
+
+## A second visit
+
+An expert restarted 50 ms after a crash, and got the resend of an ask that it had already answered. A node
+remembers the queries that it has seen only in memory.
+
+| Option | Verdict |
+| --- | --- |
+| Write each query's id to disk first | Not built. A write on the path of every answer. |
+| Never resend over a newer link | Not built. A keeper does not know the age of a home's link, and after a home's death every link is new. |
+| Name the expert's incarnation in the ask | Not built. It does not cover a home that restarts, and a restarted expert could not be asked until its offers had arrived. |
+| Refuse all asks for 3 s after a start | Not built. Each restart would lose 3 s of answers. |
+| A resend says how old its first copy is, and a node that may have started since refuses it (chosen) | TCP's quiet time, for resends only. It costs a few bytes, and the resends of a node's first second. |
+
+It assumes that no copy is on its way for a second longer than another, and that the first is not overtaken by
+both a resend and a restart.
+
+## A query that wandered
+
+On a list of over 128, after some boxes had paused, a tenth of the questions could end at their hop limit, on
+paths of eight boxes. A keeper that must label scores 0.7, and a hub that leads to another keeper scored 0.8,
+whatever that keeper was like. Where all four had to label, each hub preferred a detour.
+
+A way now inherits the doubt about the keeper at its end. That cannot cover what only a neighbour knows, such as
+load or loss, so a query with four hops left also goes to a keeper if it can. Either mends the schedules.
+
+## An expert that died with its agent
+
+Nobody reported the loss, so the dead run stayed present for three minutes, and led its row half the time.
+Asks went to homes that it had left, and the query then counted the device as visited.
+
+Incarnations are random, so they have no order. A counter on disk would go back with restored files. Taking the
+run that a keeper met last fails for a keeper that catches up, since the dead run arrives second. So a keeper
+passes over an offer if the same device's equal one has been reported since.
+
+## Needless resends
+
+Between boxes a query was resent after 31 ms, which 83% of them took, since the keeper was asking a phone. The
+quick resend also finds a dead hub, but that helps only other queries on the link. So a query that is alone on
+a link between boxes, with no recent loss, waits 90 ms more. A cold question among 200 hubs fell from 20.1 to
+17.7 packets. Phones' resends are nearly as often needless, and stay: their links do lose packets, and a later
+resend would leave no time for the answer.

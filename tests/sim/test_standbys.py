@@ -1,0 +1,46 @@
+"""When every box dies among many willing phones, one standby steps up, and fills the seats."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, named, road, survey
+
+pytestmark = any_seed
+
+
+def boxes_lost(seed, phones):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(16))
+    for n in range(phones):
+        story.phone(f"p{n}", {road(f"p{n}"): 0.8})
+    story.settle()
+    survey(story)
+    story.kill(*named(story, "f"))
+    return story
+
+
+def volunteers(story):
+    return [name for name in named(story, "p") if story.status(name).role == "volunteer"]
+
+
+@pytest.mark.long
+def test_standbys_take_turns_to_step_up(seed):
+    story, most = boxes_lost(seed, phones=150), 0
+    for _ in range(20):
+        answered = survey(story, questions=60)
+        most = max(most, len(volunteers(story)))
+    assert most <= ENOUGH_HUBS + 5
+    assert answered > 0.9
+
+
+def test_a_standby_that_answers_but_will_not_step_up_holds_the_others_up_only_for_a_while(seed):
+    story = boxes_lost(seed, phones=24)
+    standbys = story.devices["p0"].router.homes.search.known().standbys
+    assert len(standbys) > 4
+    for device in story.devices.values():
+        if device.address in standbys[-4:]:
+            story.network.call(device, lambda router: router.allow_relay(False))
+    survey(story, questions=round(100 * (GRACE_S + 3)))
+    assert volunteers(story)
