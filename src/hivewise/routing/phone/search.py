@@ -141,7 +141,8 @@ class Search:
         if now >= self._ping_at and (hurry or advised or now > self.alone_at + PATIENCE_S):
             self._ping_round(advised, seeds, known)
         if calling or self._answered or links.endpoint.dialling:
-            return now + STEP_S * (2 / 3 if now < self.alone_at + STEP_S else 3)
+            ripe = [at + STEP_S for at in self._answered.values() if at + STEP_S > now]
+            return min([now + STEP_S * (2 / 3 if now < self.alone_at + STEP_S else 3), *ripe])
         return max(min(self._ping_at, now + PING_S), now + STEP_S)
 
     def call_another(self) -> None:
