@@ -73,6 +73,12 @@ box that it knows, and a box is added meanwhile, which it could reach. Its offer
 address for that box, and the box cannot call it. Hubs would have to label for as long as any phone may
 have been away since the list grew. The schedules now count that way as blocked, and the README says so.
 
+No design avoids that. The phone has no address for the new box, and its NAT drops what it has not asked for,
+so no packet passes between it and any hub. Every hub therefore sees the same in two runs: one where the phone
+learns a better answer during the cut, and one where it is switched off. The first needs a label, so both get
+one, on every road, for as long as any phone that was enrolled before the box stays silent. Having a new box
+call lost experts helps only those that can be dialled and were experts already.
+
 ## Too many volunteers when every box dies
 
 With 16 boxes lost at once among 300 willing phones, about ten standbys stepped up together, and each filled

@@ -33,9 +33,9 @@ def _round_s(searched_s: float) -> float:
 
 class Search:
     __slots__ = (
-        "_ahead_heard_at", "_answered", "_called_at", "_dials", "_host", "_hub_heard_at", "_kept_out", "_links",
-        "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials", "_usual_dials",
-        "_usual_heard_at", "alone_at", "roster", "usual",
+        "_ahead_heard_at", "_answered", "_called_at", "_dials", "_host", "_hub_heard_at",
+        "_kept_out", "_links", "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials",
+        "_usual_dials", "_usual_heard_at", "alone_at", "roster", "usual",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
