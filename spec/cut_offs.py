@@ -6,6 +6,7 @@ from math import inf
 from typing import Any, NamedTuple
 
 from hivewise.routing.messages import Report, pack
+from hivewise.routing.ranks import confidence_of, rank_of
 from spec.explore import Table, freeze, thaw
 from spec.parts import BEST, STEP_S, Keeping, less, owed_s
 from spec.shipped import OFFERS, Rule
@@ -25,6 +26,9 @@ class CutOffs:
 
     The claim: a keeper that vouches remembers the crowd or its fallen cut-off, for as long as an
     offer counts that the cut-off held back. The setter is always sure, and may have no quorum.
+
+    An agent checks for all its phones, and for any that call later. So the runner-up may be on any
+    side when the cut-off is set, and is taken to be held back from then until the cut-off expires.
     """
 
     class Step(NamedTuple):
@@ -36,7 +40,7 @@ class CutOffs:
         crowd_tells: tuple[str, str]
         """What reaches the judged keeper and the setter: "offers", "withdraws" or nothing."""
         runner_up_with_judged: bool
-        runner_up_checks: bool
+        agent_checks: bool
 
     class State(NamedTuple):
         keeper: tuple
@@ -68,7 +72,7 @@ class CutOffs:
         sides, either = range(3), (False, True)
         for how, judged, crowd, runner_up in product(("heard", "silent"), sides, sides, sides):
             for whole, news, checks in product(either, ("offers", "withdraws", ""), either):
-                if (whole and judged and how == "heard") or (checks and runner_up):
+                if whole and judged and how == "heard":
                     continue
                 tells = news if crowd == judged else "", news if not crowd else ""
                 yield self.Step(how, not judged, whole, tells, runner_up == judged, checks)
@@ -134,7 +138,7 @@ class CutOffs:
             owed = owed_s(rule)
         elif step.runner_up_with_judged:
             shown_owed = owed_s(rule)
-        if step.runner_up_checks and setter.firm:
+        if step.agent_checks and setter.firm:
             # Otherwise it is checked again before it meets the judged keeper.
             if step.supermajority or step.together or not rule.takes("checked again"):
                 hidden_s = rule.REST_S
@@ -150,8 +154,9 @@ class CutOffs:
 
 
 class Rows:
-    """What lets `CutOffs` treat the crowd as one. A keeper sets a cut-off from a real row. Another
-    has only those of its offers that are known to all, and then any offer comes, falls or goes.
+    """What lets `CutOffs` treat the crowd as one. A keeper sets a cut-off from a real row, which
+    has been full. Another has only those of its offers that are known to all, and then any offer
+    comes, falls or goes.
 
     The claim: the second keeper remembers as much as the cut-off.
     """
@@ -169,20 +174,16 @@ class Rows:
         self.heights = [BEST - 100 * n for n in range(experts)]
         self._change = cache(self._change)
 
-    def _tell(self, table: Any, expert: int, confidence: int) -> Any:
+    def _tell(self, table: Any, expert: int, confidence: int, now: float = 0.0) -> Any:
         report = Report(str(expert), expert, b"", 0, [], True, 1000, [])
-        return table.take(report, 0, 0, pack([(0, confidence)] if confidence else []), 0.0)
+        return table.take(report, 0, 0, pack([(0, confidence)] if confidence else []), now)
 
     def after(self, s: State):
-        for firm in () if s.cut_off else product((False, True), repeat=len(self.heights)):
-            table = self.rule.OfferTable()
-            for expert, height in enumerate(self.heights):
-                holding = self._tell(table, expert, height)
-                holding.told_at = float(STEP_S)
-                holding.shared_at = holding.told_at if firm[expert] else -inf
-            if cut_off := table.rows[0].cut_off_for(1, 99, -inf, float(STEP_S)):
-                offers = tuple(h * known for h, known in zip(self.heights, firm, strict=True))
-                yield f"{offers} are known to all", self.State(cut_off, offers, max(offers))
+        kinds = "lost", "new", "risen", "known"
+        for row in () if s.cut_off else product(kinds, repeat=len(self.heights)):
+            if cut_off := self._cut_off(row):
+                offers = tuple(h * (k == "known") for h, k in zip(self.heights, row, strict=True))
+                yield f"its offers are {row}", self.State(cut_off, offers, max(offers))
         # A fallen cut-off that is high enough stays so, as `Fallen` has it.
         for expert, height in enumerate(self.heights) if s.fallen < s.cut_off else ():
             for confidence in (height, *self.falls_to):
@@ -191,6 +192,18 @@ class Rows:
                     s.cut_off, offers, remembered, fallen * (fallen >= s.cut_off)
                 )
                 yield f"offer {expert} becomes {confidence}", following
+
+    def _cut_off(self, kinds: tuple[str, ...]) -> int:
+        """A risen offer is the only new one of an expert whose others are known to all."""
+        table, now = self.rule.OfferTable(), float(STEP_S)
+        for expert, (height, kind) in enumerate(zip(self.heights, kinds, strict=True)):
+            holding = self._tell(table, expert, 1 if kind == "risen" else height)
+            holding.told_at, holding.shared_at = now, -inf if kind == "new" else now
+            holding.expert.present = kind != "lost"
+            holding.regrade(-inf, now)
+            self._tell(table, expert, height, now).regrade(-inf, now)
+        table.rows[0].level = rank_of(BEST, 0)
+        return confidence_of(table.rows[0].set_cut_off(0, now))
 
     def _change(self, offers: tuple[int, ...], expert: int, confidence: int) -> tuple:
         table = self.rule.OfferTable()

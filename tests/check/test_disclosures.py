@@ -9,6 +9,7 @@ from hivewise.lab.records import STATEMENT, Tapes
 from hivewise.model.estimate import Estimate
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Answer
+from hivewise.routing.ranks import pack_ranks, rank_of
 from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))
@@ -25,8 +26,7 @@ REPORTED = {
     "Handover.reports": m.Handover(0, 0, [REPORT], b""),
     "Handover.cut_offs": m.Handover(0, 0, [], HELD),
     "Deliver.reports": m.Deliver(1, [REPORT]),
-    "Check.offers": m.Check(1, [(0, 1, HELD)]),
-    "CutOffs.cut_offs": m.CutOffs(1, [(0, 1, HELD)]),
+    "CutOffs.cut_offs": m.CutOffs(1, [(0, 0, 1, pack_ranks([(7 << 8 | 32, rank_of(800, 1))]))]),
     "Reopen.cut_offs": m.Reopen(0, HELD),
     "Loan.answers": m.Loan(1, "ann", 0, 1, 0, [(7, 32, 1, ANSWER.estimate)], 0, -1, False),
     "Routed.body": m.Routed(32, 33, 1, m.AskReply(1, 0, ANSWER)),
@@ -79,7 +79,7 @@ PLAIN = {
     "Handover": "zone unsure_ms",
     "Deliver": "number owing stops earlier",
     "Delivered": "number incarnation earlier",
-    "Check": "number",
+    "Check": "number zones",
     "CutOffs": "number",
     "Reopen": "zone",
     "Routed": "to origin hops_left retrace",

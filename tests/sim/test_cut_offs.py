@@ -8,6 +8,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import OfferTable
 from hivewise.routing.messages import Deliver, Reopen, Report, pack, unpack
 from hivewise.routing.peer import Peer
+from hivewise.routing.ranks import confidence_of
 from tests.sim.poor_answers import ROAD, town
 from tests.sim.town import any_seed, keepers, listen, named
 
@@ -75,7 +76,8 @@ def test_it_takes_several_devices_to_set_a_cut_off_and_not_runs_of_one(names, cu
         report = Report(name, run, b"", 1, [], True, 100_000, [])
         holding = table.take(report, 0, 1, pack([(road, 950)]), now=0.0)
         holding.told_at = holding.shared_at = 30.0
-    assert table.rows[road].cut_off_for(600, 99, -inf, now=31.0) == cut_off
+        holding.regrade(-inf, now=31.0)
+    assert confidence_of(table.rows[road].set_cut_off(road, now=31.0)) == cut_off
 
 
 @any_seed

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from hivewise.routing.messages import Deliver
-from hivewise.routing.params import GRACE_S, UNAIDED_S
+from hivewise.routing.params import GRACE_S, REST_S, UNAIDED_S
 from tests.sim.poor_answers import (
     ROAD,
     ROADS,
@@ -132,11 +132,13 @@ def test_a_phone_that_becomes_an_expert_has_its_other_bars_checked(seed):
     assert story.devices["ann"].router.summary.expert_in == []
     keepers, others = hubs(story)
     agents = [story.devices[name].router.hub.agent for name in keepers + others]
-    (held,) = [agent.registrations["ann"] for agent in agents if "ann" in agent.registrations]
-    checked_at = held.checked_at
+    (agent,) = [agent for agent in agents if "ann" in agent.registrations]
+    held = agent.registrations["ann"]
     story.publish("ann", {story.context(200): 0.8})
-    story.run(3)
-    assert held.checked_at > checked_at
+    for _ in range(2 * int(REST_S)):
+        story.run(1)
+        assert len(held.cut_offs) == len(held.offers) > 1
+        assert all(agent._agenda.now < one.as_of + REST_S for one in held.cut_offs.values())
 
 
 def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_back(seed):

@@ -16,6 +16,7 @@ from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
 from hivewise.pki.hublist import MAX_SEATS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
+from hivewise.routing.ranks import Ranks, confidence_of, unpack_ranks
 
 SEATS: Final = MAX_SEATS + 64
 MAX_BESIDE: Final = 12
@@ -28,6 +29,7 @@ MAX_STANDBYS: Final = 4
 MAX_EPOCHS: Final = 4
 MAX_REFERRED: Final = 6
 MAX_STOPS: Final = 9
+MAX_CHECKED: Final = 16
 MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
 
@@ -530,16 +532,17 @@ class Delivered(Message, tag=21):
 
 
 class Check(Message, tag=22):
-    """Which of these offers have enough better ones ahead of them to be held back?"""
+    """Asks for these zones' cut-offs, each with the version that the sender has."""
 
     number: Count
-    offers: list[ZoneOffers]
-    """Each with its expert's incarnation in place of a stamp."""
+    zones: Annotated[list[tuple[Zone, Count]], Meta(max_length=MAX_CHECKED)]
 
 
 class CutOffs(Message, tag=23):
+    """Each zone that has changed: the version to amend, or else 0, and then the new one."""
+
     number: Count
-    cut_offs: list[ZoneOffers]
+    cut_offs: list[tuple[Zone, Count, Count, Ranks]]
 
 
 class Reopen(Message, tag=24):
@@ -623,8 +626,10 @@ def disclosures(message: msgspec.Struct) -> Iterator[tuple[str | None, Context |
         case Handover(reports=reports, cut_offs=cut_offs):
             yield from _reported(reports)
             yield from _offered("", [cut_offs])
-        case Check(offers=rows) | CutOffs(cut_offs=rows):
-            yield from _offered("", [offers for _, _, offers in rows])
+        case CutOffs(cut_offs=tables):
+            for _, _, _, ranks in tables:
+                for context, rank in unpack_ranks(ranks).items():
+                    yield "", context, confidence_of(rank)
         case Reopen(cut_offs=cut_offs):
             yield from _offered("", [cut_offs])
 

@@ -1,8 +1,8 @@
 """A home as the agent of its phones: it holds their summaries, so that their radios can sleep.
 
-It asks a keeper which offers are too low to matter, has the others carried to every keeper, and
-tells the phone once that is done. A summary outlives its link, so a phone that comes back sends
-only what has changed.
+It holds back the offers that are under their zones' cut-offs, has the others carried to every
+keeper, and tells the phone once that is done. A summary outlives its link, so a phone that comes
+back sends only what has changed.
 """
 
 from collections import deque
@@ -13,7 +13,7 @@ from typing import Final
 from hivewise.routing import messages as m
 from hivewise.routing.hub.home.checks import Checks
 from hivewise.routing.hub.home.courier import Courier
-from hivewise.routing.hub.home.registration import Registration
+from hivewise.routing.hub.home.registration import Registration, ZoneCutOffs
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
@@ -29,16 +29,24 @@ _UNKNOWN: Final = b"\0"
 _SWEEP_BYTES: Final = 800
 _SWEEP_LEAVES: Final = 15 / 16
 """In a tick the sweep sends about a packet to each keeper, or more if this share would be left."""
-_LAPS_A_CHECK: Final = int((REST_S - REFRESH_S - GRACE_S) // REFRESH_S)
+_RECENT_S: Final = 30.0
+"""Cut-offs of this age will do for new offers. Their age comes off a phone's first rest."""
+_RESTING_S: Final = 8.0
+"""The same for its later rests, which then leave its radio alone for over two minutes."""
+_FRESH_S: Final = 5.0
+"""Older ones let in only one more expert, since the rows of a new network fill in seconds."""
+_RENEW_S: Final = REST_S - REFRESH_S - 2 * GRACE_S
+"""The sweep renews any that are older. They must last another lap, and a check that is overdue."""
 
 
 class Agent:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths) -> None:
         self._agenda, self._city, self._mesh = host.agenda, host.city, mesh
+        self._random = host.random.random
         round_trip = RoundTrip(host.random)
         self._courier = Courier(host, mesh, paths, round_trip)
         self._courier.on_restart = self._restarted
-        self._checks = Checks(host, mesh, paths, round_trip, self._cut_off)
+        self._checks = Checks(host, mesh, paths, round_trip, self._checked)
         self.registrations: dict[str, Registration] = {}
         self.unsettled: dict[Registration, None] = {}
         self._stirred: dict[Registration, None] = {}
@@ -46,12 +54,11 @@ class Agent:
         self._former: dict[str, Registration] = {}
         """Of phones that have left, the earliest first. Most are resting, and will be back."""
         self._in_zone: dict[int, dict[Registration, None]] = {}
-        self._upkeep: deque[tuple[float, Registration]] = deque()
         self._gathering = False
         self._phase = host.random.random()
         self._swept = self._sweep_due()
-        self._sweeping: deque[tuple[Registration, int, bool]] = deque()
-        """The offers that it has passed and has yet to refresh, each with whether to check it."""
+        self._sweeping: deque[tuple[Registration, int]] = deque()
+        """The offers that it has passed and has yet to refresh."""
         self._review_at = self._forget_at = self._rejoined_at = -inf
         self._recheck_at = inf
 
@@ -72,7 +79,7 @@ class Agent:
             if link is not None:
                 link.send(m.SummaryAck(0, [], 0))
             return
-        r.link, r.version = link, summary.version
+        r.link, r.version, r.acked = link, summary.version, []
         if link is not None and link.hello and link.hello.layout != layout_of(self._city):
             zones = r.place(zones, self._city)
         for zone in summary.shown:  # whatever this agent shows there replaces what another did
@@ -80,7 +87,7 @@ class Agent:
                 r.shown.setdefault(zone, _UNKNOWN)
         for zone, stamp, offers in zones:
             if zone in self._city.place_of and (stamp != r.stamps.get(zone) or not summary.base):
-                self._take_zone(r, zone, stamp, offers)
+                self._take_zone(r, zone, stamp, offers, _RECENT_S)
         if summary.homes != r.homes or not summary.zones:
             # Keepers can do without a new home, and see for themselves that an old one has died.
             left = [home for home in r.homes if home not in summary.homes]
@@ -93,24 +100,23 @@ class Agent:
         old = self._former.pop(name, None)
         if summary.base and (old is None or old.incarnation != summary.incarnation):
             return None
-        now = self._agenda.now
         r = self.registrations[name] = Registration(name, key, summary.incarnation)
-        r.round_at, r.check_at = now, now + REFRESH_S + GRACE_S
-        self._upkeep.append((now + REFRESH_S, r))
+        r.check_at = self._agenda.now + REFRESH_S
         if summary.base and old is not None:
             r.as_sent = old.as_sent
             r.shown = {zone: _UNKNOWN for zone in summary.shown if zone in old.offers}
             for zone, offers in old.offers.items():
-                self._take_zone(r, zone, old.stamps[zone], offers)
+                self._take_zone(r, zone, old.stamps[zone], offers, _RESTING_S)
         return r
 
-    def _take_zone(self, r: Registration, zone: int, stamp: int, offers: m.Offers) -> None:
+    def _take_zone(
+        self, r: Registration, zone: int, stamp: int, offers: m.Offers, within_s: float
+    ) -> None:
         known, r.offers[zone], r.stamps[zone] = zone in r.offers, offers, stamp
         self._in_zone.setdefault(zone, {})[r] = None
-        if known:
-            self._show(r, zone)
-        else:
-            self._checks.add(r, zone, news=True)
+        if known and r.shown.get(zone):  # keepers hold its answers, so this waits for no check
+            self._show(r, zone, self._above(r, zone), always=True)
+        self._check(r, zone, within_s, news=True)
 
     def parted(self, link: Neighbour) -> None:
         """A phone that did not say goodbye may be about to call again."""
@@ -129,28 +135,21 @@ class Agent:
         for zone in r.offers:
             del self._in_zone[zone][r]
         for zone in sorted(r.unchecked):  # they stood, so they are remembered
-            self._show(r, zone, always=False)
+            self._show(r, zone, self._above(r, zone))
         self.unsettled.pop(r, None)
         r.lost_at, r.link, r.cut_offs = self._agenda.now, None, {}
         self._courier.post_whereabouts(r)
         self._gather()
 
-    def _show(self, r: Registration, zone: int, always: bool = True) -> None:
-        now, offers, cut_offs = self._agenda.now, r.offers[zone], r.cut_offs.get(zone)
-        if cut_offs:
-            limits = m.unpack(cut_offs)
-            above = m.pack([(c, v) for c, v in m.unpack(offers).items() if v > limits.get(c, 0)])
-            # A keeper takes what a report leaves out as withdrawn, and across a cut it may lack
-            # the offers that set the cut-off.
-            if not (above or r.shown.get(zone)) or self._mesh.trust.experts_may_sleep(now):
-                offers = above
-        if offers != r.shown.get(zone, b"") or (always and offers):
-            # The sweep checks an expert from now on, but may not reach it for three laps.
-            if now > r.round_at + GRACE_S and not any(r.shown.values()):
-                self._begin_round(r)
-            news = (
-                always or not m.unpack(offers).items() <= m.unpack(r.shown.get(zone, b"")).items()
-            )
+    def _show(self, r: Registration, zone: int, above: m.Offers, always: bool = False) -> None:
+        shown = r.shown.get(zone, b"")
+        if not (above or shown):
+            return
+        # A keeper takes what a report leaves out as withdrawn, and across a cut it may lack the
+        # offers that set the cut-off.
+        offers = above if self._mesh.trust.experts_may_sleep(self._agenda.now) else r.offers[zone]
+        if offers != shown or always:
+            news = always or not m.unpack(offers).items() <= m.unpack(shown).items()
             r.shown[zone] = offers
             self._courier.post_zone(r, zone, changed=True, news=news)
             self._stir(r)
@@ -181,34 +180,53 @@ class Agent:
 
     # Cut-offs
 
-    def _begin_round(self, r: Registration) -> None:
-        """The second comes early, since a new network's rows are too young to hold anyone back."""
-        r.round_at = self._agenda.now
-        r.check_at = r.round_at + REST_S - REFRESH_S - GRACE_S
-        for zone in r.offers:
-            self._checks.add(r, zone)
+    def _check(self, r: Registration, zone: int, within_s: float, news: bool = False) -> None:
+        """Holds its offers to cut-offs of that age at most. `news` is for offers that changed."""
+        cut_offs = self._checks.held(zone, within_s)
+        if cut_offs is None:
+            self._checks.add(r, zone, news)
+        elif news or r.cut_offs.get(zone) is not cut_offs or r.shown.get(zone):
+            self._hold_to(r, zone, cut_offs, news, self._agenda.now > cut_offs.as_of + _FRESH_S)
 
-    def _cut_off(self, r: Registration, zone: int, cut_offs: m.Offers) -> None:
+    def _checked(self, r: Registration, zone: int, cut_offs: ZoneCutOffs) -> None:
         r.unchecked.discard(zone)
-        if cut_offs:
-            r.cut_offs[zone] = cut_offs
-        else:
-            r.cut_offs.pop(zone, None)
-        self._show(r, zone, always=False)
-        if not r.unchecked:
-            r.checked_at = r.round_at
-            if r in self.unsettled or not any(r.shown.values()):  # it may rest for longer now
-                self._stir(r)
+        self._hold_to(r, zone, cut_offs, False, False)
+        if r in self.unsettled and not r.unchecked:
+            self._stir(r)
+
+    def _hold_to(
+        self, r: Registration, zone: int, cut_offs: ZoneCutOffs, news: bool, is_old: bool
+    ) -> None:
+        r.cut_offs[zone] = cut_offs
+        above = cut_offs.above(r.offers[zone], r.incarnation)
+        if above and not r.shown.get(zone):
+            if is_old and cut_offs.has_let_in:
+                self._checks.add(r, zone, news)
+                return
+            cut_offs.has_let_in = True
+        self._show(r, zone, above)
+
+    def _above(self, r: Registration, zone: int) -> m.Offers:
+        cut_offs = r.cut_offs.get(zone)
+        return r.offers[zone] if cut_offs is None else cut_offs.above(r.offers[zone], r.incarnation)
+
+    def _prepare_rest(self, r: Registration) -> None:
+        r.check_at = self._agenda.now + REST_S - _RECENT_S - REFRESH_S - GRACE_S
+        for zone in r.offers:
+            self._check(r, zone, _RECENT_S)
+        self._stir(r)
 
     def on_cut_offs(self, message: m.CutOffs) -> None:
         self._checks.on_cut_offs(message)
         self._gather()
 
     def on_reopen(self, reopen: m.Reopen) -> None:
-        fallen = m.unpack(reopen.cut_offs).keys()
-        for r in self._in_zone.get(reopen.zone, ()):
-            if not fallen.isdisjoint(m.unpack(r.cut_offs.get(reopen.zone, b""))):
-                self._checks.add(r, reopen.zone)
+        fallen, zone = m.unpack(reopen.cut_offs).keys(), reopen.zone
+        self._checks.forget(zone)
+        for r in self._in_zone.get(zone, ()):
+            hidden = m.unpack(r.offers[zone]).keys() - m.unpack(r.shown.get(zone, b"")).keys()
+            if not fallen.isdisjoint(hidden):
+                self._checks.add(r, zone)
         self._gather()
 
     # Telling the phone
@@ -230,20 +248,28 @@ class Agent:
             self._agenda.at(self._agenda.now + _GATHER_S, self._flush)
 
     def _flush(self) -> None:
-        now, trust = self._agenda.now, self._mesh.trust
         self._checks.flush()
         self._courier.flush()
         stirred, self._stirred, self._gathering = self._stirred, {}, False
-        given_up = trust.contacts.given_up(now) if stirred else 0
+        given_up = self._mesh.trust.contacts.given_up(self._agenda.now) if stirred else 0
         for r in [r for r in stirred if r in self.unsettled and self._is_settled(r, given_up)]:
-            del self.unsettled[r]
-            zones = [zone for zone, offers in r.shown.items() if offers]
-            if not zones and now >= r.check_at:  # it was an expert until now
-                self._begin_round(r)
-            may_rest = not zones and trust.experts_may_sleep(now)
-            rest_s = max(r.checked_at + REST_S - now, 0.0) if may_rest else 0.0
-            if r.link is not None:
-                r.link.send(m.SummaryAck(r.version, zones, int(rest_s * 1000)))
+            self._acknowledge(r)
+
+    def _acknowledge(self, r: Registration) -> None:
+        """An expert hears only of a change in where it is one, since that wakes its radio."""
+        now, zones = self._agenda.now, [zone for zone, offers in r.shown.items() if offers]
+        if not zones and now >= r.check_at:  # it was an expert until now
+            self._prepare_rest(r)
+            return
+        del self.unsettled[r]
+        rest_s = 0.0
+        if not zones and self._mesh.trust.experts_may_sleep(now):
+            as_of = min([cut_offs.as_of for cut_offs in r.cut_offs.values()], default=now)
+            # Phones that share cut-offs would otherwise all call at one moment.
+            rest_s = max(as_of + REST_S - now - self._random(), 0.0)
+        if r.link is not None and not (zones and zones == r.acked):
+            r.link.send(m.SummaryAck(r.version, zones, int(rest_s * 1000)))
+        r.acked = zones
 
     def _is_settled(self, r: Registration, given_up: int) -> bool:
         if r.unchecked or not all(given_up >> keeper & 1 for keeper in r.waiting):
@@ -255,14 +281,7 @@ class Agent:
     # The tick
 
     def tick(self) -> None:
-        now, upkeep = self._agenda.now, self._upkeep
-        while upkeep and upkeep[0][0] <= now:
-            r = upkeep.popleft()[1]
-            if r.lost_at == inf:
-                upkeep.append((now + REFRESH_S, r))
-                if now >= r.check_at and not any(r.shown.values()):
-                    self._begin_round(r)
-        if now >= self._review_at:
+        if self._agenda.now >= self._review_at:
             self._review()
         self._sweep()
         self._flush()
@@ -278,12 +297,14 @@ class Agent:
             self._recheck_at = min(self._recheck_at, rejoined_at + SPREAD_S)
         if now >= self._recheck_at:
             self._rejoined_at, self._recheck_at = now - SPREAD_S, inf
+            self._checks.forget_all()
             for r in self.registrations.values():
-                for zone in r.cut_offs:
+                for zone in [zone for zone in r.offers if r.offers[zone] != r.shown.get(zone)]:
                     self._checks.add(r, zone, news=True)
         if now >= self._forget_at:
             self._forget_at = now + REFRESH_S
             self._courier.forget_the_lost()
+            self._checks.forget_expired()
             back_by = now - REST_S - GRACE_S
             self._former = {name: r for name, r in self._former.items() if r.lost_at > back_by}
 
@@ -297,15 +318,26 @@ class Agent:
         A zone that many know is spread over ticks, or questions would wait behind it.
         """
         zones, due, sweeping = self._city.zones, self._sweep_due(), self._sweeping
-        for step in range(max(self._swept, due - _LAPS_A_CHECK * len(zones)), due):
-            zone, checking = zones[step % len(zones)], step // len(zones) % _LAPS_A_CHECK == 0
-            sweeping.extend([(r, zone, checking) for r in self._in_zone.get(zone, ())])
+        for step in range(max(self._swept, due - len(zones)), due):
+            zone = zones[step % len(zones)]
+            sweeping.extend([(r, zone) for r in self._in_zone.get(zone, ())])
+            # Cut-offs are fetched a second ahead, so that what they change goes with the refresh.
+            self._renew(zones[(step + 1 + int(len(zones) / REFRESH_S)) % len(zones)])
         self._swept, size, most_left = due, 0, len(sweeping) * _SWEEP_LEAVES
         while sweeping and (size < _SWEEP_BYTES or len(sweeping) > most_left):
-            r, zone, checking = sweeping.popleft()
-            if r.lost_at == inf and r.shown.get(zone, b"") not in (b"", _UNKNOWN):
+            r, zone = sweeping.popleft()
+            if r.lost_at < inf:
+                continue
+            self._check(r, zone, _RENEW_S)
+            size += len(r.offers[zone]) // 8
+            if r.shown.get(zone, b"") not in (b"", _UNKNOWN):
                 self._courier.post_zone(r, zone, changed=False)
                 size += 50 + len(r.shown[zone])
-            if r.lost_at == inf and checking and any(r.shown.values()):
-                self._checks.add(r, zone)
-                size += len(r.offers[zone]) // 2
+            elif self._agenda.now >= r.check_at and not any(r.shown.values()):
+                self._prepare_rest(r)
+
+    def _renew(self, zone: int) -> None:
+        if self._in_zone.get(zone):
+            cut_offs = self._checks.held(zone, _RENEW_S - SPREAD_S)
+            if cut_offs is None or (cut_offs.has_let_in and not self._checks.held(zone, GRACE_S)):
+                self._checks.renew(zone)

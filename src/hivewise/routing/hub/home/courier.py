@@ -103,8 +103,8 @@ class Courier:
 
     def post_whereabouts(self, r: Registration, far: bool = True) -> None:
         """Unless the `far` keepers must know, they learn it from their next refresh."""
-        keepers = self._mesh.ring.keepers
-        for keeper in dict.fromkeys([seat for zone in r.shown for seat in keepers(zone)]):
+        keepers, zones = self._mesh.ring.keepers, [zone for zone in r.shown if r.shown[zone]]
+        for keeper in dict.fromkeys([seat for zone in zones for seat in keepers(zone)]):
             if far or not self._mesh.is_far(keeper):
                 self.post(r, keeper, None, True)
 
@@ -203,7 +203,7 @@ class Courier:
         self._number += 1
         self._await(stops)
         reports = [r.report(sorted(zones), now) for r, zones in batch.items()]
-        deliver = Deliver(self._number, reports, bool(self._mesh.owed))
+        deliver = Deliver(self._number, reports, self._is_owing(batch))
         for seat in stops:
             box = self._outboxes[seat]
             box.number, box.sent_at = self._number, now
@@ -211,6 +211,12 @@ class Courier:
                 zones = {zone for post in box.flight.values() for zone in post.zones}
                 deliver.stops.append((seat, sorted(zones)))
         self._paths.send(stops[0], deliver)
+
+    def _is_owing(self, batch: _Batch) -> bool:
+        """Only to these zones' keepers. Else one slow keeper would open a whole city's cut-offs."""
+        owed, keepers = self._mesh.owed, self._mesh.ring.keepers
+        zones = set[int]().union(*batch.values()) if owed else set[int]()
+        return any(owed >> keeper & 1 for zone in zones for keeper in keepers(zone))
 
     def _load(self, outbox: _Outbox, batch: _Batch) -> int:
         """Moves its most pressing posts into the batch. Returns the bytes that they add."""

@@ -3,16 +3,45 @@
 from math import inf
 
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context
 from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import LOST_MEMORY_S, OFFER_MEMORY_S
+from hivewise.routing.ranks import Ranks, rank_of, unpack_ranks
+
+
+class ZoneCutOffs:
+    """As one keeper gave them. They may hold offers back until `REST_S` after `as_of`."""
+
+    __slots__ = ("as_of", "has_let_in", "keeper", "ranks", "version")
+
+    def __init__(self) -> None:
+        self.version = 0
+        self.ranks: dict[Context, int] = {}
+        self.keeper, self.as_of = -1, -inf
+        self.has_let_in = False
+        """Whether a phone has since become an expert here, which will have raised some."""
+
+    def amended(self, base: int, version: int, changes: Ranks) -> "ZoneCutOffs":
+        """A copy, since phones' offers have yet to be held to it."""
+        new = ZoneCutOffs()
+        new.version, new.ranks = version, self.ranks.copy() if base == self.version else {}
+        new.ranks.update(unpack_ranks(changes))
+        return new
+
+    def above(self, offers: Offers, incarnation: int) -> Offers:
+        passed = [
+            (context, confidence)
+            for context, confidence in unpack(offers).items()
+            if rank_of(confidence, incarnation) >= self.ranks.get(context, 0)
+        ]
+        return pack(passed) if passed else b""
 
 
 class Registration:
     __slots__ = (
-        "alias_key", "as_sent", "check_at", "checked_at", "cut_offs", "homes", "incarnation",
-        "link", "lost_at", "name", "offers", "round_at", "shown", "stamps", "unchecked", "version",
-        "waiting",
+        "acked", "alias_key", "as_sent", "check_at", "cut_offs", "homes", "incarnation", "link",
+        "lost_at", "name", "offers", "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -26,15 +55,17 @@ class Registration:
         self.stamps: dict[int, int] = {}
         self.as_sent: dict[int, Offers] | None = None
         """By the phone's own zones, if it has another map."""
-        self.cut_offs: dict[int, Offers] = {}
+        self.cut_offs: dict[int, ZoneCutOffs] = {}
+        """Those that its offers were last held to."""
         self.shown: dict[int, Offers] = {}
         """What keepers are told: the offers above their cut-offs, in each zone that had any."""
         self.waiting: set[int] = set()
         """The keepers that have yet to acknowledge a change."""
         self.unchecked: set[int] = set()
-        self.checked_at = self.round_at = -inf
-        """When the latest round of checks to have ended began, and when the latest began."""
         self.check_at = inf
+        """When it is next to be given a rest, if it is no expert and has kept its link."""
+        self.acked: list[int] = []
+        """Where it was last told that it is an expert, unless it has sent more since."""
 
     def place(self, zones: list[ZoneOffers], city: CityMap) -> list[ZoneOffers]:
         """Sorts the changes of a phone with another map into the hubs' zones."""

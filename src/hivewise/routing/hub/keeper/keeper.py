@@ -6,12 +6,14 @@ from typing import Final
 
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
-from hivewise.routing.hub.keeper.offers import EXPERTS, Holding, OfferTable
+from hivewise.routing.hub.keeper.cut_offs import CutOffTable
+from hivewise.routing.hub.keeper.offers import Holding, OfferTable
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
-from hivewise.routing.labels import Tenure
+from hivewise.routing.labels import Tenure, near
 from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
+from hivewise.routing.ranks import MAX_AGE_S, Ranks
 from hivewise.routing.ring import NOTHING
 
 _SWEEP_S: Final = 5.0
@@ -20,14 +22,18 @@ _HAND_OVER_S: Final = 3 * SPREAD_S
 
 
 class Zone:
-    __slots__ = ("catch_up_at", "checkers", "holdings", "list_number", "tenure", "tries", "until")
+    __slots__ = (
+        "catch_up_at", "checkers", "cut_offs", "holdings", "list_number", "tenure", "tries",
+        "until",
+    )  # fmt: skip
 
-    def __init__(self) -> None:
+    def __init__(self, version: int) -> None:
         self.tenure = Tenure(inf)
         self.list_number = 0
         """Of the list under which the tenure began."""
         self.holdings: dict[int, Holding] = {}
         """By their experts' incarnations."""
+        self.cut_offs = CutOffTable(version)
         self.checkers: dict[int, float] = {}
         """The homes that hold cut-offs from this keeper, and until when."""
         self.catch_up_at = self.until = -inf
@@ -41,6 +47,7 @@ class Zone:
 class Keeper:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths) -> None:
         self._agenda, self._city, self._mesh, self._paths = host.agenda, host.city, mesh, paths
+        self._random = host.random
         self._incarnation = host.random.getrandbits(32)
         self.table = OfferTable()
         self.range = NOTHING
@@ -64,9 +71,13 @@ class Keeper:
             zone.tenure.ended_at, zone.until = now, now + _HAND_OVER_S
         for number in wanted:
             if number not in self.zones:
-                zone = self.zones[number] = self.others.pop(number, Zone())
+                zone = self.others.pop(number) if number in self.others else self._new_zone()
+                self.zones[number] = zone
                 if not zone.tenure.resumes(now):
                     self._begin(number, zone)
+
+    def _new_zone(self) -> Zone:
+        return Zone(self._random.getrandbits(47) + 1)
 
     def _begin(self, number: int, zone: Zone) -> None:
         zone.tenure, zone.tries, zone.catch_up_at = Tenure(self._agenda.now), 0, -inf
@@ -90,8 +101,7 @@ class Keeper:
 
     def tick(self) -> None:
         now, mesh = self._agenda.now, self._mesh
-        if self.table.to_recheck:
-            self._reopen()
+        self._recheck()
         for number, zone in list(self.others.items()):
             if mesh.agreed_list < mesh.directory.seating.number:
                 zone.until = max(zone.until, now + _HAND_OVER_S)
@@ -104,6 +114,7 @@ class Keeper:
             for number, zone in self.zones.items():
                 for whose in [whose for whose, held in zone.holdings.items() if held.until < now]:
                     self.table.drop(zone.holdings.pop(whose), number, now)
+                self._cut_offs(zone)  # though nobody asks, it must see which rows have been full
             self.table.forget_empty_rows(now)
 
     def on_deliver(self, home: int, deliver: m.Deliver) -> None:
@@ -134,7 +145,7 @@ class Keeper:
         """An agent may see a moment before this hub does that the zone has fallen to it."""
         if number not in self._city.place_of:
             return None
-        zone = self.others.setdefault(number, Zone())
+        zone = self.others[number] = self.others.get(number) or self._new_zone()
         zone.until = max(zone.until, self._agenda.now + _HAND_OVER_S)
         return zone
 
@@ -145,40 +156,46 @@ class Keeper:
         return offers if len(own) == len(every) else m.pack(own)
 
     def on_check(self, home: int, check: m.Check) -> None:
-        now, rows, found = self._agenda.now, self.table.rows, []
-        rejoined_at = self._mesh.trust.rejoined_at
-        for number, whose, offers in check.offers:
+        changed: list[tuple[int, int, int, Ranks]] = []
+        for number, version in check.zones:
             if (zone := self.zones.get(number)) is None:
+                changed.append((number, 0, 0, []))
                 continue
-            cut_offs = [
-                (context, cut_off)
-                for context, confidence in m.unpack(offers).items()
-                if (row := rows.get(context)) is not None
-                and len(row.entries) >= EXPERTS
-                and (cut_off := row.cut_off_for(confidence, whose, rejoined_at, now))
-            ]
-            if cut_offs:
-                zone.checkers[home] = now + REST_S
-                found.append((number, whose, m.pack(cut_offs)))
-        self._paths.send(home, m.CutOffs(check.number, found))
+            zone.checkers[home] = self._agenda.now + REST_S
+            if (cut_offs := self._cut_offs(zone)).version != version:
+                base, ranks = cut_offs.since(version)
+                changed.append((number, base, cut_offs.version, ranks))
+        self._paths.send(home, m.CutOffs(check.number, changed))
 
-    def _reopen(self) -> None:
-        """Says where a cut-off is now above every expert that can be asked.
+    def _cut_offs(self, zone: Zone) -> CutOffTable:
+        now, cut_offs = self._agenda.now, zone.cut_offs
+        self._recheck()
+        if now > cut_offs.made_at + MAX_AGE_S:
+            rejoined_at = self._mesh.trust.rejoined_at
+            cut_offs.update(zone.holdings.values(), self.table.rows, rejoined_at, now)
+        return cut_offs
+
+    def _recheck(self) -> None:
+        """Says where a cut-off is now well above every expert that can be asked.
 
         The other keepers are told too. They may have set it, and not be asking those experts.
         """
+        if not self.table.to_recheck:
+            return
         now, fallen = self._agenda.now, dict[int, list[tuple[Context, int]]]()
         for context in self.table.to_recheck:
-            row = self.table.rows.get(context)
-            if row is None:
+            number, row = self._city.zone_of.get(context >> 8, -1), self.table.rows.get(context)
+            if (zone := self.zones.get(number) or self.others.get(number)) is not None:
+                zone.cut_offs.stale.add(context)
+            if row is None or not (cut_off := row.cut_off()):
                 continue
-            if row.granted if now < row.open_until else row.best_present() < row.cut_off():
-                number = self._city.zone_of.get(context >> 8, -1)
-                fallen.setdefault(number, []).append((context, row.cut_off()))
+            if row.granted if now < row.open_until else not near(row.best_present(), cut_off):
+                fallen.setdefault(number, []).append((context, cut_off))
                 row.granted, row.open_until = 0, now + GRACE_S
         self.table.to_recheck.clear()
         for number, cut_offs in fallen.items():
             if (zone := self.zones.get(number)) is not None:
+                zone.cut_offs.made_at = -inf
                 zone.checkers = {home: to for home, to in zone.checkers.items() if to > now}
                 for hub in dict.fromkeys([*self._mesh.ring.keepers(number), *zone.checkers]):
                     self._paths.send(hub, m.Reopen(number, m.pack(cut_offs)))

@@ -10,7 +10,8 @@ from hivewise.model.estimate import Consensus
 from hivewise.routing.interface import Answer
 from hivewise.routing.labels import FallenCutOff, known_to_all
 from hivewise.routing.messages import Offers, Report, unpack
-from hivewise.routing.params import OFFER_MEMORY_S
+from hivewise.routing.params import OFFER_MEMORY_S, REST_S
+from hivewise.routing.ranks import confidence_of, rank_of
 
 EXPERTS: Final = 6
 """An offer with this many better ones ahead of it is held back. With more, all of them are less
@@ -18,6 +19,16 @@ often lost together, but more phones must stay in touch."""
 _FIRM: Final = 3
 """Of those, so many must be known to every keeper. With all six, each expert that left would let
 every offer in until its successor had been reported for half a minute."""
+_ENOUGH: Final = 5
+"""A cut-off stays while so many are left above it. Newcomers make up for most that leave, and each
+phone that is woken instead must dial its homes."""
+
+# How far a holding counts toward cut-offs
+_LOST: Final = 0
+_LIVE: Final = 1
+_KNOWN_BUT_RISEN: Final = 2
+_KNOWN: Final = 3
+_NONE: Final[frozenset[Context]] = frozenset()
 
 
 class Expert:
@@ -52,8 +63,8 @@ class Holding:
 
     __slots__ = (
         "agent", "answered_at", "answers", "asked_at", "asked_beside", "asked_for", "changed_at",
-        "expert", "offers", "reported", "shared_at", "since", "stamp", "told_at", "until",
-        "version",
+        "expert", "grade", "offers", "reported", "risen", "shared_at", "since", "stamp", "told_at",
+        "until", "version",
     )  # fmt: skip
 
     def __init__(self, expert: Expert) -> None:
@@ -64,6 +75,9 @@ class Holding:
         """When an offer last rose, its home last reported it, and it is to be forgotten."""
         self.shared_at = -inf
         """When its home last reported it while no keeper was kept waiting."""
+        self.risen = _NONE
+        """The offers that may not be known to every keeper, even if the others are."""
+        self.grade = _LOST
         self.agent = self.reported = -1
         """The home that last reported it, and the stamp that it gave."""
         self.changed_at = -inf
@@ -73,6 +87,19 @@ class Holding:
         self.stamp = self.asked_for = self.asked_beside = -1
         """The query that had it asked, by whether the ask was part of that query or not."""
         self.asked_at = self.answered_at = -inf
+
+    def regrade(self, rejoined_at: float, now: float) -> bool:
+        """Returns whether its rows' cut-offs may have changed."""
+        was, shared_at, told_at = self.grade, self.shared_at, self.told_at
+        if not self.expert.present or self.expert.failing:
+            self.grade = _LOST
+        elif known_to_all(self.since, shared_at, told_at, rejoined_at, now):
+            self.grade, self.risen = _KNOWN, _NONE
+        elif known_to_all(-inf, shared_at, told_at, rejoined_at, now):
+            self.grade = _KNOWN_BUT_RISEN
+        else:
+            self.grade = _LIVE
+        return self.grade != was
 
     def report(self, zone: int, offers: Offers, now: float) -> Report:
         e, left_ms = self.expert, int(min(max(self.until - now, 0.0), OFFER_MEMORY_S) * 1000)
@@ -87,13 +114,18 @@ Entry: TypeAlias = tuple[int, int, Holding]
 
 
 class Row:
-    __slots__ = ("entries", "fallen", "granted", "open_until", "verdict", "weighed")
+    __slots__ = (
+        "entries", "fallen", "granted", "granted_until", "level", "open_until", "verdict",
+        "weighed",
+    )  # fmt: skip
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
         self.fallen: FallenCutOff | None = None
-        self.granted = 0
-        """The highest cut-off that this keeper has handed out, since it last took that back."""
+        self.level = 0
+        """The rank that an offer must have to be wanted, if the row has been full."""
+        self.granted, self.granted_until = 0, inf
+        """The highest of this keeper's cut-offs that agents may hold, and until when."""
         self.open_until = -inf
         """It sets no cut-off until then, since a keeper has found all its experts silent."""
         self.weighed: list[Answer] = []
@@ -117,30 +149,44 @@ class Row:
                 return -minus
         return 0
 
-    def cut_off_for(self, confidence: int, incarnation: int, rejoined_at: float, now: float) -> int:
-        """0 if it is among the best. Only offers that all keepers have by now can cut-off it."""
-        if now < self.open_until:
-            return 0
-        ahead: set[str] = set()  # by name, since one device may have had many incarnations
-        firm = 0
-        for minus, other, holding in self.entries[: 16 * EXPERTS]:  # thousands may offer it
-            if (minus, other) >= (-confidence, incarnation):
-                break
-            expert = holding.expert
-            live = other != incarnation and expert.present and not expert.failing
-            if live and expert.name not in ahead:
-                ahead.add(expert.name)
-                firm += known_to_all(
-                    holding.since, holding.shared_at, holding.told_at, rejoined_at, now
-                )
-                if len(ahead) >= EXPERTS and firm >= _FIRM:
-                    self.granted = max(self.granted, -minus)
-                    return -minus
-        return 0
+    def set_cut_off(self, context: Context, now: float) -> int:
+        """Returns its rank, or 0. It is never above the offers that all keepers have by now."""
+        names: list[str] = []  # one device may have had many incarnations
+        ranks: list[int] = []
+        firm = cut_off = 0
+        for minus, incarnation, holding in self.entries[: 16 * EXPERTS]:  # thousands may offer it
+            if holding.grade != _LOST and holding.expert.name not in names:
+                names.append(holding.expert.name)
+                ranks.append(rank_of(-minus, incarnation))
+                firm += holding.grade != _LIVE and context not in holding.risen
+                if firm >= _FIRM and not cut_off:
+                    cut_off = ranks[-1]
+                if cut_off and len(ranks) >= EXPERTS:
+                    break
+        self.level = 0 if now < self.open_until else _level(ranks, self.level)
+        cut_off = min(cut_off, self.level)
+        if confidence_of(cut_off) >= self.granted or now > self.granted_until:
+            self.granted, self.granted_until = confidence_of(cut_off), inf
+        elif self.granted_until == inf:
+            self.granted_until = now + REST_S
+        return cut_off
 
     def remember_cut_off(self, cut_off: int, now: float) -> None:
         self.fallen = self.fallen or FallenCutOff()
         self.fallen.note(cut_off, now)
+
+
+def _level(ranks: list[int], level: int) -> int:
+    """A keeper cannot see the offers that are held back. So when experts have left, it takes the
+    next ones to be as far apart as those that remain, and lets in only a few.
+    """
+    left = len(ranks)
+    if left >= EXPERTS:
+        return ranks[EXPERTS - 1]
+    if left < _FIRM:
+        return 0
+    gap = (ranks[0] - ranks[-1]) // (left - 1) if left < _ENOUGH else 0
+    return max(min(level, ranks[-1] - gap * (EXPERTS - left)), 0)
 
 
 class OfferTable:
@@ -149,7 +195,7 @@ class OfferTable:
         self.experts: dict[int, Expert] = {}
         """By incarnation."""
         self.to_recheck: set[Context] = set()
-        """Rows with cut-offs out, whose experts may no longer be above them."""
+        """Rows that have changed, or lost an expert."""
         self._empty: set[Context] = set()
 
     def locate(self, report: Report) -> None:
@@ -191,9 +237,7 @@ class OfferTable:
 
     def recheck(self, expert: Expert) -> None:
         for holding in expert.holdings.values():
-            self.to_recheck.update(
-                [c for c in unpack(holding.offers) if (row := self.rows.get(c)) and row.cut_off()]
-            )
+            self.to_recheck.update(unpack(holding.offers))
 
     def remember_cut_off(self, context: Context, cut_off: int, now: float) -> None:
         row = self.rows.setdefault(context, Row())
@@ -216,11 +260,12 @@ class OfferTable:
 
     def _replace(self, holding: Holding, offers: Offers, now: float) -> None:
         old, new, incarnation = unpack(holding.offers), unpack(offers), holding.expert.incarnation
-        if any(confidence > old.get(context, 0) for context, confidence in new.items()):
-            holding.since = now
+        if risen := [context for context, value in new.items() if value > old.get(context, 0)]:
+            holding.since, holding.risen = now, holding.risen.union(risen)
         holding.offers = offers
         for context, _ in old.items() ^ new.items():
             holding.answers.pop(context, None)
+            self.to_recheck.add(context)
         for context, was in old.items():
             confidence = new.pop(context, 0)
             row = self.rows[context]
@@ -240,8 +285,6 @@ class OfferTable:
         del entries[place]
         if confidence:
             insort(entries, (-confidence, incarnation, holding))
-        if row.granted:
-            self.to_recheck.add(context)
         if not entries and row.fallen is None:
             del self.rows[context]
         elif not entries:

@@ -1,0 +1,149 @@
+"""An agent holds each zone's cut-offs for all its phones, and a row that thins out wakes few."""
+
+from math import inf
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.home.registration import ZoneCutOffs
+from hivewise.routing.hub.keeper.cut_offs import CutOffTable
+from hivewise.routing.hub.keeper.offers import EXPERTS, OfferTable
+from hivewise.routing.messages import Check, Report, pack
+from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
+from hivewise.routing.peer import Peer
+from hivewise.routing.ranks import confidence_of, unpack_ranks
+from tests.sim.town import any_seed, keepers, listen, named
+
+ROAD, BESIDE = Story.context(7), Story.context(7, hour=9)
+
+
+def crowd(seed, confidences, boxes=8):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(boxes))
+    for n, confidence in enumerate(confidences):
+        story.phone(f"p{n}", {ROAD: confidence}, dialable=False, relay=False)
+    story.settle()
+    story.run(REST_S)
+    return story
+
+
+def experts(story):
+    running = [name for name in named(story, "p") if story.devices[name].state == "running"]
+    return {name for name in running if story.devices[name].router.summary.expert_in}
+
+
+def home_far_from_the_road(story):
+    """It is the only box that phones called `bob` and `cat` can reach."""
+    boxes = named(story, "f")
+    home = next(box for box in boxes if box not in keepers(story, ROAD))
+    for name in "bob", "cat":
+        story.phone(name, {ROAD: 0.3}, dialable=False, relay=False, seeds=[home], start=False)
+        story.sever([name], [box for box in boxes if box != home])
+    return home
+
+
+@any_seed
+def test_a_second_phone_on_the_same_road_costs_no_check(seed):
+    story = crowd(seed, [0.9] * EXPERTS)
+    home, said = home_far_from_the_road(story), listen(story)
+    for name in "bob", "cat":
+        story.start(name)
+        story.run(GRACE_S)
+        assert story.devices[name].router.summary.expert_in == []
+    assert sum(by == home and isinstance(getattr(m, "body", 0), Check) for by, _, m in said) == 1
+
+
+@any_seed
+def test_a_rest_ends_with_the_cut_offs_that_allowed_it(seed):
+    story = crowd(seed, [0.9] * EXPERTS)
+    home_far_from_the_road(story)
+    for name in "bob", "cat":
+        story.start(name)
+        story.run(GRACE_S)
+    phones = [story.devices[name] for name in ("bob", "cat")]
+    bob, cat = (phone.router.summary.rest_until - phone.agenda.now for phone in phones)
+    assert 0 < cat < bob + 2
+
+
+@any_seed
+def test_cut_offs_from_before_a_heal_are_not_used_after_it(seed):
+    """The other side never had the offers that set them."""
+    story = crowd(seed, [0.9] * EXPERTS)
+    home = home_far_from_the_road(story)
+    heal = story.partition(*[box for box in named(story, "f") if box != home][:3])
+    story.run(GRACE_S)
+    story.start("bob")
+    story.run(SPREAD_S)
+    heal()
+    story.leave("bob")
+    story.run(GRACE_S)
+    said = listen(story)
+    story.start("cat")
+    story.run(SPREAD_S)
+    assert any(by == home and isinstance(getattr(m, "body", 0), Check) for by, _, m in said)
+
+
+@pytest.mark.long
+@any_seed
+def test_a_row_that_thins_out_lets_in_a_few_and_not_the_crowd(seed):
+    story, most = crowd(seed, [0.9 - n / 100 for n in range(40)]), 0
+    assert experts(story) == {f"p{n}" for n in range(EXPERTS)}
+    story.leave("p0", "p3")
+    for _ in range(2 * int(REST_S)):
+        story.run(1)
+        most = max(most, len(experts(story)))
+    assert EXPERTS - 1 <= len(experts(story)) <= most <= 2 * EXPERTS
+
+
+@any_seed
+def test_a_crowd_of_equals_has_few_experts(seed):
+    assert len(experts(crowd(seed, [0.8] * 40))) <= 2 * EXPERTS
+
+
+class Zone:
+    """One zone of a keeper, whose experts' agents report at once."""
+
+    def __init__(self, version):
+        self.table, self.cut_offs, self.now = OfferTable(), CutOffTable(version), 0.0
+        self.holdings = {}
+
+    def offer(self, offers, after_s=GRACE_S):
+        """Six experts offer the same, and report it again later."""
+        for n in range(EXPERTS):
+            report = Report(f"p{n}", n, b"", 1, [], True, 100_000, [])
+            held = self.holdings[n] = self.table.take(report, 0, 1, pack(offers.items()), self.now)
+            held.told_at = held.shared_at = self.now + after_s
+        self.now += after_s
+        self.cut_offs.stale |= self.table.to_recheck
+        self.cut_offs.update(self.holdings.values(), self.table.rows, -inf, self.now)
+
+    def tell(self, had):
+        """Returns the agent's new copy, and the contexts that were sent."""
+        base, ranks = self.cut_offs.since(had.version)
+        return had.amended(base, self.cut_offs.version, ranks), set(unpack_ranks(ranks))
+
+
+def heights(cut_offs):
+    return {context: confidence_of(rank) for context, rank in cut_offs.ranks.items() if rank}
+
+
+def test_a_keeper_sends_only_the_cut_offs_that_changed():
+    zone, other = Zone(100), Zone(200)
+    zone.offer({ROAD: 800, BESIDE: 700})
+    held, sent = zone.tell(ZoneCutOffs())
+    assert sent == {ROAD, BESIDE} and heights(held) == {ROAD: 800, BESIDE: 700}
+    zone.offer({ROAD: 800, BESIDE: 750})
+    held, sent = zone.tell(held)
+    assert sent == {BESIDE} and heights(held) == {ROAD: 800, BESIDE: 750}
+    zone.offer({BESIDE: 750})
+    held, sent = zone.tell(held)
+    assert sent == {ROAD} and heights(held) == {BESIDE: 750}
+    other.offer({ROAD: 600})
+    assert heights(other.tell(held)[0]) == {ROAD: 600}
+
+
+def test_a_rise_in_one_context_leaves_the_cut_offs_beside_it():
+    zone = Zone(100)
+    zone.offer({ROAD: 800, BESIDE: 700})
+    zone.offer({ROAD: 800, BESIDE: 750}, after_s=1)
+    assert heights(zone.tell(ZoneCutOffs())[0]) == {ROAD: 800}
