@@ -147,7 +147,10 @@ class Agent:
             return
         # A keeper takes what a report leaves out as withdrawn, and across a cut it may lack the
         # offers that set the cut-off.
-        offers = above if self._mesh.trust.experts_may_sleep(self._agenda.now) else r.offers[zone]
+        offers = above
+        if shown and not self._mesh.trust.experts_may_sleep(self._agenda.now):
+            kept = m.unpack(r.offers[zone] if shown == _UNKNOWN else shown + above)
+            offers = m.pack([one for one in m.unpack(r.offers[zone]).items() if one[0] in kept])
         if offers != shown or always:
             news = always or not m.unpack(offers).items() <= m.unpack(shown).items()
             r.shown[zone] = offers
