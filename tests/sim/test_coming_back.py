@@ -73,7 +73,7 @@ def test_after_trouble_a_hub_advises_new_homes_at_a_pace(seed):
 
     def given_more_homes():
         chosen = [adviser.choose({}, Advise([], ["f1"], [], 0), 3, f"q{n}") for n in range(10)]
-        return sum(len(homes) > 1 for homes in chosen)
+        return sum(len(homes) > 1 for homes, _ in chosen)
 
     assert given_more_homes() == 10
     story.devices["f0"].agenda.waited_s = 0.2

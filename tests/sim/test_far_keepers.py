@@ -44,7 +44,7 @@ def test_one_batch_calls_at_every_keeper_and_each_takes_only_its_own_zones(city)
         assert know(city, named(city, "f"), road) == kept_by
     batches = [m for by, _, m in said if by == agent and isinstance(getattr(m, "body", 0), Deliver)]
     assert len(offers) == 3 and len(batches) < len(set().union(*offers.values())) / 2
-    assert city.status("ann").settled
+    assert city.devices["ann"].router.homes.delivered
 
 
 def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):
@@ -56,7 +56,7 @@ def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):
     city.run(0.4)
     assert not know(city, others, road)
     city.run_until(lambda: know(city, others, road) == others, within_s=OVERDUE_S / 2)
-    assert not city.status("ann").settled
+    assert not city.devices["ann"].router.homes.delivered
 
 
 @pytest.mark.long

@@ -114,5 +114,8 @@ class Agents:
             summary.homes, summary.moved_at = names, now
             self.tell([])
 
-    def _fitness(self, home: Home) -> tuple[bool, bool, float]:
-        return home.view.supermajority, home.link.name in self._former, -home.link.cost()
+    def _fitness(self, home: Home) -> tuple[bool, int, float]:
+        """Of its former agents, keepers have its offers from the latest."""
+        former, name = list(self._former), home.link.name
+        recency = former.index(name) if name in former else -1
+        return home.view.supermajority, recency, -home.link.cost()

@@ -5,6 +5,7 @@ It needs them while it asks, and while it is an expert.
 
 from collections.abc import Callable
 from math import inf
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from hivewise.routing.interface import Event, Host
 from hivewise.routing.labels import AskerTrust
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import ACTIVE_S, BREAK_S, SEARCH_S, TRUST_S
+from hivewise.routing.params import ACTIVE_S, BREAK_S, PROBE_S, SEARCH_S, TRUST_S
 from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home, home_of
 from hivewise.routing.phone.placement import Placement
@@ -25,6 +26,9 @@ from hivewise.routing.phone.returning import Returning
 from hivewise.routing.phone.search import Search
 from hivewise.routing.phone.watch import Watch, homes_apart
 from hivewise.routing.summary import OwnSummary
+
+_FIRST_HOME_S: Final = PROBE_S - PATIENCE_S
+"""A new phone's summary waits this long for its advised home, as news may for a silent agent."""
 
 
 class Homes:
@@ -231,6 +235,7 @@ class Homes:
         if (home := home_of(self.all, link)) is not None:
             heeded = self._trust.heeds(home.view.list_number)
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
+            self.placement.note_expertise()
             self.wake()
 
     def on_called_back(self, link: Neighbour, _: m.CalledBack) -> None:
@@ -249,7 +254,8 @@ class Homes:
             self.joined |= bool(self.all) and self.search.known().quorate
         if home_of(self.all, link) is not None and link.trusted:
             self._trust.introduce(link.name, advice.trusted, self._agenda.now)
-        self.placement.on_advice(advice.homes if link.member else [], home_of(self.all, link))
+        advice = advice if link.member else replace(advice, homes=[])
+        self.placement.on_advice(advice, home_of(self.all, link))
         self.wake()
 
     def _is_expert(self) -> bool:
@@ -318,9 +324,7 @@ class Homes:
         returning, placement = self._returning, self.placement
         if returning.found(live):
             placement.go_back()
-        # A rider who asks once in a while is served by one link.
-        needs_all = self._is_expert() or self._questions > 1
-        lacking = placement.follow(live, apart, needs_all, self.joined)
+        lacking = placement.follow(live, apart, self._questions > 1, self.joined)
         lacking = lacking or not self.joined
         if not self.joined and self.search.roster:
             self.search.call_another()
@@ -328,7 +332,7 @@ class Homes:
         lasting = apart if now > self._split_at + PATIENCE_S else []
         # Each change of agent or homes is posted to every keeper, so the first waits for advice.
         self._met_at = min(self._met_at, now)
-        early = not summary.version and now < self._met_at + PATIENCE_S
+        early = not summary.version and now < self._met_at + _FIRST_HOME_S
         lacking = lacking or (early and not placement.advised)
         names = placement.names()
         waits = returning.awaits_agent(names, live, bool(lasting))
@@ -348,7 +352,7 @@ class Homes:
         if now >= placement.ask_at:
             placement.ask(live, self.joined, often=watch.active and self._questions > 1)
         if lacking or apart or len(live) < len(self.all):
-            return min(due, now + (STEP_S if early else PATIENCE_S / 2))
+            return min(due, now + PATIENCE_S / 2)
         return min(due, self._trust.active_until, placement.ask_at) if watch.active else due
 
     def _look_for_a_home(self) -> float:

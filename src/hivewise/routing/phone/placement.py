@@ -1,6 +1,7 @@
 """Which homes a phone should have: it asks a hub for advice, dials those, and leaves the others."""
 
 from collections.abc import Callable
+from math import inf
 from typing import Final
 
 from hivewise.links.wire import Address
@@ -23,9 +24,9 @@ _ADVICE_IDLE_S: Final = 1800.0
 
 class Placement:
     __slots__ = (
-        "_agenda", "_deputies", "_dial_at", "_dialled", "_failed", "_homes", "_links", "_pause_s",
-        "_random", "_returning", "_search", "_summary", "_unanswered", "_wake", "advised",
-        "ask_at", "confirmed", "patience_s",
+        "_agenda", "_as_expert", "_deputies", "_dial_at", "_dialled", "_failed", "_hold_until",
+        "_homes", "_links", "_pause_s", "_provisional", "_random", "_returning", "_search",
+        "_summary", "_unanswered", "_wake", "advised", "ask_at", "confirmed", "patience_s",
     )  # fmt: skip
 
     def __init__(
@@ -40,8 +41,14 @@ class Placement:
         """Whether the latest advice was to stay."""
         self.patience_s = PROBE_S + SEARCH_S * host.random.random()
         """How long a silent home keeps its place. It differs, so phones do not move together."""
-        self.ask_at = self._dial_at = host.agenda.now
-        self._pause_s, self._unanswered = _ADVICE_S / 2, False
+        # One that has homes already first hears from its agent whether it is an expert.
+        self.ask_at = host.agenda.now + _ADVICE_S * bool(self.advised)
+        self._pause_s, self._unanswered = _ADVICE_S * (2 if self.advised else 1 / 2), False
+        self._as_expert = False
+        """Whether it last asked as one."""
+        self._provisional = not self.advised
+        """Whether it has yet to be advised as an expert, and so to dial all that it was advised."""
+        self._dial_at = self._hold_until = -inf
         self._dialled: dict[Address, Backoff] = {}
         self._failed: dict[str, float] = {}
 
@@ -56,6 +63,12 @@ class Placement:
         if sooner < self.ask_at and not self._unanswered:  # a hub that is behind gives none
             self.ask_at, self._pause_s = sooner, _ADVICE_S
             self._wake(sooner)
+
+    def note_expertise(self) -> None:
+        """Advice for an expert goes by the zones where it is one, so it dials nobody until then."""
+        if self._summary.expert_in and not self._as_expert:
+            now, self._as_expert, self.confirmed = self._agenda.now, True, False
+            self.ask_at, self._pause_s, self._hold_until = now, _ADVICE_S / 2, now + PATIENCE_S
 
     def want_roster(self, new: bool) -> None:
         """Its home knows too few hubs. It may soon know more, so a `new` phone asks again soon."""
@@ -81,19 +94,29 @@ class Placement:
         self._failed = {name: until for name, until in self._failed.items() if until > now}
         appointed = [home.link.name for home in live if home.is_agent]
         names = sorted(self.names(), key=lambda name: name not in appointed)
+        if summary.expert_in and self._provisional:  # it costs nothing to change the others
+            names = [name for name in names if name in self._links.all]
         names = names if joined else []  # a hub that is behind advises only the homeless
         failed = list(self._failed)[-m.MAX_FAILED :]
-        adviser.link.send(m.Advise(summary.weights(), names, failed, self._search.checksum))
+        self._as_expert, roster = bool(summary.expert_in), self._search.checksum
+        adviser.link.send(m.Advise(summary.weights(), names, failed, roster, self._as_expert))
         summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
         longest_s = _ADVICE_ASKING_S if often else _ADVICE_IDLE_S
-        self._pause_s = min(2 * self._pause_s or _ADVICE_S, longest_s)
-        self._pause_s *= 1 - self._random.random() / 2  # or a loss would keep phones in step
-        self.ask_at, self._unanswered = now + self._pause_s, True
+        self._pause(min(2 * self._pause_s or _ADVICE_S, longest_s))
+        self._unanswered = True
 
-    def on_advice(self, homes: Named, by: Home | None) -> None:
-        self._unanswered = False
-        if homes and self._returning.heeds(homes, by):
-            self.confirmed, self.advised = set(homes) == set(self.advised), homes
+    def _pause(self, longest_s: float) -> None:
+        """By chance, or a loss would keep phones in step."""
+        self._pause_s = longest_s * (1 - self._random.random() / 2)
+        self.ask_at = self._agenda.now + self._pause_s
+
+    def on_advice(self, advice: m.Advice, by: Home | None) -> None:
+        awaited, self._unanswered, self._hold_until = self._unanswered, False, -inf
+        if advice.homes and self._returning.heeds(advice.homes, by):
+            self.confirmed = advice.lasting or set(advice.homes) == set(self.advised)
+            self.advised, self._provisional = advice.homes, not self._as_expert
+            if advice.lasting and awaited and self.ask_at > self._agenda.now:
+                self._pause(_ADVICE_IDLE_S)
 
     def go_back(self) -> None:
         """To the homes that it had before it was cut off."""
@@ -104,7 +127,7 @@ class Placement:
 
     # Links
 
-    def follow(self, live: list[Home], apart: list[Home], needs_all: bool, joined: bool) -> bool:
+    def follow(self, live: list[Home], apart: list[Home], often: bool, joined: bool) -> bool:
         """Dials the advised homes and leaves the others. Returns whether any is still lacking."""
         now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
         random = self._random
@@ -114,8 +137,8 @@ class Placement:
             silent = home.link.silent_s > self.patience_s and not excused
             if (gone or silent) and home.link.name not in self._failed:
                 self.fail(home.link.name)
-        wanted = self._returning.to_call(self.advised if needs_all else [])
         names = {home.link.name for home in live}
+        wanted = self._returning.to_call(self._wanted(names, often))
         lacking = [(name, address) for name, address in wanted if name not in names]
         self._dialled = {to: self._dialled[to] for _, to in lacking if to in self._dialled}
         # Where hubs are in trouble it may only be busy, and another would be too.
@@ -138,7 +161,16 @@ class Placement:
         advised = set(self.names())
         if joined and len(names & advised) >= max(min(len(wanted), 2), 1):
             self._leave_others(advised, apart)
-        return bool(lacking)
+        return bool(lacking) or now < self._hold_until
+
+    def _wanted(self, live: set[str], often: bool) -> Named:
+        """One link serves a rider who seldom asks, and a phone that may prove to be no expert."""
+        now, summary = self._agenda.now, self._summary
+        offering = now >= summary.rest_until
+        if often or (offering and summary.expert_in and now >= self._hold_until):
+            return self.advised
+        homeless = offering and summary.expert_in is None and live.isdisjoint(self.names())
+        return self.advised[:1] if homeless else []
 
     def _leave_others(self, advised: set[str], apart: list[Home]) -> None:
         """An agent is left only once another has taken over, and a link only after its replies."""

@@ -1,6 +1,7 @@
 """A hub's advice to a phone on which homes to have: those that keep most of what it knows."""
 
 from collections import Counter
+from itertools import accumulate
 from math import inf
 from typing import Final
 from zlib import crc32
@@ -11,17 +12,27 @@ from hivewise.routing.labels import is_quorum, is_supermajority
 from hivewise.routing.messages import MAX_HOMES, Advice, Advise, Member, Roster, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING
-from hivewise.routing.params import EPOCH_S, HOMES, ROSTER_HUBS, TRUST_S
+from hivewise.routing.params import EPOCH_S, HOMES, KEEPERS, ROSTER_HUBS, TRUST_S
 from hivewise.routing.ring import VOLUNTEERS, draw, seats_in
 
+FEWEST_HOMES: Final = 2
+"""An expert must be in reach when one dies. For another phone the second is a spare."""
 EARNS_A_LINK: Final = 15_000
 """The weight that a further home must cover. A context weighs its confidence in thousandths."""
-_CAPACITY_A_LINK: Final = 100
+_CAPACITY_A_LINK: Final = 25
 """A phone may earn one link for this much of its capacity."""
 _COVERED: Final = 0.1
 """What is left of a zone's weight once one home keeps it."""
-_WORTH_A_MOVE: Final = 0.02
-"""How much better other homes must be, for each keeper that would have to be told of the move."""
+_WORTH_A_MOVE: Final = 1.3
+"""How much better other homes must be. With less, phones move as hubs' crowds come and go."""
+_WORTH_A_FIRST_MOVE: Final = 1.03
+"""The same before `init`. The first advice went by the few hubs that had then started."""
+_LINKED: Final = 1.15
+"""What a new phone's link to this hub is worth, since any other home costs a handshake."""
+_SLIGHTED: Final = 0.6
+"""A keeper with less than this share of the best merit is down, untrusted, full or crowded."""
+_WIDE: Final = 32
+"""A home that keeps one zone in so many saves an asker enough hops to be worth a third link."""
 _FIT: Final = 0.1
 """A home with less than this share of the best merit is left in any case."""
 _LUCK: Final = 0.05
@@ -49,9 +60,15 @@ class Adviser:
         self._crowd, self._load, self._mostly_phones = 0.0, 0, False
         self._sent: dict[int, int] = {}
         """The phones that each is expected to have gained since."""
+        self._named: Counter[int] = Counter()
+        self._drawn_from = -1, 0
+        self._seats: list[int] = []
+        self._shares: list[int] = []
 
     def tick(self) -> None:
-        self._trouble_at = self._trouble_at if self._mesh.prompt else self._agenda.now
+        """A new network's first rush is no trouble, or phones would keep the homes that it gave."""
+        if self._mesh.age.initialised and not self._mesh.prompt:
+            self._trouble_at = self._agenda.now
 
     def on_advise(self, link: Neighbour, advise: Advise) -> None:
         """A hub that is behind moves no phone that has homes. The phone will ask again."""
@@ -61,11 +78,11 @@ class Adviser:
         mesh, capacity = self._mesh, 0 if link.hello is None else link.hello.capacity
         budget = min(HOMES + capacity // _CAPACITY_A_LINK, MAX_HOMES)
         known = {zone: weight for zone, weight in advise.weights if zone in mesh.ring.zones}
-        homes = self.choose(known, advise, budget, link.name)
+        homes, lasting = self.choose(known, advise, budget, link.name)
         roster = self.roster(link.name)
         fresh = b"" if crc32(roster) == advise.roster else roster
         trusted = [h.name for h in homes if mesh.trust.steady and mesh.has_unbroken_contact(h.seat)]
-        link.send(Advice([(home.name, home.address) for home in homes], fresh, trusted))
+        link.send(Advice([(home.name, home.address) for home in homes], fresh, trusted, lasting))
 
     def _count(self) -> None:
         mesh, now = self._mesh, self._agenda.now
@@ -83,8 +100,11 @@ class Adviser:
 
     def choose(
         self, weights: dict[int, int], advise: Advise, budget: int, phone: str
-    ) -> list[Member]:
-        """The phone stays where it is unless a fresh choice is clearly better."""
+    ) -> tuple[list[Member], bool]:
+        """The phone stays where it is unless a fresh choice is clearly better.
+
+        Also returns whether the choice will last: no keeper was passed over for a passing reason.
+        """
         mesh, now = self._mesh, self._agenda.now
         full = self._load > FILLING or self.deputised
         if self._mostly_phones or full:
@@ -98,24 +118,43 @@ class Adviser:
         left = [seat for seat in had if seat in mesh.directory.members and mesh.is_present(seat)]
         rationed = now < self._trouble_at + TRUST_S and not (self._mostly_phones or full)
         if rationed and left and now < self._add_at:
-            return [mesh.directory.members[seat] for seat in left]
-        merits = self._candidates(list(weights), had, advise.failed, phone)
-        least = _FIT * max(merits.values(), default=0.0)
-        # A new agent delivers everything again, and full hubs can do without that.
-        agent = [seat for seat in had[:1] if self._load > FILLING and seat in merits]
-        staying = [seat for seat in had if merits.get(seat, 0.0) > least] + agent
-        homes, worth = self._cover(weights, merits, budget, staying, agent)
+            return [mesh.directory.members[seat] for seat in left], False
+        far = {zone for zone in weights if any(map(mesh.is_far, mesh.ring.keepers(zone)))}
+        if far and not (advise.expert or full):
+            weights = self._quietest(weights, far)
+        keepers = [seat for zone in weights for seat in mesh.ring.keepers(zone)]
+        merits = self._merits([*keepers, *had, *self._strangers(), mesh.seat], advise, phone)
+        if not had and mesh.seat in merits:
+            merits[mesh.seat] *= _LINKED
+        best = max(merits.values(), default=0.0)
+        staying = [seat for seat in had if merits.get(seat, 0.0) > _FIT * best]
+        # A new agent delivers everything again. That is dear for far keepers, and for full hubs.
+        agent = [seat for seat in had[:1] if far and seat in staying]
+        agent = [seat for seat in had[:1] if seat in merits] if self._load > FILLING else agent
+        homes, worth = self._cover(weights, merits, budget, staying + agent, agent)
         if staying and not rationed:
             fresh, fresh_worth = self._cover(weights, merits, budget, agent, agent)
-            if fresh_worth > (1 + _WORTH_A_MOVE * max(len(merits), 15)) * worth:
-                homes = fresh
+            margin = _WORTH_A_MOVE if mesh.age.initialised else _WORTH_A_FIRST_MOVE
+            homes = fresh if fresh_worth > margin * worth else homes
         if full and not self._mostly_phones:
             homes = self._fill_out([seat for seat in had if seat in merits], homes, merits)
         for seat in homes:  # until its next heartbeat, expect that other hubs advise the same
             if seat not in had:
                 self._add_at = max(self._add_at, now) + self._gap_s * bool(rationed and left)
                 self._sent[seat] = self._sent.get(seat, 0) + min(len(self._near), _ADVISERS)
-        return [mesh.directory.members[seat] for seat in homes]
+        slighted = any(merits.get(seat, 0.0) < _SLIGHTED * best for seat in keepers)
+        return [mesh.directory.members[s] for s in homes], not (slighted or rationed or full)
+
+    def _quietest(self, weights: dict[int, int], far: set[int]) -> dict[int, int]:
+        """One zone, by preference one that few phones have named. This hub cannot see far crowds.
+
+        An agent must be near its phones' roads, so that they share its checks and batches. But most
+        phones know the centre, and would all go to its keepers.
+        """
+        self._named.update(far)
+        zones = sorted(far)
+        zone = self._random.choices(zones, [self._named[z] ** -2 for z in zones])[0]
+        return {zone: weights[zone]}
 
     def _fill_out(self, homes: list[int], best: list[int], merits: dict[int, float]) -> list[int]:
         """Among full hubs a phone only adds homes: for the zones that it lacks, then the `best`."""
@@ -155,16 +194,24 @@ class Adviser:
             )
         return self._rosters[part]
 
-    def _candidates(
-        self, zones: list[int], had: list[int], failed: list[str], phone: str
-    ) -> dict[int, float]:
-        mesh, near = self._mesh, self._near
-        seats = [seat for zone in zones for seat in mesh.ring.keepers(zone)]
-        seats += [*had, *self._random.sample(near, min(len(near), 2 * HOMES)), mesh.seat]
+    def _strangers(self) -> list[int]:
+        """A few of all the hubs, by their capacities. A seed's neighbours would soon be crowded."""
+        directory, present = self._mesh.directory, self._mesh.ring.present
+        if self._drawn_from != (directory.digest, present):
+            self._drawn_from = directory.digest, present
+            seats = [s for s in directory.members if present >> s & 1 or s == self._mesh.seat]
+            self._seats = [seat for seat in seats if self._mesh.ring.has_place(seat)] or seats
+            self._shares = list(
+                accumulate([directory.members[s].capacity + 1 for s in self._seats])
+            )
+        return self._random.choices(self._seats, cum_weights=self._shares, k=2 * HOMES)
+
+    def _merits(self, seats: list[int], advise: Advise, phone: str) -> dict[int, float]:
+        mesh = self._mesh
         merits: dict[int, float] = {}
         for seat in dict.fromkeys(seats):
             member = mesh.directory.members.get(seat)
-            if member is None or member.name == phone or member.name in failed:
+            if member is None or member.name == phone or member.name in advise.failed:
                 continue
             if mesh.is_present(seat):
                 luck = crc32(f"{phone} {member.name}".encode()) * 2654435761 % 1024 / 1024
@@ -200,11 +247,12 @@ class Adviser:
                 if seat in zones_of:
                     zones_of[seat].append(zone)
         spare = 1 + _COVERED * sum(left.values())  # what a home is worth that keeps none of it
+        wide = self._mesh.directory.seating.count <= KEEPERS * _WIDE
         homes: list[int] = []
-        worth = 0.0
+        worth, least = 0.0, HOMES if wide else FEWEST_HOMES
         while len(homes) < budget:
             gains = {seat: sum([left[zone] for zone in zones]) for seat, zones in zones_of.items()}
-            if len(homes) >= HOMES:
+            if len(homes) >= least:
                 spare = 0.0
                 gains = {
                     seat: gain
