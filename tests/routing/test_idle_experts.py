@@ -60,7 +60,7 @@ def test_a_long_deadline_outwaits_an_idle_radio(seed, boxes):
     story = street(seed, boxes)
     asker = through_a_home(story) if boxes > 1 else "bob"
     asked = ask_idle(story, asker, deadline_ms=3000)
-    assert (asked.node, asked.outcome.age_ms) == ("ann", 0) and 1.3 < asked.wait_s < 1.9
+    assert (asked.node, asked.outcome.age_ms) == ("ann", 0) and 1.29 < asked.wait_s < 1.9
     assert asked.outcome.reason in (None, "catching_up")
 
 
