@@ -38,6 +38,7 @@ from hivewise.lab.run.packed.journal import (
 from hivewise.lab.run.packed.switch import Switch, clock
 from hivewise.lab.run.plan import Packing, Plan
 from hivewise.lab.world.parts import Part
+from hivewise.node.runtime.syscalls import use_huge_pages
 from hivewise.routing.interface import RouterFactory
 
 _STEP_S: Final = 0.01
@@ -95,6 +96,7 @@ class Worker:
         self._messages: dict[str, dict[str, int]] = {}
 
     def run(self) -> None:
+        use_huge_pages()
         # A full collection would stall thousands of devices for seconds, where a node has its own.
         gc.freeze()
         gc.set_threshold(2000, 5, _NEVER)
