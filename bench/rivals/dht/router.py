@@ -25,7 +25,9 @@ ROUND_S: Final = 0.25
 IDLE_ROUND_S: Final = 5.0
 STEADY_S: Final = 2.0
 """Entries are placed anew once the set of boxes has stood still for this long."""
-SILENT_S: Final = 1.0
+SILENT_S: Final = 0.5
+DIALS: Final = 4
+"""At once, by a phone that has lost its gateway, since other boxes may have died with it."""
 SHUN_S: Final = 30.0
 LARGEST_CAST: Final = 1100
 
@@ -134,6 +136,7 @@ class Phone(_Caching):
         self._gateway: Link | None = None
         self._shunned_until: dict[str, float] = {}
         self._dialled: str | None = None
+        self._stranded = self._has_moved = False
 
     def pursue(self, search: Search) -> None:
         if search.final:
@@ -158,27 +161,40 @@ class Phone(_Caching):
     def _seek_gateway(self) -> None:
         """Settle on the box that ranks first for this phone, which spreads phones evenly."""
         now, gateway, links = self.agenda.now, self._gateway, self.endpoint.links
-        if self.endpoint.dialling:
-            return
-        if gateway and gateway.suspect_since and now - gateway.suspect_since > SILENT_S:
+        if gateway and gateway.suspect_since and now - gateway.suspect_since >= SILENT_S:
             self.endpoint.drop(gateway)
+        if self._stranded:
+            self._fail_over()
+            return
+        if self.endpoint.dialling or self._has_moved:
+            return
         if self._dialled and self._dialled not in links:
             self._shunned_until[self._dialled] = now + SHUN_S
         self._dialled = None
-        usable = [name for name in self.boxes if self._shunned_until.get(name, 0) < now]
-        first = min(
-            usable, key=lambda name: sha1(f"{self.name} {name}".encode()).digest(), default=None
-        )
+        first = next(iter(self._ranked()), None)
         if first is None:
             self.dial_a_seed()
         elif first not in links:
             self._dialled = first
             self.endpoint.dial(self.boxes[first])
         elif links[first] is not self._gateway:
-            self._gateway = links[first]
-            self.published(self.host.model.estimates)
-            for link in [link for link in links.values() if link is not self._gateway]:
-                self.part_from(link)
+            self._adopt(links[first])
+
+    def _ranked(self) -> list[str]:
+        usable = [name for name in self.boxes if self._shunned_until.get(name, 0) < self.agenda.now]
+        return sorted(usable, key=lambda name: sha1(f"{self.name} {name}".encode()).digest())
+
+    def _fail_over(self) -> None:
+        """The first to answer is taken, and kept."""
+        for name in self._ranked()[:DIALS]:
+            self._shunned_until[name] = self.agenda.now + SHUN_S
+            self.endpoint.dial(self.boxes[name])
+
+    def _adopt(self, gateway: Link) -> None:
+        self._gateway, self._stranded = gateway, False
+        self.published(self.host.model.estimates)
+        for link in [link for link in self.endpoint.links.values() if link is not gateway]:
+            self.part_from(link)
 
     def published(self, contexts: Iterable[Context]) -> None:
         if self._gateway is not None:
@@ -188,10 +204,14 @@ class Phone(_Caching):
     def linked(self, link: Link) -> None:
         if not link.session.dialled:
             link.send(Boxes(self.boxes))
+        elif self._stranded:
+            self._adopt(link)
+        elif self._has_moved:
+            self.part_from(link)
 
     def unlinked(self, link: Link) -> None:
         if link is self._gateway:
-            self._gateway = None
+            self._gateway, self._stranded, self._has_moved = None, True, True
             self.hurry(0)
             self._shunned_until[link.name] = self.agenda.now + SHUN_S
 
