@@ -72,6 +72,10 @@ def test_a_rider_who_sometimes_walks_publishes_the_drives(walks):
     assert 55 < said.seconds < 65 and said.high_s < 90 and said.stops is None
 
 
+def test_walks_do_not_make_up_the_numbers_for_two_drives():
+    assert not published(trips(2, 60) + trips(6, 400, 0.08))
+
+
 def test_a_rider_who_took_to_walking_withdraws_the_road():
     model = Model(TODAY, roads={0: Segment(0, 1, 2, 0, 0, 500, 36)})
     model.apply(model.learn(daily(trips(30), TODAY.toordinal() - 12), 1))

@@ -211,7 +211,9 @@ def test_every_step_is_of_three_or_more_and_has_its_own_version(batches):
                 )
                 assert (later - earlier).total() + (earlier - later).total() >= 3
                 assert was.waiting + sum(sample[0] == context for sample in batch) >= 3
-                assert now.evidence.count >= 3 and not now.waiting
+                stopped = now.evidence.waits.count if now.evidence.waits else 0
+                assert now.evidence.count >= 2 and now.evidence.count + stopped >= 3
+                assert not now.waiting
             else:
                 assert new == old
             assert new.count in COUNTS
@@ -293,3 +295,10 @@ def test_stops_hide_their_trips_as_the_typical_time_does():
     for others in [40], [30, 40, 55], [25, 30, 35, 40, 45, 50, 55, 60]:
         shown = {model_of(*moving, *others, s / 2).estimates[ROAD].stops for s in range(60, 110)}
         assert None not in shown and len(shown) <= 4
+
+
+def test_two_trips_that_kept_moving_show_the_stops_and_are_hidden_even_if_they_agree():
+    stopped = [25, 35, 45, 55]
+    shown = {model_of(s / 20, s / 20, *stopped).estimates[ROAD].stops for s in range(70, 96)}
+    assert len(shown) <= 2 and all(stops.share > 0.6 for stops in shown)
+    assert not model_of(4, *stopped, 40).estimates[ROAD].stops

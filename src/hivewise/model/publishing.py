@@ -218,7 +218,9 @@ class Model(Snapshot):
     def _shown(self, context: Context, evidence: Evidence) -> Evidence | None:
         if not evidence.count:
             return None
-        return driven(self.roads.get(split(context)[0]), rounded(evidence))
+        shown = driven(self.roads.get(split(context)[0]), rounded(evidence))
+        # Walks do not make up the numbers for two drives.
+        return shown if evidence.count >= STEP or (shown and shown.waits) else None
 
 
 _EMPTY: Final = Cell()

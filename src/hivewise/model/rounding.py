@@ -16,7 +16,7 @@ from typing import Final
 
 from hivewise.model.posterior import STEP, USUAL_SPREAD, Evidence, Waits
 
-REVISION: Final = 5
+REVISION: Final = 6
 """Raise it when the same evidence would be published differently, so that versions change too."""
 TIME_GRID: Final = 0.01
 """The finest, in log time."""
@@ -49,6 +49,8 @@ def rounded(evidence: Evidence) -> Evidence:
     if evidence.repeats:
         count = _count(count, evidence.independent / moving)
     own = max(sqrt(evidence.squares / evidence.freedom) / TIME_GRID, _LEAST_DEVIATION)
+    if evidence.count < STEP:  # two that kept moving get the widest grid, even if they agree
+        own = USUAL_SPREAD / TIME_GRID
     width = _WIDTH / trips
     deviation, grid = _deviation(floor(log2(own) / _power_below(width)), width)
     time = (floor((evidence.median / TIME_GRID + 0.5) / grid) + 0.5) * grid - 0.5

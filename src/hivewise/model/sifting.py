@@ -20,9 +20,9 @@ _FAR: Final = log(5)  # from the median. Such a trip counts only if others are l
 _ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
 _FEW_TRIPS: Final = range(5, 13)  # among which two long waits are likelier a ferry than faults
 
-LEAST_MOVING: Final = 3
+_LEAST_IN_A_GROUP: Final = 2  # as one trip alone would be published as it is
 _LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
-_LEAST_STOPPED: Final = 2
+_LEAST_TO_SPLIT: Final = 5
 _LEAST_DELAY: Final = log(1.6)  # between the two groups' means
 _CLEAR_GAIN: Final = 2.5  # in log likelihood, of two groups over one
 # Slow trips as rare as this may be a road's ordinary incidents, so each trip must gain more.
@@ -115,7 +115,7 @@ def slowest_moving(values: Sequence[float]) -> float:
     That is the last of all, unless the times fit a quick and a slow group far better than one.
     """
     count, last = len(values), values[-1]
-    if count < LEAST_MOVING + _LEAST_STOPPED or values[-_LEAST_STOPPED] - values[0] < _LEAST_DELAY:
+    if count < _LEAST_TO_SPLIT or values[-_LEAST_IN_A_GROUP] - values[0] < _LEAST_DELAY:
         return last
     sums = list(accumulate(values))
     squares = list(accumulate([value * value for value in values]))
@@ -126,7 +126,7 @@ def slowest_moving(values: Sequence[float]) -> float:
 
     best = fit(count, sums[-1], squares[-1]) + _CLEAR_GAIN
     for quick in range(
-        max(LEAST_MOVING, round(_LEAST_MOVING_SHARE * count)), count - _LEAST_STOPPED + 1
+        max(_LEAST_IN_A_GROUP, round(_LEAST_MOVING_SHARE * count)), count - _LEAST_IN_A_GROUP + 1
     ):
         slow, total, square = count - quick, sums[quick - 1], squares[quick - 1]
         if (sums[-1] - total) / slow - total / quick >= _LEAST_DELAY:
