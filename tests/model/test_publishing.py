@@ -286,7 +286,8 @@ def test_many_values_of_one_trip_give_the_very_same_figures_here_and_elsewhere(o
 def test_rounding_moves_a_time_by_no_more_than_the_trips_own_deviation(seconds):
     exact = model_of(*seconds).cells[ROAD].evidence
     deviation = (exact.squares / exact.freedom) ** 0.5
-    assert abs(rounded(exact).mean - exact.median) <= max(deviation, 0.005) + 1e-9
+    least = 0.005 if exact.count >= 3 else 0.16  # two that kept moving get the widest grid
+    assert abs(rounded(exact).mean - exact.median) <= max(deviation, least) + 1e-9
 
 
 def test_stops_hide_their_trips_as_the_typical_time_does():

@@ -25,6 +25,7 @@ _LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
 _LEAST_TO_SPLIT: Final = 5
 _LEAST_DELAY: Final = log(1.6)  # between the two groups' means
 _CLEAR_GAIN: Final = 2.5  # in log likelihood, of two groups over one
+_GAIN_IF_FEW: Final = 1 / 40  # times the square of their number, as a few trips can gain no more
 # Slow trips as rare as this may be a road's ordinary incidents, so each trip must gain more.
 _RARE: Final = 0.2
 _GAIN_IF_RARE: Final = 0.3
@@ -124,7 +125,7 @@ def slowest_moving(values: Sequence[float]) -> float:
         variance = (square - total * total / size + _GROUP_SQUARES) / size
         return size * log(size * size / variance) / 2
 
-    best = fit(count, sums[-1], squares[-1]) + _CLEAR_GAIN
+    best = fit(count, sums[-1], squares[-1]) + min(_CLEAR_GAIN, _GAIN_IF_FEW * count**2)
     for quick in range(
         max(_LEAST_IN_A_GROUP, round(_LEAST_MOVING_SHARE * count)), count - _LEAST_IN_A_GROUP + 1
     ):
