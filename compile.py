@@ -21,6 +21,7 @@ ROOT = Path(__file__).resolve().parent
 BUILD = runpy.run_path(str(ROOT / "src/hivewise/_build.py"))
 COMPILER = (os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc").split()
 FLAGS = ["-O2", "-fPIC", "-fwrapv", "-DNDEBUG", "-w", "-I", sysconfig.get_path("include")]
+FLAGS += ["-fvisibility=hidden", "-fno-plt"]  # calls go straight to their functions
 SHARED = ["-bundle", "-undefined", "dynamic_lookup"] if sys.platform == "darwin" else ["-shared"]
 
 
