@@ -34,8 +34,8 @@ _FIRST_HOME_S: Final = PROBE_S - PATIENCE_S
 class Homes:
     __slots__ = (
         "_agenda", "_agents", "_due", "_edition", "_host", "_links", "_met_at", "_questions",
-        "_returning", "_saved", "_split_at", "_step_up", "_summary", "_timer", "_trust", "all",
-        "deputies", "joined", "on_home", "placement", "search", "watch",
+        "_returning", "_saved", "_split_at", "_step_up", "_summary", "_tend_at", "_timer", "_trust",
+        "all", "deputies", "joined", "on_home", "placement", "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -62,6 +62,8 @@ class Homes:
         """In this spell of asking."""
         self._split_at = self._met_at = inf
         self._edition = -1
+        self._tend_at = -inf
+        """Until then a tick has nothing to do but see that a beacon has come."""
         self._timer: Timer | None = host.agenda.at(now, self._tick)
 
     # What the rest of the node calls
@@ -74,7 +76,7 @@ class Homes:
         if idle:
             self._trust.excuse(now, 0.0)
             self._questions = 0
-        self._questions += 1
+        self._questions, self._tend_at = self._questions + 1, -inf
         self._trust.active_until = now + ACTIVE_S
         if idle:
             self._tick()
@@ -108,6 +110,7 @@ class Homes:
 
     def wake(self, when: float = -inf) -> None:
         when = max(when, self._agenda.now)
+        self._tend_at = min(self._tend_at, when)
         if self._timer is not None and when < self._due:
             cancel(self._timer)
             self._due, self._timer = when, self._agenda.at(when, self._tick)
@@ -282,6 +285,7 @@ class Homes:
         now, summary = self._agenda.now, self._summary
         cancel(self._timer)
         late_s, self._due, due = now - self._due, -inf, now + PATIENCE_S
+        self.watch.beacon = None
         try:
             if late_s > PATIENCE_S:
                 self._woke(late_s)
@@ -295,10 +299,24 @@ class Homes:
                 self.search.alone_at, due = inf, summary.rest_until
         finally:  # an error must not stop the ticks for good
             if not self._stopped():
-                self._due, self._timer = due, self._agenda.at(due, self._tick)
+                self._tend_at = due
+                self._set_timer()
         if not self._stopped() and (memory := self.memory()) != self._saved:
             self._saved = memory
             self._host.remember(m.encode(memory))
+
+    def _set_timer(self) -> None:
+        self._due = min(self._tend_at, max(self.watch.beacon_due, self._agenda.now + STEP_S))
+        self._timer = self._agenda.at(self._due, self._on_timer)
+
+    def _on_timer(self) -> None:
+        """Most of a rare asker's ticks end here."""
+        now, watch = self._agenda.now, self.watch
+        if self.awake and now < self._tend_at and now < watch.beacon_due < inf:
+            watch.judge(self.search.kept_out)
+            self._set_timer()
+        else:
+            self._tick()
 
     def _woke(self, slept_s: float) -> None:
         """Its app may have asked meanwhile, and after long its homes have given it up."""

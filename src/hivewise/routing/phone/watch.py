@@ -18,6 +18,7 @@ from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
 from hivewise.routing.phone.nat import Nat
 from hivewise.routing.ring import FIRST_LISTED
 
+_GAP_S: Final = PROBE_S - STEP_S
 _FORMER_HOMES: Final = 24
 _UNHEARD_S: Final = 8 * USUAL_KEEP_ALIVE_S
 
@@ -29,7 +30,9 @@ def homes_apart(live: list[Home]) -> list[Home]:
 
 
 class Watch:
-    __slots__ = ("_agenda", "_alone_since", "_former", "_homes", "_kept_alive_at", "_trust", "nat")
+    __slots__ = (
+        "_agenda", "_alone_since", "_former", "_homes", "_kept_alive_at", "_trust", "beacon", "nat",
+    )  # fmt: skip
 
     def __init__(self, agenda: Agenda, homes: list[Home], trust: AskerTrust, phase: float) -> None:
         self._agenda, self._homes, self._trust = agenda, homes, trust
@@ -38,10 +41,20 @@ class Watch:
         self._alone_since = inf
         self._former: dict[int, Address] = {}
         """The listed hubs that have been its homes, the latest last."""
+        self.beacon: Neighbour | None = None
+        """The one home that it must hear, if it is only waiting out the time after a question."""
 
     @property
     def active(self) -> bool:
         return self._agenda.now < self._trust.active_until
+
+    @property
+    def beacon_due(self) -> float:
+        return inf if self.beacon is None else self.beacon.heard_at + _GAP_S
+
+    @property
+    def _between_questions(self) -> bool:
+        return 0 < self._trust.active_until - self._agenda.now < ACTIVE_S - BEACON_S
 
     def remember(self, home: Home) -> None:
         member, former = home.link.member, self._former
@@ -101,7 +114,9 @@ class Watch:
             link.trusted = view.steady and trust.trusts(link.name, now, split, view.list_number)
 
     def keep_alive(self, live: list[Home], vigilant: bool, split: bool) -> float:
-        """All links at once, and only those that matter must reply. Returns when to do so next."""
+        """All links at once, and only those that matter must reply. Returns when to do so next,
+        leaving out `beacon_due`.
+        """
         now = self._agenda.now
         sure = [home for home in live if home.view.supermajority]
         watched = [home for home in live if home.is_agent]
@@ -122,11 +137,15 @@ class Watch:
             due = min(due, home.link.retest_at) if home.link.retest_at > now else due
         for home in watched if vigilant else ():
             # Beside its agent, a home need only be heard before the silence would count.
-            gap_s = PROBE_S - STEP_S if home.is_agent or not spaced else 2 * PROBE_S - PATIENCE_S
+            gap_s = _GAP_S if home.is_agent or not spaced else 2 * PROBE_S - PATIENCE_S
             quiet_until = home.link.heard_at + (PATIENCE_S / 2 if split else gap_s)
             if now >= quiet_until:
                 self._probe(home.link)
-            due = min(due, quiet_until if quiet_until > now else now + PROBE_S)
+                due = min(due, now + PROBE_S)
+            elif len(watched) == 1 and sure and not split and self._between_questions:
+                self.beacon = home.link
+            else:
+                due = min(due, quiet_until)
         return max(due, now + STEP_S)
 
     def _needs_keep_alive(self, live: list[Home]) -> bool:
@@ -147,7 +166,7 @@ class Watch:
     def _probe(self, link: Neighbour) -> None:
         """A phone that is busy asking goes on probing, since it chooses homes by round trips."""
         watch_s = self._trust.active_until - self._agenda.now
-        if BEACON_S < watch_s < ACTIVE_S - BEACON_S and link.drained:
+        if self._between_questions and watch_s > BEACON_S and link.drained:
             link.send(Watching(in_ms(watch_s)))
         else:
             link.probe()
