@@ -247,8 +247,8 @@ class Serving:
         if reply is not None:
             self._end_here(query, reply)
             return
-        if query.idle:
-            self._hold(query, self._consulting.interim(query))
+        if (interim := self._consulting.interim(query)) is not None:
+            self._hold(query, interim)
         if not query.consulting:
             self.pending[query.id], query.consulting = query, True
             # An answer in hand must leave in good time.

@@ -59,6 +59,8 @@ class Consultation(Call):
     """The row of a keeper further on, which could not reach its expert but through this hub."""
     idle: list[Holding] | None = None
     """Of the experts that it has had asked, those whose radios were idle."""
+    overdue = False
+    """Whether one of them has twice failed to answer."""
 
 
 class Consulting:
@@ -204,6 +206,7 @@ class Consulting:
         fetch.waiters.append(query)
         if fetch.paged and holding not in (query.idle or ()):
             query.idle = [*(query.idle or ()), holding]
+        query.overdue |= fetch.tries > 2 and not fetch.refused
         return fetch.tries + fetch.refused + fetch.paged
 
     def _refer(
@@ -222,10 +225,15 @@ class Consulting:
         query.hops_left = 0  # they are the other hub's now, so no ask from here may go further
         return reply
 
-    # While a radio is being paged
+    # While an expert is silent
 
-    def interim(self, query: Consultation) -> Reply:
-        """What the asker should fall back on, if the deadline comes first."""
+    def interim(self, query: Consultation) -> Reply | None:
+        """What the asker should fall back on, if the deadline comes first.
+
+        Only the asker knows when that is. A reply that is held until then here would be late.
+        """
+        if not (query.idle or query.overdue):
+            return None
         row, steps, query.steps = self._row(query), query.steps, None
         reply, query.steps = self.consult(query, last=True) or refusal("timeout"), steps
         stale = None if row is None else self._last_resort(query, row)
@@ -234,7 +242,7 @@ class Consulting:
         elif reply.reason != "disputed":
             reply.reason = "timeout"
         reply.interim = True
-        return reply
+        return reply if query.idle or reply.answer is not None else None
 
     def _last_resort(self, query: Consultation, row: Row) -> Reply | None:
         """The best earlier answer of an idle expert, unless it may have changed or is disputed."""

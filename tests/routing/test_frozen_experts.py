@@ -1,0 +1,16 @@
+"""A keeper waits for a silent expert to the last, and the runner-up's answer is in time even so."""
+
+from tests.routing.test_idle_experts import ROAD, street, through_a_home
+from tests.sim.town import any_seed, keepers
+
+
+@any_seed
+def test_the_runner_up_answers_in_time_for_an_expert_that_has_just_frozen(seed):
+    story = street(seed, boxes=15, links="city", cy=0.5)
+    through_a_home(story)
+    story.sever(["bob"], keepers(story, ROAD))
+    assert story.run_until(lambda: story.ask("bob", ROAD).node == "ann", 60)
+    story.run(1.5)
+    story.pause("ann")
+    asked = story.ask("bob", ROAD)
+    assert asked.node == "cy" and not asked.vouched and asked.wait_s < 0.4
