@@ -63,6 +63,9 @@ async def test_recurring_stops_are_part_of_a_road_and_of_a_route(name):
         ("a crossing", 2, 12, 200),
         ("a light, any wait", 30, 12, 60),
         ("a ferry", 4, 8, 200),
+        ("a light, 2 in 3", 20, 6, 100),
+        ("a long road's light", 4, 6, 200),
+        ("a light, any wait", 4, 8, 200),
     ],
 )
 async def test_a_route_allows_for_the_stops_that_riders_of_few_trips_missed(

@@ -12,7 +12,7 @@ from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context, Weather, context_of
-from hivewise.model.stops import in_a_row, times_with
+from hivewise.model.stops import in_a_row
 
 CORRELATION: Final = 0.2
 """Between the log times of any two legs of one trip: the same driver meets the same day."""
@@ -148,10 +148,8 @@ def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
     every = [leg.times for leg in walked]
     moving = _moving(every)
     seconds, low_s, high_s = moving.seconds, moving.low_s, moving.high_s
-    if stops := [times.stops for times in every if times.stops]:
-        seconds, low_s, high_s = times_with(in_a_row(stops, moving.seconds, moving.deviation))
-        # Every leg errs on the quick side, so this error adds up where the stops themselves cancel.
-        high_s += math.sqrt(max(_products([times.unseen_s for times in every]), 0))
+    if stops := [(times.stops, times.unseen_s) for times in every if times.stops]:
+        seconds, low_s, high_s = in_a_row(stops, moving.seconds, moving.deviation)
     legs = [
         times.leg(segment.segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
         for segment, entry, times in walked

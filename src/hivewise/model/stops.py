@@ -8,6 +8,8 @@ from functools import lru_cache
 from math import erf, exp, fsum, log, prod, sqrt
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.estimate import Stops
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 
@@ -17,6 +19,7 @@ _HALVINGS: Final = 20
 _FEW_STOPS: Final = 3  # among one rider's trips. Where so few are expected, some riders see one
 _MOST_EXPERTS: Final = 4  # in a consensus, so that more riders may know the road
 _LUCK: Final = 0.45  # standard errors by which experts picked from many have waited too little
+_LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the rest widens it
 
 
 def is_sound(stops: Stops) -> bool:
@@ -53,25 +56,38 @@ def times_with(stops: Stops) -> tuple[float, float, float]:
     return quantile(0.5), quantile(0.1), quantile(0.9)
 
 
-def in_a_row(legs: Sequence[Stops], moving_s: float, spread: float) -> Stops:
-    """A route's stops. Whether one light is red says nothing about the next."""
-    delays_s = [leg.share * leg.wait_s for leg in legs]
-    variance = fsum(_square(leg) - delay_s**2 for leg, delay_s in zip(legs, delays_s, strict=True))
-    share = 1 - prod(1 - leg.share for leg in legs)
-    return _stops(share, fsum(delays_s), variance + fsum(delays_s) ** 2, moving_s, spread)
+def in_a_row(
+    legs: Sequence[tuple[Stops, float]], moving_s: float, spread: float
+) -> tuple[float, float, float]:
+    """A route's median and 80% interval, from each leg's stops and its `unseen_s`.
+
+    Whether one light is red says nothing about the next, so the stops partly cancel. But legs that
+    are alike all err the same way, and those errors add up.
+    """
+    delays_s = [leg.share * leg.wait_s for leg, _ in legs]
+    variance = fsum(_square(leg) for leg, _ in legs) - fsum(delay_s**2 for delay_s in delays_s)
+    share = 1 - prod(1 - leg.share for leg, _ in legs)
+    route = _stops(share, fsum(delays_s), variance + fsum(delays_s) ** 2, moving_s, spread)
+    more_s, less_s = (_together([max(sign * off_s, 0) for _, off_s in legs]) for sign in (1, -1))
+    seconds, low_s, high_s = times_with(replace(route, wait_s=route.wait_s + _LIKELY * more_s))
+    return seconds, max(low_s - (1 - _LIKELY) * less_s, low_s / 2), high_s + (1 - _LIKELY) * more_s
 
 
 def unseen_s(stops: Stops, count: int, experts: int) -> float:
     """How far short a road's mean delay may be, if its experts have `count` trips each.
 
     A lone slow trip is never published, so for each rare stop that a sole expert shows, another
-    road's is missing altogether. And where experts were picked from more riders, those who met
-    fewer stops are the more confident. journal/stops.md has the measurements.
+    road's is missing altogether. And where experts were picked from more riders, those who met fewer stops
+    are the more confident. Where most trips stop it is a lone quick one that is missing, and the
+    result is negative. journal/stops.md has the measurements.
     """
+    one_s = stops.wait_s / count
+    if stops.share >= 0.5:
+        return -one_s if (1 - stops.share) * count < _FEW_STOPS else 0.0
     hidden = 0 if stops.share * count >= _FEW_STOPS else 2 if experts == 1 else 1
     variance = max(_square(stops) - (stops.share * stops.wait_s) ** 2, 0.0)
     luck_s = _LUCK * sqrt(variance / count) if experts >= _MOST_EXPERTS else 0.0
-    return max(hidden * stops.wait_s / count, luck_s)
+    return max(hidden * one_s, luck_s)
 
 
 def mixed(parts: Sequence[tuple[float, Stops]], moving_s: float, spread: float) -> Stops:
@@ -86,6 +102,11 @@ def _stops(share: float, delay_s: float, square: float, moving_s: float, spread:
     """From the mean and mean square of the delay over all trips, stopped or not."""
     wait_s = delay_s / share
     return Stops(share, wait_s, sqrt(max(square / share - wait_s**2, 0)), moving_s, spread)
+
+
+def _together(errors_s: Sequence[float]) -> float:
+    """Nearly their sum, but nothing for one alone, whose own interval allows for it."""
+    return sqrt(max(fsum(errors_s) ** 2 - fsum(error_s**2 for error_s in errors_s), 0))
 
 
 def _square(stops: Stops) -> float:
