@@ -77,9 +77,9 @@ def unseen_s(stops: Stops, count: int, experts: int) -> float:
     """How far short a road's mean delay may be, if its experts have `count` trips each.
 
     A lone slow trip is never published, so for each rare stop that a sole expert shows, another
-    road's is missing altogether. And where experts were picked from more riders, those who met fewer stops
-    are the more confident. Where most trips stop it is a lone quick one that is missing, and the
-    result is negative. journal/stops.md has the measurements.
+    road's is missing altogether. And where experts were picked from more riders, those who met
+    fewer stops are the more confident. Where most trips stop it is a lone quick one that is
+    missing, and the result is negative. journal/stops.md has the measurements.
     """
     one_s = stops.wait_s / count
     if stops.share >= 0.5:
