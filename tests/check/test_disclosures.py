@@ -42,7 +42,8 @@ QUERY = "id segment slot left_ms hops_left visited explain avoid"
 PLAIN = {
     "Query": QUERY,
     "InformedQuery": QUERY,
-    "Ask": "nonce segment slot layout query keeper expert alias_key opinion first patient resent_ms",
+    "Ask": "nonce segment slot layout query keeper expert alias_key opinion first patient "
+    "resent_ms",
     "AskReply": "nonce stamp keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim "
