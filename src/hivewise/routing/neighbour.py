@@ -99,7 +99,8 @@ class Neighbour(Link):
 
     def retest(self) -> bool:
         """A link that did badly is given no calls, so only probes can show that it is well."""
-        now, poor = self._endpoint.agenda.now, self.rtt_s > 2 * self.usual_rtt_s + _JITTER_S
+        now = self._endpoint.agenda.now
+        poor = max(self.rtt_s, self._sample_s) > 2 * self.usual_rtt_s + _JITTER_S
         due = now >= self.retest_at and (poor or self.fault > _FORGIVEN)
         if due:
             self.fault, self.retest_at = self.fault * _FORGIVING, now + _RETEST_S
