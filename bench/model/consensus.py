@@ -25,7 +25,7 @@ CITY = "storm-after-calm", 22_040, 2000
 OPTIONS: dict[str, list[tuple[object, str, object]]] = {
     "two against, stricter": [(consensus, "TWO_AGAINST", (2.25, log(1.25)))],
     "two against, laxer": [(consensus, "TWO_AGAINST", (3.0, log(1.5)))],
-    "apart by any amount": [(consensus, "APART", (0, 0))],
+    "apart by any amount": [(consensus, "_is_apart", lambda *_: True)],
     "apart by 4.5 errors": [(consensus, "APART", (4.5, log(1.35)))],
     "apart by 6.5 errors": [(consensus, "APART", (6.5, log(1.35)))],
     "one against is never enough": [(consensus, "ONE_AGAINST", (99, 99))],

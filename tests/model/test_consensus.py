@@ -46,12 +46,13 @@ def test_an_unlucky_rider_keeps_the_reply_and_a_steady_one_as_far_off_does_not()
     assert weigh([expert(30, 12, 0.17), *others])[1:] == (1, True)
 
 
-def test_a_rider_whose_slower_trips_looked_like_stops_is_no_surer_than_the_rest():
+@pytest.mark.parametrize("luck", [{"stops": Stops(0.2, 20, 5, 43, 0.08)}, {"count": 6}])
+def test_a_rider_who_may_be_steady_by_luck_must_be_further_off_to_lose_the_reply(luck):
     others = [expert(seconds, 24, 0.15) for seconds in (60, 62, 61)]
-    steady, stops = expert(44, 24, 0.08), Stops(0.2, 20, 5, 43, 0.08)
+    steady = expert(42, 24, 0.08)
     assert weigh([steady, *others])[1:] == (1, True)
-    assert weigh([replace(steady, stops=stops), *others])[1:] == (0, False)
-    assert weigh([replace(expert(35, 24, 0.08), stops=stops), *others])[1:] == (1, True)
+    assert weigh([replace(steady, **luck), *others])[1:] == (0, False)
+    assert weigh([replace(expert(35, 24, 0.08), **luck), *others])[1:] == (1, True)
 
 
 def test_two_that_flatly_differ_are_disputed_and_not_averaged():

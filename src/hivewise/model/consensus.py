@@ -29,6 +29,7 @@ honest rider is always unlucky, and on a busy road that rider's answer goes to t
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
 _WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
 _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is clamped to this
+_ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
 _COMMON_STOPS: Final = 0.25  # a share from which another rider may well have seen over half
 _LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on one expert's word
 
@@ -127,10 +128,11 @@ def _is_apart(one: _Opinion, opinions: list[_Opinion]) -> bool:
     others = [other for other in opinions if other is not one]
     times = sorted(other.time for other in others)
     middle = (times[(len(times) - 1) // 2] + times[len(times) // 2]) / 2
-    doubt = 1 / fsum([1 / other.doubt for other in others])
-    # In a crowd, the surest is often one whose slower trips looked like stops. It is no surer.
-    doubt += one.doubt if one.stops is None else doubt * len(others)
+    doubt = one.doubt + 1 / fsum([1 / other.doubt for other in others])
     errors, least = APART
+    if one.count < _ENOUGH_TRIPS or one.stops is not None:
+        # Among hundreds, some rider's few trips agree, or the slower of them look like stops.
+        least = ONE_AGAINST[1]
     return abs(one.time - middle) > max(errors * sqrt(doubt), least)
 
 
