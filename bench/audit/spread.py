@@ -7,10 +7,11 @@ Power cuts are left to the machines' owner, who should spare machines 0 and 1.
 import argparse
 import asyncio
 import csv
+import json
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from random import Random
 
@@ -24,9 +25,13 @@ from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import write_plan
 from hivewise.pki.authority import Authority
 
-SECONDS = 220
-"""The world's length. Small faults come first, since a large one leaves most answers labelled."""
-COPY_S, ERASE_S, RETIRE_S, RESTORE_S, REMAP_S = 25, 38, 100, 128, 190
+SECONDS = 430
+ACTS_S, GAP_S = (8, 195, 375), 7
+"""Faults come in three acts, so many seconds apart within each. Labels have ended before the next
+act begins, or an answer that lacks one could not be found."""
+COPY_S, ERASE_S = 45, 20
+STEPS_FILE = "steps.json"
+"""In the world: when each thing is done that no event can say."""
 OPERATOR, RESTORED = 0, 1
 """The machine whose copy of the authority changes the list, and the one that gets old disks."""
 RESTORE_FILE = "old-disks.txt"
@@ -35,8 +40,8 @@ BUSY_S = 8.0
 """For this long after it starts, every third box runs for only a tenth of the time."""
 
 
-def draw_events(world: Path, machines: int, random: Random) -> Iterator[tuple[int, str, list[str]]]:
-    """The plan deals boxes to the machines in turn, and then phones."""
+def draw_faults(world: Path, machines: int, random: Random) -> tuple[list[tuple], dict[str, int]]:
+    """Events, and steps. The plan deals boxes to the machines in turn, and then phones."""
     devices = sorted(rows(world / "devices.csv"), key=lambda row: row["kind"] != "fog")
     names = [row["device"] for row in devices]
     fog = [row["device"] for row in devices if row["kind"] == "fog"]
@@ -56,25 +61,42 @@ def draw_events(world: Path, machines: int, random: Random) -> Iterator[tuple[in
 
     mute, halves = some(boxes, 0.1), random.sample(boxes, len(boxes))
     half, quarter = len(boxes) // 2, max(1, len(boxes) // 4)
-    spells = [
-        (8, 18, "kill", "start", stoppable(0.1)),
-        (32, 38, "pause", "resume", stoppable(0.1)),
-        (45, 75, "partition", "heal", both(0.2)),
-        (52, 55, "kill", "wipe", stoppable(0.1)),
-        (105, 120, "block", "unblock", [*mute, ">", *(n for n in names if n not in mute)]),
-        (122, 140, "block", "unblock", [*some(phones, 0.2), ">", *halves[:half]]),
-        (122, 140, "block", "unblock", [*halves[:quarter], ">", *halves[-quarter:]]),
-        (145, 163, "partition", "heal", both(0.4)),
-        (153, 170, "partition", "heal", both(0.3)),
-        (173, 185, "pause", "resume", stoppable(0.3)),
+    cuts = [
+        (30, "partition", "heal", both(0.2)),
+        (15, "block", "unblock", [*mute, ">", *(n for n in names if n not in mute)]),
+        (18, "block", "unblock", [*some(phones, 0.2), ">", *halves[:half]]),
+        (18, "block", "unblock", [*halves[:quarter], ">", *halves[-quarter:]]),
     ]
-    for from_s, to_s, begin, end, struck in spells:
-        yield from ((from_s, begin, struck), (to_s, end, struck))
-    yield from ((0, "absent", [late]), (85, "start", [late]), (RETIRE_S - 3, "kill", [retired]))
+    stops = [
+        (10, "kill", "start", stoppable(0.1)),
+        (6, "pause", "resume", stoppable(0.1)),
+        (3, "kill", "wipe", stoppable(0.1)),
+        (3, "start", "", [late]),
+        (3, "kill", "retire", [retired]),
+        (0, "", "restore", []),
+    ]
+    large = [
+        (18, "partition", "heal", both(0.4)),
+        (17, "partition", "heal", both(0.3)),
+        (12, "pause", "resume", stoppable(0.3)),
+        (3, "kill", "wipe", stoppable(0.05)),
+        (0, "", "remap", []),
+    ]
+    events, steps = [(0, "absent", [late])], {}
+    for act_s, act in zip(ACTS_S, (cuts, stops, large), strict=True):
+        for turn, (for_s, begin, end, struck) in enumerate(random.sample(act, len(act))):
+            from_s = act_s + turn * GAP_S
+            events += [(from_s, begin, struck)] * bool(begin)
+            if end in ("retire", "restore", "remap"):
+                steps[end] = from_s + for_s
+            elif end:
+                events.append((from_s + for_s, end, struck))
+    return sorted(events, key=lambda event: event[0]), steps
 
 
 def plan(world: Path, out: Path, hosts: str, first_port: int, writes: int, seed: int) -> None:
-    events = sorted(draw_events(world, len(hosts.split()), Random(seed)), key=lambda e: e[0])
+    events, steps = draw_faults(world, len(hosts.split()), Random(seed))
+    (world / STEPS_FILE).write_text(json.dumps(steps))
     with (world / "events.csv").open("w", newline="") as file:
         lines = [(at_s, action, " ".join(names)) for at_s, action, names in events]
         csv.writer(file).writerows([("at_s", "action", "devices"), *lines])
@@ -104,12 +126,13 @@ class Struck(Part):
 
     def _begin_at(self, zero: float) -> None:
         super()._begin_at(zero)
-        steps = {ERASE_S: self._erase, REMAP_S + self._machine / 2: self._remap}
+        due_s = self._due_s = json.loads((self.world_dir / STEPS_FILE).read_text())
+        steps = [(ERASE_S, self._erase), (due_s["remap"] + self._machine / 2, self._remap)]
         if self._machine == OPERATOR:
-            steps[RETIRE_S] = self._retire
+            steps.append((due_s["retire"], self._retire))
         if self._machine == RESTORED:
-            steps[COPY_S] = self._restore
-        for at_s, step in steps.items():
+            steps.append((COPY_S, self._restore))
+        for at_s, step in steps:
             if at_s > self.now_s():
                 self._spawn(self._do(at_s, step))
 
@@ -151,7 +174,7 @@ class Struck(Part):
 
     async def _restore(self) -> None:
         names, moments_s = list(self.nodes), []
-        for at_s in COPY_S, RESTORE_S:
+        for at_s in COPY_S, self._due_s["restore"]:
             await self.until(at_s)
             await self.apply("kill", names)
             for node in self.nodes.values():
@@ -167,7 +190,9 @@ class Struck(Part):
         (self.out / RESTORE_FILE).write_text(" ".join(map(str, (RESTORED, *moments_s))))
 
     async def _retire(self) -> None:
-        killed = next(e.devices for e in self.world.events if e.at_s == RETIRE_S - 3)
+        killed = next(
+            e.devices for e in self.world.events if e.action == "kill" and len(e.devices) == 1
+        )
         box = next(n for n in self.nodes.values() if n.kind == "fog" and n.name in self.running)
         authority = Authority(self.site.authority)
         authority.retire(*killed)
