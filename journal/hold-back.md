@@ -83,7 +83,7 @@ and 3.0 s (single runs on a busy machine). A table of held legs would be linear,
 ## The lab
 
 A world lasts a minute or two, so with the hold-back nothing observed in it would ever be on offer.
-`Hooks.hold_back` turns it off, and the config cannot, so a deployed phone always has it. A world's
+The config's `made_up_trips` turns it off (see below). A world's
 times are not the wall's: with `Hooks.time_lapse`, a trip of the world's today ends as it arrives.
 
 ## A lab phone that is restarted by hand

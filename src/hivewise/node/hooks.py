@@ -19,9 +19,6 @@ class Hooks:
     """Every method is called on the node's event loop."""
 
     observer: Observer | None = None
-    hold_back: bool = True
-    """Whether a phone holds fresh trips back, shifts their hours and hides their ends. The lab
-    turns it off, since its worlds are shorter than the wait: see journal/hold-back.md."""
     time_lapse: bool = False
     """Whether a trip of the config's `today` has just ended when it arrives, whatever its time.
     Only a lab world needs it, as its times are not the wall clock's."""

@@ -91,13 +91,19 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return range(machine * self.processes, (machine + 1) * self.processes)
 
     def info(
-        self, world_dir: Path, end_s: float, outages: list[Outage], extra: dict[str, Any]
+        self,
+        world_dir: Path,
+        end_s: float | None,
+        outages: list[Outage],
+        extra: dict[str, Any],
+        start_s: float = 0.0,
     ) -> RunInfo:
         return RunInfo(
             world=str(world_dir.absolute()),
             links=self.links,
             lease_ms=self.lease_ms,
             hold_back=self.hold_back,
+            start_s=start_s,
             end_s=end_s,
             outages=outages,
             extra=extra,
@@ -128,7 +134,10 @@ def write_plan(
                 f"not {len(hosts)}"
             )
     devices, events = (recipe.boxes(), []) if recipe else read_roll(world_dir)
-    cast = Cast(devices, events, len(hosts))
+    try:
+        cast = Cast(devices, events, len(hosts))
+    except ValueError as error:
+        raise ClusterError(str(error)) from None
     machine_of = {} if packing else _deal(devices, len(hosts))
     count = len(hosts) * packing.processes + 1 if packing else len(machine_of)
     if len(ports) < count or ports[0] < 1024:
@@ -143,7 +152,8 @@ def write_plan(
         packing=packing,
         machine_of=machine_of,
     )
-    authority = found_authority(out / "authority", devices, cast)
+    authority = Authority.create(out / "authority")
+    authority.list_hubs(devices[row].name for row in cast.hubs)
     if packing and cast.late:
         # Packed devices leave no row in the ledger. To change the list as it would in a real
         # network, the authority must know of the phones on it, and that there are phones at all.
@@ -152,12 +162,6 @@ def write_plan(
             authority.enrol(make_request(new_key(), phone.name), role=phone.role)
     (out / _FILE).write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
     return plan
-
-
-def found_authority(folder: Path, devices: Sequence[Device], cast: Cast) -> Authority:
-    authority = Authority.create(folder)
-    authority.list_hubs(devices[row].name for row in cast.hubs)
-    return authority
 
 
 def read_plan(folder: Path, world_dir: Path) -> Plan:

@@ -55,7 +55,7 @@ class Archive:
     @classmethod
     async def load(cls, config: Config, city: CityMap, hooks: Hooks) -> Self:
         zone, freshness = ZoneInfo(config.time_zone), None
-        if hooks.hold_back and config.kind == "phone" and not config.made_up_trips:
+        if config.kind == "phone" and not config.made_up_trips:
             freshness = Freshness(
                 zone, config.today, time_lapse=hooks.time_lapse, hide_ends=config.hide_ends
             )

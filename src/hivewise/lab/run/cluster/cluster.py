@@ -13,7 +13,7 @@ from hivewise.api.device import Status
 from hivewise.client import Client
 from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
-from hivewise.lab.records import NodeRow, RunInfo, RunLog, record_alias_key
+from hivewise.lab.records import NodeRow, RunLog, record_alias_key
 from hivewise.lab.run.cluster import device, load
 from hivewise.lab.run.cluster.board import Board
 from hivewise.lab.run.cluster.fleet import Fleet
@@ -21,7 +21,7 @@ from hivewise.lab.run.cluster.processes import fork_server, processors, raise_op
 from hivewise.lab.run.cluster.site import Node, Site
 from hivewise.lab.run.cuts import Cuts
 from hivewise.lab.run.options import Options, refuse_if_used
-from hivewise.lab.run.plan import found_authority
+from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.world import BLOCKS, CUTS, Action, World, read_world
 from hivewise.node.store.database import stored_ids
@@ -160,11 +160,9 @@ class Cluster:
 
     def _make_site(self) -> Site:
         ports = self._stack.enter_context(reserve_ports(len(self.world.devices)))
-        addresses = [(LOOPBACK, port) for port in ports]
-        map, disks = self.world_dir / "segments.csv", self.out / "devices"
-        site = Site(self.world, map, addresses, range(len(ports)), disks, machines=1)
-        found_authority(site.authority, self.world.devices, site.cast)
-        return site
+        disks = self.out / "devices"
+        plan = write_plan(self.world_dir, disks, [LOOPBACK], ports, self.options)
+        return Site(self.world, self.world_dir / "segments.csv", plan, 0, disks)
 
     async def _bring_up(self) -> None:
         await self._provision()
@@ -187,10 +185,9 @@ class Cluster:
             site.map,
             site.stations(),
             self.board,
-            options.links,
+            site.plan.links,
             options.router,
             options.probe,
-            options.hold_back,
         )
         self.helpers = await enter(fork_server(load.preload))
         """Forks the lab's own workers, which may use numpy."""
@@ -200,7 +197,7 @@ class Cluster:
         self.fleet = Fleet(forkers, self.board, options.progress, site.cast.hubs_away)
         self._stack.callback(self.fleet.live.clear)
         for node in self.nodes.values():
-            site.configure(node, options)
+            site.configure(node)
 
     def _remove_board(self) -> None:
         for path in self.out.glob("board*"):
@@ -219,20 +216,20 @@ class Cluster:
 
     async def _start_all(self, until: float) -> None:
         """Starts every device that is present, all at once, and waits for the network."""
-        site, options = self.site, self.options
+        site = self.site
         present = [node for node in self.nodes.values() if node.name not in site.cast.absent]
         if absent := sorted(site.cast.absent.intersection(self.nodes)):
             self._log.event(0.0, "absent", absent)
         self.options.progress(f"starting {len(present)} nodes")
         founder = [node for node in present if node.number == site.seeds[0]]
         for node in founder:
-            site.configure(node, options, founding=True)
+            site.configure(node, founding=True)
         self._started = time.time()
         await asyncio.gather(*map(self.fleet.start, present))
         self._write_nodes()
         await self.fleet.wait_for(founder, "up", until)
         for node in founder:
-            site.configure(node, options)  # the network will not be new when it starts again
+            site.configure(node)  # the network will not be new when it starts again
         hubs = [node for node in present if node.number in site.cast.hubs]
         unformed = len(await self.fleet.wait_for(hubs, "formed", until))
         formed_s = None if unformed else round(time.time() - self._started, 1)
@@ -317,13 +314,6 @@ class Cluster:
     def _write_info(self) -> None:
         self.begin()
         zero = self.board.zero
-        info = RunInfo(
-            world=str(self.world_dir),
-            links=self.options.links,
-            lease_ms=self.options.lease_ms,
-            hold_back=self.options.hold_back,
-            start_s=self._started - zero,
-            end_s=self.end_s,
-            extra=self.extra | {"zero_unix_s": zero, "crashes": self.fleet.crashes},
-        )
+        extra = self.extra | {"zero_unix_s": zero, "crashes": self.fleet.crashes}
+        info = self.site.plan.info(self.world_dir, self.end_s, [], extra, self._started - zero)
         self._log.info(info)

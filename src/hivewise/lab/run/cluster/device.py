@@ -51,7 +51,6 @@ class Stage:
     links: Links
     router: RouterFactory | None
     probe: Callable[[Router], object] | None
-    hold_back: bool
 
 
 _stage: Stage
@@ -95,7 +94,7 @@ def run_device(name: str, address: Address, config: Path, log: Path) -> None:
 class _LabHooks(Hooks):
     def __init__(self, name: str, station: Station, stage: Stage) -> None:
         self._name, self._station, self._stage = name, station, stage
-        self.hold_back, self.time_lapse = stage.hold_back, True
+        self.time_lapse = True
         self.observer = self._recorder = Recorder.on_disk(stage.run, name, time.time)
         self._recorder.has_aliases = station.kind != "fog"
 

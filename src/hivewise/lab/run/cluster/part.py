@@ -8,7 +8,6 @@ import asyncio
 import os
 import shutil
 import time
-from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
@@ -41,13 +40,8 @@ class Part(Cluster):
         disks: Path,
         options: Options,
     ) -> None:
-        self._plan = plan = read_plan(plan_dir, world_dir)
-        self._names = plan.devices_of(machine)
-        lives = len(list(out.glob("life-*")))
-        options = replace(
-            options, links=plan.links, lease_ms=plan.lease_ms, hold_back=plan.hold_back
-        )
-        super().__init__(world_dir, out / f"life-{lives}", options)
+        self._plan = read_plan(plan_dir, world_dir)
+        super().__init__(world_dir, out / f"life-{len(list(out.glob('life-*')))}", options)
         self._plan_dir, self._machine, self._disks = plan_dir, machine, disks.absolute()
         self._start, self._zero = start_unix_s, start_unix_s + options.settle_s
         self._rejoining = any(out.glob(f"life-*/{PULSE_FILE}")) or time.time() > self._zero - LEAD_S
@@ -71,9 +65,8 @@ class Part(Cluster):
             raise ClusterError(f"{self._disks} belongs to {self._label.read_text().strip()}")
         if not self._label.exists() and any(self._disks.iterdir()):
             raise ClusterError(f"{self._disks} is neither empty nor a machine's complete disks")
-        here = [self.world.index_of[name] for name in self._names]
         map = self.world_dir / "segments.csv"
-        return Site(self.world, map, self._plan.sockets, here, self._disks, self._plan.machines)
+        return Site(self.world, map, self._plan, self._machine, self._disks)
 
     async def _bring_up(self) -> None:
         self._new_disks = not self._label.exists()

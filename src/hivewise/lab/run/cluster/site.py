@@ -14,7 +14,8 @@ from urllib.parse import quote
 from hivewise.files.maps import read_map
 from hivewise.lab.run.cluster.processes import Forker, processors
 from hivewise.lab.run.cluster.shim import Station
-from hivewise.lab.run.options import ClusterError, Options
+from hivewise.lab.run.options import ClusterError
+from hivewise.lab.run.plan import Plan
 from hivewise.lab.run.ports import LOOPBACK
 from hivewise.lab.world import Device, Observations, World
 from hivewise.lab.world.cast import SEEDS, Cast
@@ -92,28 +93,17 @@ class Node:
 
 
 class Site:
-    """`addresses` has one for each of the world's devices. `here` are the rows of this machine."""
+    """The devices that a plan gives to one machine."""
 
-    def __init__(
-        self,
-        world: World,
-        map: Path,
-        addresses: Sequence[Address],
-        here: Sequence[int],
-        disks: Path,
-        machines: int,
-    ) -> None:
-        self._world, self._addresses = world, addresses
+    def __init__(self, world: World, map: Path, plan: Plan, machine: int, disks: Path) -> None:
+        self._world, self._addresses, self.plan = world, plan.sockets, plan
         self.map, self.disks, self.authority = map, disks, disks / "authority"
         self.nodes: dict[str, Node] = {}
-        for number in here:
-            device = world.devices[number]
-            folder = disks / f"{number}-{quote(device.name, safe='')}"
-            self.nodes[device.name] = Node(number, device, addresses[number], folder)
-        try:
-            self.cast = Cast(world.devices, world.events, machines)
-        except ValueError as error:
-            raise ClusterError(str(error)) from None
+        for name in plan.devices_of(machine):
+            number = world.index_of[name]
+            folder = disks / f"{number}-{quote(name, safe='')}"
+            self.nodes[name] = Node(number, world.devices[number], plan.sockets[number], folder)
+        self.cast = Cast(world.devices, world.events, plan.machines)
         self.seeds = self.cast.may_seed[:SEEDS]
         """Rows of the devices that all others join through. The first founds the network."""
 
@@ -127,7 +117,7 @@ class Site:
             for rank, n in enumerate(by_rank)
         }
 
-    def configure(self, node: Node, options: Options, *, founding: bool = False) -> None:
+    def configure(self, node: Node, *, founding: bool = False) -> None:
         device = node.device
         seeds = [] if founding else [seed for seed in self.seeds if seed != node.number]
         config = Config(
@@ -142,8 +132,8 @@ class Site:
             api=node.api.removeprefix("http://"),
             capacity=device.capacity,
             relay=device.kind == "phone" and device.dialable,
-            lease_ms=options.lease_ms,
-            made_up_trips=not options.hold_back,  # so it shares the same if started by hand
+            lease_ms=self.plan.lease_ms,
+            made_up_trips=not self.plan.hold_back,
             today=self._world.today,
         )
         node.folder.mkdir(parents=True, exist_ok=True)
