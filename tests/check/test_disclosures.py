@@ -14,6 +14,7 @@ from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))
 HELD = m.pack([(7 << 8 | 32, 800)])
+RANKS = pack_ranks([(7 << 8 | 32, rank_of(800, 1))])
 REPORT = m.Report("ann", 1, b"", 1, [], True, 1000, [(0, 1, HELD)])
 REPORTED = {
     "InformedQuery.answer": m.InformedQuery(1, 7, 32, 400, 8, answer=ANSWER),
@@ -25,8 +26,9 @@ REPORTED = {
     "Summary.zones": m.Summary(1, 1, [], [(0, 1, HELD)]),
     "Handover.reports": m.Handover(0, 0, [REPORT], b""),
     "Handover.cut_offs": m.Handover(0, 0, [], HELD),
+    "Handover.standing": m.Handover(0, 0, [], b"", RANKS),
     "Deliver.reports": m.Deliver(1, [REPORT]),
-    "CutOffs.cut_offs": m.CutOffs(1, [(0, 0, 1, pack_ranks([(7 << 8 | 32, rank_of(800, 1))]))]),
+    "CutOffs.cut_offs": m.CutOffs(1, [(0, 0, 1, RANKS)]),
     "Reopen.cut_offs": m.Reopen(0, HELD),
     "Loan.answers": m.Loan(1, "ann", 0, 1, 0, [(7, 32, 1, ANSWER.estimate)], 0, -1, False),
     "Routed.body": m.Routed(32, 33, 1, m.AskReply(1, 0, ANSWER)),
@@ -81,7 +83,7 @@ PLAIN = {
     "Deliver": "number owing stops earlier",
     "Delivered": "number incarnation earlier",
     "Check": "number zones",
-    "CutOffs": "number",
+    "CutOffs": "number young",
     "Reopen": "zone",
     "Routed": "to origin hops_left retrace",
 }

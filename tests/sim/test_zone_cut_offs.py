@@ -8,7 +8,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.home.registration import ZoneCutOffs
 from hivewise.routing.hub.keeper.cut_offs import CutOffTable
 from hivewise.routing.hub.keeper.offers import EXPERTS, OfferTable
-from hivewise.routing.messages import Check, Report, pack
+from hivewise.routing.messages import Check, Report, SummaryAck, pack
 from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.ranks import confidence_of, unpack_ranks
@@ -32,11 +32,15 @@ def experts(story):
     return {name for name in running if story.devices[name].router.summary.expert_in}
 
 
-def home_far_from_the_road(story):
-    """It is the only box that phones called `bob` and `cat` can reach."""
+def checks_by(home, said):
+    return sum(by == home and isinstance(getattr(m, "body", None), Check) for by, _, m in said)
+
+
+def home_far_from_the_road(story, callers=("bob", "cat")):
+    """It is the only box that these new phones can reach. They have yet to start."""
     boxes = named(story, "f")
     home = next(box for box in boxes if box not in keepers(story, ROAD))
-    for name in "bob", "cat":
+    for name in callers:
         story.phone(name, {ROAD: 0.3}, dialable=False, relay=False, seeds=[home], start=False)
         story.sever([name], [box for box in boxes if box != home])
     return home
@@ -50,19 +54,26 @@ def test_a_second_phone_on_the_same_road_costs_no_check(seed):
         story.start(name)
         story.run(GRACE_S)
         assert story.devices[name].router.summary.expert_in == []
-    assert sum(by == home and isinstance(getattr(m, "body", 0), Check) for by, _, m in said) == 1
+    assert checks_by(home, said) == 1
 
 
 @any_seed
 def test_a_rest_ends_with_the_cut_offs_that_allowed_it(seed):
     story = crowd(seed, [0.9] * EXPERTS)
-    home_far_from_the_road(story)
-    for name in "bob", "cat":
+    home = home_far_from_the_road(story, callers := [f"r{n}" for n in range(20)])
+    checked_at, spare_s = [], []
+
+    def note(by, to, message):
+        if checks_by(home, [(by, to, message)]):
+            checked_at.append(story.now)
+        elif by == home and to in callers and isinstance(message, SummaryAck):
+            spare_s.append(checked_at[-1] + REST_S - story.now - message.rest_ms / 1000)
+
+    story.on_sent = note
+    for name in callers:
         story.start(name)
-        story.run(GRACE_S)
-    phones = [story.devices[name] for name in ("bob", "cat")]
-    bob, cat = (phone.router.summary.rest_until - phone.agenda.now for phone in phones)
-    assert 0 < cat < bob + 2
+        story.run(3)
+    assert len(spare_s) >= len(callers) and 0 < min(spare_s) < REST_S / 2
 
 
 @any_seed
@@ -74,13 +85,14 @@ def test_cut_offs_from_before_a_heal_are_not_used_after_it(seed):
     story.run(GRACE_S)
     story.start("bob")
     story.run(SPREAD_S)
-    heal()
     story.leave("bob")
-    story.run(GRACE_S)
+    story.run(SPREAD_S)
     said = listen(story)
+    heal()
+    story.run(GRACE_S)
     story.start("cat")
     story.run(SPREAD_S)
-    assert any(by == home and isinstance(getattr(m, "body", 0), Check) for by, _, m in said)
+    assert checks_by(home, said)
 
 
 @pytest.mark.long
@@ -93,6 +105,35 @@ def test_a_row_that_thins_out_lets_in_a_few_and_not_the_crowd(seed):
         story.run(1)
         most = max(most, len(experts(story)))
     assert EXPERTS - 1 <= len(experts(story)) <= most <= 2 * EXPERTS
+
+
+@pytest.mark.long
+@any_seed
+def test_keepers_that_restart_in_turn_do_not_wake_the_crowd(seed):
+    """The row has lost an expert, so a new keeper never sees it full."""
+    story, most = crowd(seed, [0.9 - n / 100 for n in range(30)], boxes=5), 0
+    story.sever(named(story, "p"), keepers(story, ROAD))  # so their agent is not restarted
+    story.run(2 * REST_S)
+    story.leave("p0")
+    for keeper in keepers(story, ROAD):
+        story.start(keeper)
+        for _ in range(int(REST_S + 2 * GRACE_S)):
+            story.run(1)
+            most = max(most, len(experts(story)))
+    assert most <= EXPERTS
+
+
+@any_seed
+def test_resting_phones_call_in_groups_that_share_a_check(seed):
+    story = crowd(seed, [0.9] * EXPERTS)
+    home = home_far_from_the_road(story, callers := [f"r{n}" for n in range(12)])
+    for name in callers:
+        story.start(name)
+        story.run(GRACE_S)
+    story.run(REST_S)
+    said = listen(story)
+    story.run(2 * REST_S)
+    assert 2 <= checks_by(home, said) <= 10 < len(callers)
 
 
 @any_seed

@@ -543,6 +543,8 @@ class CutOffs(Message, tag=23):
 
     number: Count
     cut_offs: list[tuple[Zone, Count, Count, Ranks]]
+    young: list[Zone] = []
+    """Those that it has kept too briefly to hold offers back. Another keeper may do better."""
 
 
 class Reopen(Message, tag=24):
@@ -564,6 +566,8 @@ class Handover(Message, tag=19):
     unsure_ms: Milliseconds
     reports: list[Report]
     cut_offs: Offers
+    """Those that have fallen."""
+    standing: Ranks = []
 
 
 Routable: TypeAlias = (
@@ -623,13 +627,13 @@ def disclosures(message: msgspec.Struct) -> Iterator[tuple[str | None, Context |
             yield from _offered(None, [offers for _, _, offers in zones])
         case Deliver(reports=reports):
             yield from _reported(reports)
-        case Handover(reports=reports, cut_offs=cut_offs):
+        case Handover(reports=reports, cut_offs=cut_offs, standing=standing):
             yield from _reported(reports)
+            yield from _ranked(standing)
             yield from _offered("", [cut_offs])
         case CutOffs(cut_offs=tables):
             for _, _, _, ranks in tables:
-                for context, rank in unpack_ranks(ranks).items():
-                    yield "", context, confidence_of(rank)
+                yield from _ranked(ranks)
         case Reopen(cut_offs=cut_offs):
             yield from _offered("", [cut_offs])
 
@@ -637,6 +641,11 @@ def disclosures(message: msgspec.Struct) -> Iterator[tuple[str | None, Context |
 def _reported(reports: list[Report]) -> Iterator[tuple[str | None, Context, int]]:
     for report in reports:
         yield from _offered("", [offers for _, _, offers in report.zones])
+
+
+def _ranked(ranks: Ranks) -> Iterator[tuple[str | None, Context, int]]:
+    for context, rank in unpack_ranks(ranks).items():
+        yield "", context, confidence_of(rank)
 
 
 def _offered(whose: str | None, packed: list[Offers]) -> Iterator[tuple[str | None, Context, int]]:

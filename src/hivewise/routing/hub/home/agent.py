@@ -33,6 +33,10 @@ _RECENT_S: Final = 30.0
 """Cut-offs of this age will do for new offers. Their age comes off a phone's first rest."""
 _RESTING_S: Final = 8.0
 """The same for its later rests, which then leave its radio alone for over two minutes."""
+_CALL_S: Final = (REST_S - _RESTING_S - 0.5) / 3
+_CALLING_S: Final = _RESTING_S - 2.0
+"""Resting phones call in three groups, each spread over this long, so that one check of a zone
+serves a group. Fewer groups would share more, and crowd the hub's handshakes."""
 _FRESH_S: Final = 5.0
 """Older ones let in only one more expert, since the rows of a new network fill in seconds."""
 _RENEW_S: Final = REST_S - REFRESH_S - 2 * GRACE_S
@@ -42,7 +46,6 @@ _RENEW_S: Final = REST_S - REFRESH_S - 2 * GRACE_S
 class Agent:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths) -> None:
         self._agenda, self._city, self._mesh = host.agenda, host.city, mesh
-        self._random = host.random.random
         round_trip = RoundTrip(host.random)
         self._courier = Courier(host, mesh, paths, round_trip)
         self._courier.on_restart = self._restarted
@@ -214,7 +217,7 @@ class Agent:
         return r.offers[zone] if cut_offs is None else cut_offs.above(r.offers[zone], r.incarnation)
 
     def _prepare_rest(self, r: Registration) -> None:
-        r.check_at = self._agenda.now + REST_S - _RECENT_S - REFRESH_S - GRACE_S
+        r.check_at = self._agenda.now + REFRESH_S
         for zone in r.offers:
             self._check(r, zone, _RECENT_S)
         self._stir(r)
@@ -268,8 +271,8 @@ class Agent:
         rest_s = 0.0
         if not zones and self._mesh.trust.experts_may_sleep(now):
             as_of = min([cut_offs.as_of for cut_offs in r.cut_offs.values()], default=now)
-            # Phones that share cut-offs would otherwise all call at one moment.
-            rest_s = max(as_of + REST_S - now - self._random(), 0.0)
+            turn_s = self._phase * _CALL_S + r.incarnation % 64 / 64 * _CALLING_S
+            rest_s = max(as_of + REST_S - (as_of + REST_S - turn_s) % _CALL_S - now, 0.0)
         if r.link is not None and not (zones and zones == r.acked):
             r.link.send(m.SummaryAck(r.version, zones, int(rest_s * 1000)))
         r.acked = zones

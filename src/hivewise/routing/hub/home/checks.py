@@ -149,7 +149,9 @@ class Checks:
             self._round_trip.measured(self._agenda.now - sent_at)
             changed = {one[0]: one for one in message.cut_offs}
             for row in asked:
-                if row.wanted:
+                if row.wanted and row.tries == 1 and row.zone in message.young:
+                    self._queue.appendleft(row)
+                elif row.wanted:
                     new = changed.get(row.zone)
                     cut_offs = row.had if new is None else row.had.amended(new[1], new[2], new[3])
                     self._end(row, cut_offs, keeper, sent_at - MAX_AGE_S)

@@ -11,6 +11,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.params import KEEPERS, REFRESH_S, RETRY_S, SPREAD_S, UNAIDED_S
+from hivewise.routing.ranks import unpack_ranks
 from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE
 
 _ZONES: Final = 128
@@ -84,7 +85,8 @@ class CatchingUp:
             if self._zone_of.get(context >> 8) == number
             and (cut_off := table.rows[context].fallen_cut_off(now))
         ]
-        return m.Handover(number, _ms(vouches_at - now), reports, m.pack(cut_offs))
+        standing = zone.cut_offs.since(0)[1]
+        return m.Handover(number, _ms(vouches_at - now), reports, m.pack(cut_offs), standing)
 
     def on_handover(self, origin: int, handover: m.Handover) -> None:
         now, keeper = self._agenda.now, self._keeper
@@ -92,6 +94,9 @@ class CatchingUp:
             keeper.take(handover.reports)
             for context, cut_off in m.unpack(handover.cut_offs).items():
                 keeper.table.remember_cut_off(context, cut_off, now)
+            for context, rank in unpack_ranks(handover.standing).items():
+                if (row := keeper.table.rows.get(context)) is not None:
+                    row.level = rank  # it may have been full before this keeper saw it
             zone.tenure.catch_up(
                 now + handover.unsure_ms / 1000, self._mesh.trust, 1 << origin, now
             )

@@ -12,11 +12,13 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure, near
-from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
-from hivewise.routing.ranks import MAX_AGE_S, Ranks
+from hivewise.routing.params import GRACE_S, REFRESH_S, REST_S, SPREAD_S
+from hivewise.routing.ranks import MAX_AGE_S
 from hivewise.routing.ring import NOTHING
 
 _SWEEP_S: Final = 5.0
+_YOUNG_S: Final = GRACE_S + REFRESH_S + SPREAD_S
+"""A new keeper has by then had each offer for long enough to count it toward a cut-off."""
 _HAND_OVER_S: Final = 3 * SPREAD_S
 """A zone's table is held this long after it has passed to others, for them to catch up from."""
 
@@ -156,16 +158,20 @@ class Keeper:
         return offers if len(own) == len(every) else m.pack(own)
 
     def on_check(self, home: int, check: m.Check) -> None:
-        changed: list[tuple[int, int, int, Ranks]] = []
+        now, reply = self._agenda.now, m.CutOffs(check.number, [], [])
+        young_since = max(now - _YOUNG_S, self._mesh.trust.born_at)
         for number, version in check.zones:
-            if (zone := self.zones.get(number)) is None:
-                changed.append((number, 0, 0, []))
+            zone = self.zones.get(number)
+            if zone is None or zone.tenure.since > young_since:
+                reply.young.append(number)
+            if zone is None:
+                reply.cut_offs.append((number, 0, 0, []))
                 continue
-            zone.checkers[home] = self._agenda.now + REST_S
+            zone.checkers[home] = now + REST_S
             if (cut_offs := self._cut_offs(zone)).version != version:
                 base, ranks = cut_offs.since(version)
-                changed.append((number, base, cut_offs.version, ranks))
-        self._paths.send(home, m.CutOffs(check.number, changed))
+                reply.cut_offs.append((number, base, cut_offs.version, ranks))
+        self._paths.send(home, reply)
 
     def _cut_offs(self, zone: Zone) -> CutOffTable:
         now, cut_offs = self._agenda.now, zone.cut_offs
