@@ -50,10 +50,12 @@ def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed):
 def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost):
     story = town(seed, boxes=12)
     keepers, others = hubs(story)
-    story.phone("best", {story.context(200): 0.5}, dialable=False, seeds=others[:1])
-    story.sever(["best"], keepers)
-    story.run(GRACE_S)
-    assert agent_of(story, "best") in others
+    # One that is agent for the others would have the road's cut-offs, and need no check.
+    home = next(hub for hub in others if hub not in (agent_of(story, p) for p in ("low", "ann")))
+    story.phone("best", {story.context(200): 0.5}, dialable=False, seeds=[home])
+    story.sever(["best"], [hub for hub in keepers + others if hub != home])
+    story.run(3 * GRACE_S)
+    assert agent_of(story, "best") == home
     lose(story, lost, senders=others)
     story.publish("best", {ROAD: 0.9})
     story.run(GRACE_S)
