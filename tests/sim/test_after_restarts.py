@@ -89,3 +89,17 @@ def test_a_query_stops_looking_for_a_better_keeper_while_it_has_the_hops_to_be_a
     asked = story.ask(others[0], ROAD)
     assert asked.path[1] not in kept_by
     assert asked.node == "ann"
+
+
+def test_a_keeper_does_not_ask_over_a_link_that_the_expert_left_while_it_was_cut_off(seed):
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    keeper = min({*keepers_once_settled(story)} & {*homes_of(story, "ann")})
+    story.sever(["ann"], [keeper])
+    story.network.call(story.devices["ann"], lambda router: router.links.all[keeper].suspect())
+    story.run(2 * GRACE_S)
+    assert keeper not in homes_of(story, "ann") and "ann" in story.status(keeper).neighbours
+    said = listen(story)
+    assert story.ask(keeper, ROAD).node == "ann"
+    assert not [one for by, to, one in said if (by, to) == (keeper, "ann") and isinstance(one, Ask)]

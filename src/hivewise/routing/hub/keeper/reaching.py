@@ -73,7 +73,9 @@ class Reaching:
         link = self._links.get(expert.name)
         if link is None or link.alias_key != expert.alias_key:
             return None
-        return link if link.usable or not self.homes(expert) else None
+        # A phone that left while this hub was paused or cut off could not say so.
+        left = self._name not in expert.homes and self._agenda.now > link.heard_at + PROBE_S
+        return link if (link.usable and not left) or not self.homes(expert) else None
 
     def homes(self, expert: Expert, tried: int = 0) -> list[int]:
         """Neighbours first, the best of them first."""
