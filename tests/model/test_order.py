@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.history import MOST_TRIPS, extended, trips_of
-from hivewise.model.posterior import is_a_step
+from hivewise.model.moments import is_a_step
 from hivewise.model.publishing import Model
 from hivewise.model.sifting import counted
 from tests.model.test_confidence import DAY, TODAY

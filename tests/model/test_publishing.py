@@ -11,10 +11,10 @@ import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
-from hivewise.model import posterior
+from hivewise.model import moments
 from hivewise.model.context import context_of
 from hivewise.model.history import MOST_TRIPS, trips_of
-from hivewise.model.posterior import evidence_of
+from hivewise.model.moments import evidence_of
 from hivewise.model.publishing import Cell, Model
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, rounded
 from hivewise.model.sifting import counted
@@ -249,6 +249,7 @@ def test_no_observation_has_a_third_of_the_say_or_none(seconds, age):
     assert max(abs(one.mean - before.mean) for one in after) < log(1.001) / 3
 
 
+@pytest.mark.source
 @seeded
 @steps
 def test_each_observation_in_a_step_really_counts(seconds, age):
@@ -257,7 +258,7 @@ def test_each_observation_in_a_step_really_counts(seconds, age):
     A trip also moves the knee, and the middle one moves the centre. Either changes the pull of
     the other trips, so the knee is held still here and a middle trip sets no bar.
     """
-    with patch.object(posterior, "_deviation", lambda _: 0.15):
+    with patch.object(moments, "_deviation", lambda _: 0.15):
         before, after = nudged(seconds, age)
     slowest = sorted([58, 60, 62] * 3 + seconds)[before.count - 1]
     both = list(zip(seconds, after, strict=True))

@@ -26,8 +26,9 @@ from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.history import Arrival, extended, trips_of
+from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.plausibility import driven
-from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence, evidence_of, is_a_step
+from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted
 
