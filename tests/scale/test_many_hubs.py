@@ -6,8 +6,9 @@ from collections import Counter
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.home.advice import FEWEST_HOMES
 from hivewise.routing.messages import Goodbye
-from hivewise.routing.params import GRACE_S, GRID, HOMES, KEEPERS
+from hivewise.routing.params import GRACE_S, GRID, KEEPERS
 from hivewise.routing.peer import Peer
 from hivewise.routing.ring import place_of
 from tests.sim.town import keepers, named, shares, vouched_for
@@ -59,12 +60,12 @@ def a_phone_that_asks_often_is_answered_over_the_few_links_that_it_has(city):
 
 
 def phones_that_know_nothing_spread_over_the_hubs(city):
-    for phone in 2 * named(city, "p"):
+    for phone in 4 * named(city, "p"):
         city.send(phone, city.random.choice(ROADS))
     city.run(4)
-    assert max(len(city.status(phone).neighbours) for phone in named(city, "p")) <= HOMES + 1
+    assert max(len(city.status(phone).neighbours) for phone in named(city, "p")) <= FEWEST_HOMES + 1
     homes = [city.devices[phone].router.homes.placement.advised for phone in named(city, "p")]
-    assert {len(home) for home in homes} == {HOMES}
+    assert {len(home) for home in homes} == {FEWEST_HOMES}
     assert max(Counter(hub for home in homes for hub in home).values()) <= PHONES // 6
 
 

@@ -76,11 +76,14 @@ class Agents:
     def has_it_all(self, agent: Home) -> bool:
         return agent.settled_stamp == self._summary.stamp
 
-    def appoint(self, advised: list[str], apart: list[Home], patience_s: float) -> None:
+    def appoint(
+        self, advised: list[str], apart: list[Home], patience_s: float, joining: bool
+    ) -> None:
         """Sees that the phone has the agents that it needs, and that they know its other homes.
 
         A silent agent keeps its place for `patience_s`, unless there is news: an offer, or that
-        none of the homes which keepers know of can be reached.
+        none of the homes which keepers know of can be reached. While it is `joining` more homes are
+        about to open, and each report of them would go to every keeper.
         """
         now, summary, homes = self._agenda.now, self._summary, self._homes
         reachable = any(home.link.usable and home.link.name in summary.homes for home in homes)
@@ -108,9 +111,9 @@ class Agents:
             for home in sorted(agents, key=lambda home: home not in staying)[1:]:
                 home.relieved = True
             self.tell([])
-        elif (
-            names != summary.homes and summary.expert_in != [] and now >= summary.moved_at + PROBE_S
-        ):
+        elif names != summary.homes and summary.expert_in != []:
+            if (joining and reachable) or now < summary.moved_at + PROBE_S:
+                return
             summary.homes, summary.moved_at = names, now
             self.tell([])
 

@@ -27,6 +27,8 @@ from hivewise.routing.phone.search import Search
 from hivewise.routing.phone.watch import Watch, homes_apart
 from hivewise.routing.summary import OwnSummary
 
+_OFTEN: Final = 4
+"""Questions in one spell that are worth a link to every home. Many rare askers reach two."""
 _FIRST_HOME_S: Final = PROBE_S - PATIENCE_S
 """A new phone's summary waits this long for its advised home, as news may for a silent agent."""
 
@@ -342,7 +344,8 @@ class Homes:
         returning, placement = self._returning, self.placement
         if returning.found(live):
             placement.go_back()
-        lacking = placement.follow(live, apart, self._questions > 1, self.joined)
+        often = watch.active and self._questions >= _OFTEN
+        lacking = placement.follow(live, apart, often, self.joined)
         lacking = lacking or not self.joined
         if not self.joined and self.search.roster:
             self.search.call_another()
@@ -356,11 +359,12 @@ class Homes:
         waits = returning.awaits_agent(names, live, bool(lasting))
         lacking = lacking or waits
         if not (waits or (early and lacking)):
-            self._agents.appoint(names, lasting, placement.patience_s)
+            joining = lacking and now < self._met_at + SEARCH_S
+            self._agents.appoint(names, lasting, placement.patience_s, joining)
         may_sleep = self.delivered and any(home.view.may_sleep and home.is_agent for home in live)
         vigilant = watch.active or not may_sleep
         due = watch.keep_alive(live, vigilant, bool(apart))
-        due = min(due, self.deputies.tend(watch.active and self._questions > 1))
+        due = min(due, self.deputies.tend(often))
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
             due = min(due, self.search.for_missing_hubs(missing))
@@ -368,12 +372,17 @@ class Homes:
             due = min(due, returning.ease_until)
             placement.ask_at = max(placement.ask_at, returning.settles_at)
         if now >= placement.ask_at:
-            placement.ask(live, self.joined, often=watch.active and self._questions > 1)
+            placement.ask(live, self.joined, often)
         if lacking or apart or len(live) < len(self.all):
             return min(due, now + PATIENCE_S / 2)
         return min(due, self._trust.active_until, placement.ask_at) if watch.active else due
 
     def _look_for_a_home(self) -> float:
+        unhurried_until = self.search.alone_at + PATIENCE_S / 2
+        if self._agenda.now < unhurried_until < inf and not (
+            self.watch.active or self._is_expert()
+        ):
+            return unhurried_until  # a check-in can wait for its agent, and spare a handshake
         self._returning.guide_search()
         due = self.search.for_a_home(
             self._returning.agent_first(self.placement.advised), bool(self.all)

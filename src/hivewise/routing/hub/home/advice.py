@@ -27,8 +27,6 @@ _WORTH_A_MOVE: Final = 1.3
 """How much better other homes must be. With less, phones move as hubs' crowds come and go."""
 _WORTH_A_FIRST_MOVE: Final = 1.03
 """The same before `init`. The first advice went by the few hubs that had then started."""
-_LINKED: Final = 1.15
-"""What a new phone's link to this hub is worth, since any other home costs a handshake."""
 _SLIGHTED: Final = 0.6
 """A keeper with less than this share of the best merit is down, untrusted, full or crowded."""
 _WIDE: Final = 32
@@ -124,8 +122,6 @@ class Adviser:
             weights = self._quietest(weights, far)
         keepers = [seat for zone in weights for seat in mesh.ring.keepers(zone)]
         merits = self._merits([*keepers, *had, *self._strangers(), mesh.seat], advise, phone)
-        if not had and mesh.seat in merits:
-            merits[mesh.seat] *= _LINKED
         best = max(merits.values(), default=0.0)
         staying = [seat for seat in had if merits.get(seat, 0.0) > _FIT * best]
         # A new agent delivers everything again. That is dear for far keepers, and for full hubs.

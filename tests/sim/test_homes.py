@@ -1,0 +1,147 @@
+"""A phone has as few homes as it needs, near its roads, and is advised only for a cause."""
+
+from collections import Counter
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.hub.home.advice import FEWEST_HOMES
+from hivewise.routing.messages import Advise, Hello, Summary
+from hivewise.routing.params import ACTIVE_S, GRACE_S, HOMES, KEEPERS, REFRESH_S, REST_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import agent_of, any_seed, keepers, listen, named, road, town
+
+MAIN_ROAD = Story.context(120)
+
+
+def sent_to(said, phone, kind):
+    return [to for by, to, message in said if by == phone and isinstance(message, kind)]
+
+
+def well_known_town(seed):
+    """Whoever knows the main road less than these do is no expert. No packet is lost."""
+    story = town(fog=6, phones=0, seed=seed, links="none")
+    for n in range(7):
+        story.phone(f"p{n}", {MAIN_ROAD: 0.9}, relay=False)
+    story.run(REFRESH_S + 2 * GRACE_S)  # only an offer that was reported again holds others back
+    return story
+
+
+@any_seed
+def test_a_phone_that_is_no_expert_has_one_home_until_it_asks_often(seed):
+    story = well_known_town(seed)
+    said = listen(story)
+    story.phone("ann", {MAIN_ROAD: 0.2}, relay=False, seeds=["f0"])
+    story.run(2)
+    agent = agent_of(story, "ann")
+    assert all(one.vouched for one in story.load(["ann"], [MAIN_ROAD], 1, 3))
+    assert set(sent_to(said, "ann", Hello)) <= {"f0", agent}
+    story.load(["ann"], [MAIN_ROAD], 1, 3)
+    assert len(story.status("ann").neighbours) == HOMES
+    story.run(ACTIVE_S + 1)
+    said.clear()
+    story.run(REST_S)
+    assert sent_to(said, "ann", Hello) == [agent]
+
+
+@any_seed
+def test_a_check_in_waits_for_a_slow_agent_and_calls_no_other_home(seed):
+    story = well_known_town(seed)
+    story.phone("ann", {MAIN_ROAD: 0.2}, relay=False)
+    story.run(2)
+    agent = agent_of(story, "ann")
+    story.run(ACTIVE_S)
+    story.impair("ann", delay_s=0.1)
+    called = set()
+    story.network.on_send = lambda by, to, _: by.name == "ann" and called.add(to.name)
+    story.run(REST_S)
+    assert called == {agent}
+
+
+@any_seed
+def test_advice_that_no_trouble_shaped_is_not_asked_for_again(seed):
+    story = well_known_town(seed)
+    said = listen(story)
+    story.phone("ann", {MAIN_ROAD: 0.2}, relay=False)
+    story.run(1)
+    story.phone("bob", {road("p1"): 0.8}, relay=False)
+    story.load(["ann", "bob"], [MAIN_ROAD], 0.2, 60)
+    assert len(sent_to(said, "ann", Advise)) == 1
+    assert len(sent_to(said, "bob", Advise)) == 2  # the second time as an expert
+    homes = [one.homes for by, _, one in said if by == "bob" and isinstance(one, Summary)]
+    assert [len(named) for named in homes] == [1, HOMES]
+
+
+@any_seed
+def test_a_new_phone_s_summary_waits_for_an_advised_home_that_is_slow(seed):
+    story = town(fog=16, phones=0, seed=seed, links="none")
+    kept_by = keepers(story, MAIN_ROAD)
+    story.impair(*kept_by, delay_s=0.1)
+    story.run(3)
+    said = listen(story)
+    far = next(name for name in named(story, "f") if name not in kept_by)
+    story.phone("ann", {MAIN_ROAD: 0.8}, relay=False, seeds=[far])
+    story.impair("ann", delay_s=0.08)
+    story.run(5)
+    assert len(set(sent_to(said, "ann", Summary))) == 1 and agent_of(story, "ann") in kept_by
+
+
+@any_seed
+@pytest.mark.parametrize("troubled", [False, True])
+def test_phones_that_start_before_most_hubs_still_gather_at_their_keepers(seed, troubled):
+    story = Story(Peer, seed=seed)
+    boxes = [story.fog(f"f{n}", start=False).name for n in range(16)]
+    for name in boxes[:5]:
+        story.start(name)
+    for n in range(24):
+        story.phone(f"p{n}", {road(f"p{n}"): 0.8}, relay=False)
+    story.run(3)
+    if troubled:  # it keeps a caller out, and every hub hears of that
+        story.devices["f0"].agenda.waited_s = 0.2
+        story.phone("late", seeds=["f0"], relay=False)
+        story.run(3)
+        story.devices["f0"].agenda.waited_s = 0
+    for name in boxes[5:]:
+        story.start(name)
+    story.run(2 * GRACE_S)
+    near = [
+        len(set(story.status(phone).neighbours) & set(keepers(story, road(phone))))
+        for phone in named(story, "p")
+    ]
+    assert sum(near) / len(near) >= 1.8
+
+
+@pytest.fixture(scope="module")
+def city():
+    """With so many hubs, most keepers are two links from an adviser."""
+    story = Story(Peer, links="none")
+    story.boxes(f"f{n}" for n in range(200))
+    story.settle()
+    return story
+
+
+@pytest.mark.long
+def test_among_far_keepers_agents_are_near_their_phones_roads_but_not_all_in_the_centre(city):
+    for n in range(24):
+        city.phone(f"p{n}", {MAIN_ROAD: 0.5, road(f"p{n}"): 0.2}, dialable=False, seeds=["f199"])
+        city.run(0.25)
+    city.run(2)
+    agents = {phone: agent_of(city, phone) for phone in named(city, "p")}
+    central = keepers(city, MAIN_ROAD)
+    assert all(agent in central + keepers(city, road(p)) for p, agent in agents.items())
+    assert Counter(agent in central for agent in agents.values())[True] <= KEEPERS
+
+
+@pytest.mark.long
+def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_earns(city):
+    def knows(segments, confidence):
+        return {Story.context(s, hour): confidence for s in segments for hour in range(24)}
+
+    said = listen(city)
+    city.phone("ann", {Story.context(3): 0.3, Story.context(250): 0.9}, seeds=["f198"])
+    city.phone("bob", knows([8, 70, 140, 200, 254], 0.9) | knows([33], 0.01), seeds=["f198"])
+    city.run(4)
+    ann, bob = (set(city.status(name).neighbours) for name in ("ann", "bob"))
+    assert len(ann) == FEWEST_HOMES and ann & set(keepers(city, Story.context(250)))
+    assert all(bob & set(keepers(city, Story.context(s))) for s in (8, 70, 140, 200, 254))
+    assert [len(set(sent_to(said, name, Summary))) for name in ("ann", "bob")] == [1, 1]
