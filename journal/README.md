@@ -13,7 +13,12 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
 | [repair](repair.md) | Pressure, and repair that is bounded | |
 | [coming-back](coming-back.md) | Why half-busy hubs stayed down, and shares in a surge | |
-| [delivery](delivery.md) | What made 4,000 boxes slow to take their phones | |
+| [delivery](delivery.md) | What made 4,000 boxes slow to take their phones | In part, by cut-offs and joins |
+| [city](city.md) | Running the whole city, and what it costs | |
+| [cut-offs](cut-offs.md) | Cut-offs that an agent's phones share, and no herd | |
+| [joins](joins.md) | Fewer homes and handshakes, and the busiest box | |
+| [beacons](beacons.md) | What a phone's watch costs, and one slow keeper | |
+| [restarts](restarts.md) | Second visits, wandering queries, dead runs and needless resends | |
 | [deputies](deputies.md) | Strong phones that stand in for a full hub | |
 | [labels](labels.md) | When to vouch for an answer, and how that is checked | |
 | [label-holes](label-holes.md) | Short outages, lone bridges and boxes that never met | |
@@ -31,6 +36,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [newcomers](newcomers.md) | Linking to hubs that return together | By overlay and repair |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
+| [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
 | [resumption](resumption.md) | Tickets, and the price of a full handshake | |
 | [turns](turns.md) | A crowd of callers at a slow hub | |
 | [startup](startup.md) | Restarts, and pacing handshakes | In part, by resumption and turns |
