@@ -4,6 +4,7 @@ import hmac
 import secrets
 from collections import deque
 from dataclasses import dataclass
+from hashlib import blake2s
 from typing import Final
 
 from hivewise.links.handshake import (
@@ -154,7 +155,7 @@ class Answerer:
         """Good in this period and the next, which is as long as any dial lasts."""
         period = int(self._host.agenda.now // DIAL_TIMEOUT_S) - age
         claim = f"{period} {address[0]} {address[1]}".encode()
-        return hmac.digest(self._secret, dial_id + claim, "sha256")[:COOKIE_BYTES]
+        return blake2s(dial_id + claim, key=self._secret, digest_size=COOKIE_BYTES).digest()
 
     def _hello(self, dial_id: bytes, body: bytes, address: Address) -> None:
         host, cookie, hindrance = self._host, body[:COOKIE_BYTES], self._hindrance()

@@ -28,8 +28,8 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "gap_s",
-        "hello", "late", "leaving", "linked", "load", "load_at", "member", "phones", "retest_at",
-        "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
+        "hello", "late", "layout", "leaving", "linked", "load", "load_at", "member", "phones",
+        "retest_at", "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -37,6 +37,7 @@ class Neighbour(Link):
         self.alias_key = b"" if session.role == "fog" else session.alias_key
         # Written by `Links`
         self.hello: Hello | None = None
+        self.layout = -1
         self.member: Member | None = None
         """Set if it says that it is a hub, and its certificate allows that."""
         # Written by the node's role
@@ -69,10 +70,6 @@ class Neighbour(Link):
     @property
     def usable(self) -> bool:
         return self.open and self.suspect_since is None
-
-    @property
-    def layout(self) -> int:
-        return -1 if self.hello is None else self.hello.layout
 
     def may_reach(self, seat: int) -> bool:
         linked, byte, bit = self.linked, seat // 8, seat % 8

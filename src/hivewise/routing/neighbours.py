@@ -142,6 +142,7 @@ class Links:
         own = member is not None and (member.name, member.alias_key) == (link.name, link.alias_key)
         news = link.hello is not None and link.hello.revocations != hello.revocations
         link.hello, link.member = hello, member if own and role != "phone" else None
+        link.layout = hello.layout
         if items := self._lacks(link):
             for first in range(0, len(items), _REVOCATIONS):
                 link.send(Revoked(items[first : first + _REVOCATIONS]))

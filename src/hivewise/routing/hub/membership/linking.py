@@ -34,8 +34,8 @@ class Linking:
         self._agenda, self._random = host.agenda, host.random
         self._links, self._directory = links, directory
         self.by_seat: dict[int, Neighbour] = {}
-        self.wanted = directory.seating.neighbours(directory.own.seat)
         self._present = self._linked = 0
+        self._choose_neighbours()
         self._pinging = Pinging(host, links, directory, strangers)
         self._bridges: list[Neighbour] = []
         self._shortcuts: dict[int, float] = {}
@@ -45,9 +45,14 @@ class Linking:
         self._listed_at = self._dialled_at = -inf
         self._queue: list[int] = []
 
+    def _choose_neighbours(self) -> None:
+        self.wanted = self._directory.seating.neighbours(self._directory.own.seat)
+        self.wanted_seats = set(seats_in(self.wanted))
+        """The same, since testing one bit of a city's copies them all."""
+
     def reseat(self) -> None:
         """After a change of the list."""
-        self.wanted = self._directory.seating.neighbours(self._directory.own.seat)
+        self._choose_neighbours()
         self.by_seat, self._linked = {}, 0
         for link in self._links.all.values():
             self.greeted(link)
@@ -89,7 +94,8 @@ class Linking:
     @property
     def complete(self) -> bool:
         """Whether it has a link to every neighbour that is present."""
-        return not self.wanted & self._present & ~self._linked
+        due = self.wanted & self._present
+        return due & self._linked == due
 
     @property
     def spares_bridges(self) -> bool:

@@ -67,7 +67,7 @@ class Mesh:
         self.on_return: Callable[[int], None] = lambda hubs: None
         """Is given hubs that may have missed something, or restarted."""
         self._unbroken, self._credit = 0, 0.0
-        self._linked, self._linked_as_of = b"", -1
+        self._linked, self._linked_as_of, self._spares = b"", -1, False
         self._count_neighbours()
         self.presence = Presence(self.seat, self._enter)
         self.presence.list_number = directory.seating.number
@@ -84,7 +84,7 @@ class Mesh:
         return seat >= 0 and bool(self.present >> seat & 1)
 
     def is_neighbour(self, seat: int) -> bool:
-        return seat >= 0 and bool(self.linking.wanted >> seat & 1)
+        return seat in self.linking.wanted_seats
 
     def is_far(self, seat: int) -> bool:
         """Whether the list puts another hub between the two. Only a long one does."""
@@ -298,7 +298,7 @@ class Mesh:
         now, peers, overdue_s = self._agenda.now, self.peers, self._overdue_s
         rate = min(max(self._neighbours, 1) / HEARTBEAT_S, HEARTBEATS_A_SECOND)
         self._credit = min(self._credit + (now - self._beat_at) * rate, rate * 2 * TICK_S + 1)
-        self._beat_at, epochs = now, None
+        self._beat_at, self._spares, epochs = now, self.linking.spares_bridges, None
         if self._linked_as_of != self.changes and self.directory.seating.count <= 2 * FULL_MESH:
             links = self.linking.by_seat.items()
             self._linked = m.pack_seats(sum([1 << seat for seat, link in links if link.usable]))
@@ -326,6 +326,6 @@ class Mesh:
             m.Heartbeat(
                 int((now - link.heard_at) * 1000), self.load, self.phones, self.trust.steady,
                 self.directory.digest, epochs or self.presence.message(now), *self.age.told(),
-                self._linked, self.linking.spares_bridges,
+                self._linked, self._spares,
             )
         )  # fmt: skip

@@ -84,7 +84,7 @@ class Paths:
     def _relays(self, seat: int) -> list[Neighbour]:
         """The neighbours that say that they have a link to a hub, or else should have one."""
         mesh = self._mesh
-        links = [] if mesh.linking.wanted >> seat & 1 else corners(mesh.seat, seat)
+        links = [] if mesh.is_neighbour(seat) else corners(mesh.seat, seat)
         found = [link for corner in links if (link := mesh.link_to(corner)) is not None]
         found = [link for link in found if link.may_reach(seat)]
         found = [link for link in found if not link.late] or found * self._agenda.behind

@@ -45,7 +45,8 @@ class Epoch:
         self.hubs = self.owed = self.troubled = 0
         self.other_maps = False
         self.sources: list[tuple[Neighbour, int]] = []
-        """Who first told of which hubs. Followed from hub to hub, these lead to each."""
+        """Each neighbour that told of new hubs, with all that were known after that. Followed from
+        hub to hub, these lead to each."""
 
 
 class Presence:
@@ -82,9 +83,9 @@ class Presence:
         for epoch in self.epochs:
             if epoch.number == theirs.number:
                 epoch.began_at = min(epoch.began_at, began_at)
-                if news := hubs & ~epoch.hubs:
-                    epoch.hubs |= news
-                    epoch.sources.append((link, news))
+                if (merged := hubs | epoch.hubs) != epoch.hubs:
+                    epoch.hubs = merged
+                    epoch.sources.append((link, merged))
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
                 epoch.other_maps |= theirs.other_maps
@@ -121,9 +122,11 @@ class Presence:
         """The neighbour that first brought word of a hub, in an epoch that began after then."""
         bit = 1 << seat
         for epoch in self.since(after):
-            for link, hubs in epoch.sources if epoch.hubs & bit else ():
-                if hubs & bit and link.usable:
-                    return link
+            for link, hubs in epoch.sources if epoch.hubs & bit and bit != self._bit else ():
+                if hubs & bit:
+                    if link.usable:
+                        return link
+                    break
         return None
 
     def message(self, now: float) -> list[m.Epoch]:
