@@ -3,8 +3,8 @@
 from collections import Counter
 
 from hivewise.routing.messages import View
-from hivewise.routing.params import ACTIVE_S, BEACON_S, PROBE_S
-from tests.sim.town import any_seed, listen, road, town
+from hivewise.routing.params import ACTIVE_S, BEACON_S, GRACE_S, PROBE_S
+from tests.sim.town import any_seed, listen, named, road, town
 
 
 def resting_phone(seed):
@@ -56,3 +56,34 @@ def test_beacons_do_not_keep_a_phone_at_a_home_that_cannot_hear_it(seed):
         story.run(0.1)
         assert not link.usable
     assert story.ask("rare", road("p1")).node == "p1"
+
+
+@any_seed
+def test_a_rare_asker_looks_for_a_missing_box_that_was_never_its_home(seed):
+    story = resting_phone(seed)
+    advised = story.devices["rare"].router.homes.placement.names()
+    seeds = ("f0", "f1", "f2", "f3")
+    lone = next(box for box in named(story, "f") if box not in (*advised, *seeds))
+    story.sever([lone], [name for name in story.devices if name not in (lone, "rare")])
+    story.publish(lone, {road("p0"): 0.99})
+    story.run(GRACE_S)
+    story.ask("rare", road("p0"))
+    story.run(GRACE_S)
+    assert story.ask("rare", road("p0")).node == lone
+
+
+@any_seed
+def test_what_a_phone_heard_just_before_a_freeze_shortens_the_silence_that_follows(seed):
+    story = resting_phone(seed)
+    story.ask("rare", road("p0"))
+    story.run(BEACON_S)
+    story.ask("rare", road("p0"))
+    story.pause("rare")
+    heal = story.partition("rare")
+    story.run(20)
+    story.resume("rare")
+    story.run(4.2)
+    heal()
+    story.network.call(story.devices["rare"], lambda router: router.notify("network_changed"))
+    story.run(GRACE_S)
+    assert story.ask("rare", road("p1")).vouched
