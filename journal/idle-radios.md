@@ -59,6 +59,22 @@ Before and after the whole change, with city links and 1,000 devices:
 
 A later build gave 99.85% in that storm. The three runs had 18, 12 and 21 misses.
 
+## A frozen expert
+
+`pockets` on mobile links was 99.13% near the best, against 99.56% on 0.4.0. The cause was not the radios. A
+phone that has just frozen is still taken to be present, so the keeper waited for it to the deadline, with the
+runner-up's answer in hand. It kept back enough time for its own link to the next hub, but not for the phone's,
+so the reply came too late and the app got a refusal. 0.4.0 gave up on an expert after 0.25 s.
+
+The answer in hand now goes ahead as an interim reply once the expert has missed two asks. On seed 9104:
+
+| | Good | Near the best | Timeouts with no answer |
+| --- | ---: | ---: | ---: |
+| Before | 99.00% | 99.12% | 56 |
+| After | 99.26% | 99.46% | 25 |
+
+About a quarter of the misses come in the first 16 s, after nine phones in ten have left at once.
+
 ## Considered, and not built
 
 - **The keeper holds the stale answer until its own deadline.** It would have to cross the slowest link in

@@ -60,6 +60,28 @@ a second for 15 s, seed 8301, one run each. Each row changes one thing.
 
 Second opinions cost 5% more packets, since they need no lease: an old opinion is still an opinion.
 
+## What second opinions cost among hundreds of hubs
+
+Messages for one question, counted by kind in `bench.network.costs`'s town, without the asker's watching.
+
+| | 200 hubs, every context new | 700 hubs, 10,000 questions skewed over 3,000 contexts |
+| --- | ---: | ---: |
+| The query and its reply | 5.2 | 5.9 |
+| Resends while the expert was being asked, and `Working` | 3.6 | 2.7 |
+| The expert's ask | 2.3 | 1.4 |
+| Three opinions | 9.0 | 1.3 |
+
+A keeper pays for opinions once for each context in ten minutes, so they matter only while it is cold. With
+a city's questions for each road, and any of four keepers, 37% of the first two minutes' questions are a
+keeper's first about their context, and 17% of ten minutes'. The resends were the larger cost, and were cut.
+Two ways to cut opinions were dropped:
+
+- *One opinion at first, and the rest only on a disagreement or a second question.* It would save at most
+  1.4 packets a question in the first two minutes, and 0.4 over ten. Every first answer would lose most of
+  its consensus, and the [wider interval](consensus.md#a-crowd) that a crowd needs. It was not built.
+- *A favourite keeper for questions that go by a corner of the grid,* as those on a direct link have. In the
+  second town it saved 0.04 of 11.3 packets, probably since questions already go on to the expert's home.
+
 ## What failed
 
 - *One lease for all of an expert's zones.* It was built first, and is cheaper: on real processes at
