@@ -30,7 +30,7 @@ class Rival:
     def __init__(self, host: Host, bounded: bool = True) -> None:
         self.host, self.agenda, self.name = host, host.agenda, host.settings.name
         self.observer = host.observer or Observer()
-        self._bounded = bounded
+        self.bounded = bounded
         self._booked_until = 0.0
 
     def own_answer(self, context: Context) -> Answer | None:
@@ -40,7 +40,7 @@ class Rival:
 
     def admit(self) -> bool:
         now = self.agenda.now
-        if self._bounded and self._booked_until > now + BURST_S:
+        if self.bounded and self._booked_until > now + BURST_S:
             return False
         self._booked_until = max(self._booked_until, now) + 1 / self.host.settings.capacity
         return True

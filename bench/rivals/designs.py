@@ -10,8 +10,10 @@ from importlib.util import find_spec
 from typing import Any, Final, NamedTuple, TypeAlias
 
 from bench.rivals.base import Machines as Machines
+from bench.rivals.base import Rival
 from bench.rivals.textbook.router import Textbook, Tuning
 from hivewise.lab.run.cluster.processes import processors
+from hivewise.routing.interface import Host
 
 CPUS_A_SHARD: Final = 4
 
@@ -47,6 +49,19 @@ def _nats(machines: Machines, bare: bool = True, clustered: bool = True) -> Iter
         yield Setup({"router": router}, tuple(pids))
 
 
+def _serving_all(make: Callable[[Host], Rival], host: Host) -> Rival:
+    rival = make(host)
+    rival.bounded = False
+    return rival
+
+
+@contextmanager
+def _unbounded(start: Start, machines: Machines) -> Iterator[Setup]:
+    """Its devices ignore the capacity that they declare, so only processors limit it."""
+    with start(machines) as (options, pids):
+        yield Setup({"router": partial(_serving_all, options["router"])}, pids)
+
+
 SIMULABLE: Final[dict[str, Start]] = {
     "hivewise": _plain(),
     "hivewise-no-lease": _plain(lease_ms=0),
@@ -56,8 +71,11 @@ SIMULABLE: Final[dict[str, Start]] = {
 DESIGNS: Final[dict[str, Start]] = SIMULABLE | {
     "kademlia": _kademlia,
     "kademlia-k3": partial(_kademlia, replicas=3),
+    "kademlia-unbounded": partial(_unbounded, _kademlia),
     "nats": _nats,
+    "nats-unbounded": partial(_unbounded, _nats),
     "nats-one": partial(_nats, clustered=False),
+    "nats-one-unbounded": partial(_unbounded, partial(_nats, clustered=False)),
     "nats-py": partial(_nats, bare=False),
 }
 

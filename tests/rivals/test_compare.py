@@ -1,8 +1,10 @@
+import re
 import subprocess
 import sys
 from argparse import Namespace
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from bench.rivals.designs import missing
@@ -10,6 +12,7 @@ from bench.rivals.floor import floor_ms
 from bench.rivals.results import Result, highest_rate, read_results, store
 from bench.rivals.sweep import RATES, sweep
 from bench.rivals.worlds import make_world
+from hivewise.lab.run.ports import reserve_ports
 
 
 def rung(design, rate, good):
@@ -72,3 +75,34 @@ def test_a_sweep_finds_the_last_rate_that_holds_in_five_runs(limit):
 def test_a_sweep_says_when_it_ran_out_of_time():
     verdict = sweep([1, 2, 3], {2: 1.0}.get)
     assert verdict == "holds 95% up to 2 q/s, and failed at no rate tried (time ran out first)"
+
+
+def test_a_ramp_climbs_to_the_whole_rate_and_most_boxes_die_at_its_end():
+    args = Namespace(devices=20, fog=5, seed=1, fog_capacity=0)
+    world = make_world("boxes-lost", 1000, 15, args)
+    counts, _ = np.histogram(world.questions.at_s, [0, 5, 10, 15])
+    assert list(counts) == pytest.approx([1250, 3750, 5000], rel=0.1)
+    [(at_s, action, dead)] = world.events
+    assert (at_s, action, len(set(dead))) == (10, "kill", 3)
+
+
+@pytest.mark.long
+def test_designs_take_turns_over_two_machines(tmp_path):
+    if needed := missing("nats"):
+        pytest.skip(f"needs {needed}")
+    command = [sys.executable, "-m", "bench.spread", "--hosts", "127.0.0.1,127.0.0.1"]
+    command += ["--devices", "12", "--fog", "5", "--seconds", "13", "--prepare-s", "3"]
+    command += ["--settle-s", "10", "nats-unbounded:ramp:50", "nats:centre-lost:50"]
+    with reserve_ports(20) as ports:
+        machines = [
+            subprocess.Popen(
+                [*command, f"--port={ports[0]}", f"--machine={n}", f"--work={tmp_path / str(n)}"],
+                cwd=Path(__file__).parents[2],
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+            for n in range(2)
+        ]
+        said = [machine.communicate()[0] for machine in machines]
+    spared, lost = (float(re.search(r"second 10: ([\d.]+)%", text)[1]) for text in said)
+    assert spared > 90 and lost < 50
