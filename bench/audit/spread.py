@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import csv
 import json
+import os
 import shutil
 import signal
 import time
@@ -212,6 +213,8 @@ class Struck(Part):
             writer = csv.DictWriter(file, list(roads[0]))
             writer.writeheader()
             writer.writerows(roads + added)
+            file.flush()
+            os.fsync(file.fileno())  # a power cut may follow
         for action in "partition", "heal":  # a cut that parts nobody: the period is not stable
             self.record(action, list(self.world.index_of))
         await asyncio.gather(*(_reload(self.nodes[name]) for name in self.running))
