@@ -13,13 +13,14 @@ import shutil
 import signal
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 from bench.audit.__main__ import say
 from bench.audit.city import rows
 from bench.audit.machines import add_writes
-from hivewise import Client
+from hivewise import Client, HivewiseError
 from hivewise.lab.run.cluster.part import Part
 from hivewise.lab.run.cluster.site import Node, Site
 from hivewise.lab.run.options import Options
@@ -27,7 +28,7 @@ from hivewise.lab.run.plan import write_plan
 from hivewise.pki.authority import Authority
 
 SECONDS = 430
-ACTS_S, GAP_S = (8, 195, 375), 7
+ACTS_S, GAP_S = (5, 190, 378), 7
 """Faults come in three acts, so many seconds apart within each. Labels have ended before the next
 act begins, or an answer that lacks one could not be found."""
 COPY_S, ERASE_S = 45, 20
@@ -63,7 +64,7 @@ def draw_faults(world: Path, machines: int, random: Random) -> tuple[list[tuple]
     mute, halves = some(boxes, 0.1), random.sample(boxes, len(boxes))
     half, quarter = len(boxes) // 2, max(1, len(boxes) // 4)
     cuts = [
-        (30, "partition", "heal", both(0.2)),
+        (24, "partition", "heal", both(0.2)),
         (15, "block", "unblock", [*mute, ">", *(n for n in names if n not in mute)]),
         (18, "block", "unblock", [*some(phones, 0.2), ">", *halves[:half]]),
         (18, "block", "unblock", [*halves[:quarter], ">", *halves[-quarter:]]),
@@ -217,7 +218,15 @@ class Struck(Part):
             os.fsync(file.fileno())  # a power cut may follow
         for action in "partition", "heal":  # a cut that parts nobody: the period is not stable
             self.record(action, list(self.world.index_of))
-        await asyncio.gather(*(_reload(self.nodes[name]) for name in self.running))
+        await asyncio.gather(*map(self._reload_when_up, list(self.fleet.live)))
+
+    async def _reload_when_up(self, name: str) -> None:
+        """A node that is frozen, starting or killed just then is tried again."""
+        while name in self.fleet.live:
+            with suppress(HivewiseError):
+                if name in self.running:
+                    return await _reload(self.nodes[name])
+            await asyncio.sleep(1)
 
 
 async def _reload(node: Node) -> None:
