@@ -1,8 +1,10 @@
 """What a restart or a pause leaves behind must cost no promise, and no answer for long."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ask, AskReply
-from hivewise.routing.params import GRACE_S, PRESENT_S
+from hivewise.routing.params import FULL_MESH, GRACE_S, PRESENT_S, REFRESH_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named
 
@@ -47,7 +49,7 @@ def test_an_expert_that_died_with_its_agent_is_asked_by_way_of_its_new_homes(see
         story.phone(f"p{hour}", {roads[f"p{hour}"]: 0.8} | ELSEWHERE, dialable=False)
     story.sever([*roads], hidden := keepers_once_settled(story))
     story.run(2 * GRACE_S)
-    old_homes = sorted({home for phone in roads for home in homes_of(story, phone)})
+    old_homes = sorted({home for phone in roads for home in homes_of(story, phone)} - {*hidden})
     story.kill(*roads)
     story.sever([*roads], old_homes)
     for name in (*old_homes, *roads):
@@ -103,3 +105,18 @@ def test_a_keeper_does_not_ask_over_a_link_that_the_expert_left_while_it_was_cut
     said = listen(story)
     assert story.ask(keeper, ROAD).node == "ann"
     assert not [one for by, to, one in said if (by, to) == (keeper, "ann") and isinstance(one, Ask)]
+
+
+@pytest.mark.long
+def test_a_keeper_that_restarts_unnoticed_gets_its_offers_from_fellows_that_are_unsure_too(seed):
+    story, roads = Story(Peer, seed=seed), [Story.context(7, hour) for hour in range(24)]
+    story.boxes(f"f{n}" for n in range(FULL_MESH + 12))
+    keeper, *fellows = keepers_once_settled(story)
+    for n, road in enumerate(roads):
+        story.publish(f"f{5 * n + 3}", {road: 0.8})
+    story.run(REFRESH_S)
+    for fellow in fellows:
+        story.network.call(story.devices[fellow], lambda router: router.hub.keeper.start_over())
+    story.start(keeper)
+    story.run(GRACE_S)
+    assert story.devices[keeper].router.entries().keys() == {*roads}

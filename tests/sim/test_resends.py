@@ -1,7 +1,8 @@
 """A resend is for a lost packet, and between fog boxes few are lost."""
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Query
+from hivewise.routing.messages import Query, Reply
+from hivewise.routing.next_hop import KEEPS, Way
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named
 
@@ -36,3 +37,22 @@ def test_a_query_that_is_lost_between_boxes_is_still_answered_in_time(seed):
     mend()
     story.run(0.4)
     assert asked.node == "p0"
+
+
+def test_one_hub_s_interim_reply_does_not_speak_for_the_next(seed):
+    """A phone between two sides asks each in turn, and the second may never get the query."""
+    story, box, kept_by = box_and_keepers(seed)
+    story.kill(*kept_by)
+    asked = story.send(box, ROADS[0])
+    story.run(0.01)
+
+    def ask_another(router):
+        (call,) = router.hub.serving.pending.values()
+        other = next(name for name in kept_by if name != call.way.link.name)
+        call.hold(Reply(call.id, 0, None, "timeout", interim=True))
+        call.replied(call.way, Reply(call.id, 0, None, "timeout"))
+        call.send(Way(router.links.all[other], KEEPS))
+
+    story.network.call(story.devices[box], ask_another)
+    story.run(0.5)
+    assert len(asked.path) == 2

@@ -110,6 +110,7 @@ class Call:
 
     def send(self, way: Way) -> None:
         self.way, self.sent_at, self.tries = way, self.agenda.now, 0
+        self.interim = None  # it showed that another hub had the query, not this one
         self.ways += 1
         self.hops_left -= 1
         way.link.calls += 1

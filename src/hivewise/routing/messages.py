@@ -557,6 +557,8 @@ class Reopen(Message, tag=24):
 class CatchUp(Message, tag=18):
     zones: list[tuple[Zone, Milliseconds, Milliseconds]]
     """Each with how long the sender has kept it, and how long it must wait to be sure."""
+    blank: list[Zone] = []
+    """Of those, the ones for which it has just restarted, and wants the offers in any case."""
 
 
 class Handover(Message, tag=19):

@@ -3,6 +3,7 @@ longer hold: the offers of experts that were lost, and the cut-offs that have fa
 """
 
 from itertools import islice
+from math import inf
 from typing import Final
 
 from hivewise.routing import messages as m
@@ -10,7 +11,7 @@ from hivewise.routing.hub.keeper.keeper import Keeper, Zone
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
-from hivewise.routing.params import KEEPERS, REFRESH_S, RETRY_S, SPREAD_S, UNAIDED_S
+from hivewise.routing.params import FULL_MESH, KEEPERS, REFRESH_S, RETRY_S, SPREAD_S, UNAIDED_S
 from hivewise.routing.ranks import unpack_ranks
 from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE
 
@@ -24,6 +25,10 @@ class CatchingUp:
         self._mesh, self._paths, self._keeper = mesh, paths, keeper
         self._handed: set[tuple[int, int]] = set()
         """To whom and which zone, since the last tick. A handover costs far more than a request."""
+        self._settled_at = host.agenda.now + REFRESH_S
+        """A far agent may not notice a quick restart until then."""
+        self._given: set[int] = set()
+        """The zones that were handed to it before then."""
 
     def tick(self) -> None:
         self._handed.clear()
@@ -45,8 +50,10 @@ class CatchingUp:
                     times = _ms(now - tenure.since), _ms(sure_at - now)
                     wanted.setdefault(giver, []).append((number, *times))
                     room -= 1
+        restarted = now < self._settled_at and mesh.directory.seating.count > FULL_MESH
         for giver, zones in wanted.items():
-            self._paths.send(giver, m.CatchUp(zones))
+            blank = [number for number, _, _ in zones if restarted and number not in self._given]
+            self._paths.send(giver, m.CatchUp(zones, blank))
 
     def _next_giver(self, number: int, zone: Zone) -> int:
         """Its fellows in turn, and then those next to them, which may just have handed it on."""
@@ -64,6 +71,7 @@ class CatchingUp:
     def on_catch_up(self, origin: int, catch_up: m.CatchUp) -> None:
         now, keeper, trust = self._agenda.now, self._keeper, self._mesh.trust
         self._mesh.catch_up_with_clock()
+        blank = catch_up.blank[:_ZONES] if now >= self._settled_at else []
         for number, kept_ms, unsure_ms in catch_up.zones[:_ZONES]:
             zone = keeper.zones.get(number) or keeper.others.get(number)
             if (
@@ -72,7 +80,8 @@ class CatchingUp:
                 and (origin, number) not in self._handed
             ):
                 vouches_at = zone.tenure.hand_over(trust, now - kept_ms / 1000)
-                if vouches_at < now + unsure_ms / 1000 - SPREAD_S or vouches_at <= now:
+                sooner = vouches_at < now + unsure_ms / 1000 - SPREAD_S or vouches_at <= now
+                if sooner or (number in blank and vouches_at < inf):
                     self._handed.add((origin, number))
                     self._paths.send(origin, self.handover(number, zone, vouches_at))
 
@@ -92,6 +101,8 @@ class CatchingUp:
         now, keeper = self._agenda.now, self._keeper
         if (zone := keeper.unsure.get(handover.zone)) is not None:
             keeper.take(handover.reports)
+            if now < self._settled_at:
+                self._given.add(handover.zone)
             for context, cut_off in m.unpack(handover.cut_offs).items():
                 keeper.table.remember_cut_off(context, cut_off, now)
             for context, rank in unpack_ranks(handover.standing).items():
