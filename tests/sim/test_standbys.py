@@ -25,6 +25,11 @@ def volunteers(story):
     return [name for name in named(story, "p") if story.status(name).role == "volunteer"]
 
 
+def allow_relay(story, names, allowed):
+    for name in names:
+        story.network.call(story.devices[name], lambda router: router.allow_relay(allowed))
+
+
 @pytest.mark.long
 def test_standbys_take_turns_to_step_up(seed):
     story, most = boxes_lost(seed, phones=150), 0
@@ -39,8 +44,24 @@ def test_a_standby_that_answers_but_will_not_step_up_holds_the_others_up_only_fo
     story = boxes_lost(seed, phones=24)
     standbys = story.devices["p0"].router.homes.search.known().standbys
     assert len(standbys) > 4
-    for device in story.devices.values():
-        if device.address in standbys[-4:]:
-            story.network.call(device, lambda router: router.allow_relay(False))
+    strongest = [name for name, device in story.devices.items() if device.address in standbys[-4:]]
+    allow_relay(story, strongest, False)
     survey(story, questions=round(100 * (GRACE_S + 3)))
     assert volunteers(story)
+
+
+def test_volunteers_that_have_just_retired_do_not_take_each_other_for_busy_hubs(seed):
+    story = Story(Peer, seed=seed)
+    story.fog("box")
+    for n in range(8):
+        story.phone(f"p{n}", {road(f"p{n}"): 0.8}, seeds=["box"])
+    story.settle()
+    survey(story, questions=500)
+    assert len(volunteers(story)) == 8
+    allow_relay(story, named(story, "p"), False)
+    survey(story, questions=300)
+    story.kill("box")
+    allow_relay(story, named(story, "p"), True)
+    assert not volunteers(story)
+    survey(story, questions=round(100 * 3 * GRACE_S))
+    assert survey(story) > 0.9

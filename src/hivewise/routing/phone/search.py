@@ -70,7 +70,7 @@ class Search:
         self._answered.setdefault(address, now)
         if self._links.willing and address in self._ahead():
             self._ahead_heard_at[address] = now
-        if address not in self.known().standbys:
+        if address not in self.known().standbys and not self._is_no_hub(address):
             if now > self._hub_heard_at + self._round_s + PING_S:  # so it was cut off till now
                 self._dials, self._usual_dials = Backoff(-inf), Backoff(-inf, PATIENCE_S)
             self._hub_heard_at = now
@@ -84,6 +84,11 @@ class Search:
                 link.nudge()
         if self.alone_at < inf:
             self._dial_one(0.0)
+
+    def _is_no_hub(self, address: Address) -> bool:
+        """As a seed that is a phone, or a volunteer that has retired, says on its link."""
+        links = [link for link in self._links.all.values() if link.usable and link.member is None]
+        return any(link.hello is not None and link.hello.address == address for link in links)
 
     def is_there(self, address: Address) -> bool:
         """Whether this usual home has lately answered a ping, if only to say that it is busy."""
@@ -155,7 +160,7 @@ class Search:
         if not self._links.willing or settings.kind == "fog":
             return False
         alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at + self._round_s))
-        chosen = settings.address in settings.seeds or settings.address in self.known().standbys
+        chosen = settings.address in settings.seeds or settings.address in self._successors()
         # Each that stepped up would fill all the seats, so they take turns. One may be asleep.
         ahead = self._ahead_heard_at = {
             to: at for to, at in self._ahead_heard_at.items() if agenda.now < at + _SLOWEST_ROUND_S
@@ -163,10 +168,15 @@ class Search:
         turn_s = min(PROBE_S * (1 + len(ahead)), GRACE_S)
         return alone_s > turn_s and (chosen or settings.founder)
 
+    def _successors(self) -> list[Address]:
+        """The standbys, the strongest first, and then the volunteers, which may have retired."""
+        known = self.known()
+        return [*known.standbys[::-1], *[to for seat, to in known.hubs if seat < FIRST_LISTED]]
+
     def _ahead(self) -> list[Address]:
-        """The standbys that should step up before this phone, the strongest first."""
-        standbys, own = self.known().standbys[::-1], self._host.settings.address
-        return standbys[: standbys.index(own)] if own in standbys else standbys
+        """Those that should step up before this phone."""
+        order, own = self._successors(), self._host.settings.address
+        return order[: order.index(own)] if own in order else order
 
     def strangers(self) -> list[Address]:
         known = self.known()
