@@ -7,9 +7,9 @@ ROADS = [Story.context(7, hour) for hour in range(8, 12)]
 ROAD = ROADS[0]
 
 
-def town(seed, boxes=0, phones=0, riders=()):
+def town(seed, boxes=0, phones=0, riders=(), links="city"):
     """`low` knows the roads best, until `ann` or another learns better. `bob` only asks."""
-    story = Story(Peer, seed=seed)
+    story = Story(Peer, seed=seed, links=links)
     for n in range(boxes):
         story.fog(f"f{n}")
     for n in range(phones):

@@ -262,7 +262,7 @@ def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
 
 
 def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed):
-    story = town(seed, phones=40)
+    story = town(seed, phones=40, links="none")  # the bound leaves no room for a lost ping
     standbys = story.devices["bob"].router.homes.search.known().standbys
     story.run(25)
     idle = [name for name in named(story, "p") if not story.status(name).neighbours]
