@@ -12,7 +12,7 @@ from hivewise.routing.messages import Check, Report, SummaryAck, pack
 from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.ranks import confidence_of, unpack_ranks
-from tests.sim.town import any_seed, keepers, listen, named
+from tests.sim.town import agent_of, any_seed, keepers, listen, named
 
 ROAD, BESIDE = Story.context(7), Story.context(7, hour=9)
 
@@ -117,6 +117,9 @@ def test_keepers_that_restart_in_turn_do_not_wake_the_crowd(seed):
     story.leave("p0")
     for keeper in keepers(story, ROAD):
         story.start(keeper)
+        story.run(2 * SPREAD_S)
+        story.devices[agent_of(story, "p1")].router.hub.agent._checks.forget_all()
+        story.start("p20")
         for _ in range(int(REST_S + 2 * GRACE_S)):
             story.run(1)
             most = max(most, len(experts(story)))

@@ -13,7 +13,7 @@ from typing import Final
 from hivewise.routing import messages as m
 from hivewise.routing.hub.home.checks import Checks
 from hivewise.routing.hub.home.courier import Courier
-from hivewise.routing.hub.home.registration import Registration, ZoneCutOffs
+from hivewise.routing.hub.home.registration import UNKNOWN, Registration, ZoneCutOffs
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
@@ -24,8 +24,6 @@ from hivewise.routing.ring import layout_of
 
 _GATHER_S: Final = 0.02
 """Changes wait this long for others that can share their packets."""
-_UNKNOWN: Final = b"\0"
-"""Stands for what another agent has shown, until this one has checked the zone."""
 _SWEEP_BYTES: Final = 800
 _SWEEP_LEAVES: Final = 15 / 16
 """In a tick the sweep sends about a packet to each keeper, or more if this share would be left."""
@@ -87,7 +85,7 @@ class Agent:
             zones = r.place(zones, self._city)
         for zone in summary.shown:  # whatever this agent shows there replaces what another did
             if zone in self._city.place_of and zone not in r.offers:
-                r.shown.setdefault(zone, _UNKNOWN)
+                r.shown.setdefault(zone, UNKNOWN)
         for zone, stamp, offers in zones:
             if zone in self._city.place_of and (stamp != r.stamps.get(zone) or not summary.base):
                 self._take_zone(r, zone, stamp, offers, _RECENT_S)
@@ -107,7 +105,7 @@ class Agent:
         r.check_at = self._agenda.now + REFRESH_S
         if summary.base and old is not None:
             r.as_sent = old.as_sent
-            r.shown = {zone: _UNKNOWN for zone in summary.shown if zone in old.offers}
+            r.shown = {zone: UNKNOWN for zone in summary.shown if zone in old.offers}
             for zone, offers in old.offers.items():
                 self._take_zone(r, zone, old.stamps[zone], offers, _RESTING_S)
         return r
@@ -152,7 +150,7 @@ class Agent:
         # offers that set the cut-off.
         offers = above
         if shown and not self._mesh.trust.experts_may_sleep(self._agenda.now):
-            kept = m.unpack(r.offers[zone] if shown == _UNKNOWN else shown + above)
+            kept = m.unpack(r.offers[zone] if shown == UNKNOWN else shown + above)
             offers = m.pack([one for one in m.unpack(r.offers[zone]).items() if one[0] in kept])
         if offers != shown or always:
             news = always or not m.unpack(offers).items() <= m.unpack(shown).items()
@@ -166,7 +164,7 @@ class Agent:
         """Each is a zone and a keeper that needs all its offers."""
         for zone, keeper in gained:
             for r in self._in_zone.get(zone, ()):
-                if r.shown.get(zone, _UNKNOWN) != _UNKNOWN:
+                if r.shown.get(zone, UNKNOWN) != UNKNOWN:
                     unsettled = r in self.unsettled
                     self._courier.post(r, keeper, zone, changed=unsettled, news=unsettled)
         self._gather()
@@ -336,7 +334,7 @@ class Agent:
                 continue
             self._check(r, zone, _RENEW_S)
             size += len(r.offers[zone]) // 8
-            if r.shown.get(zone, b"") not in (b"", _UNKNOWN):
+            if r.shown.get(zone, b"") not in (b"", UNKNOWN):
                 self._courier.post_zone(r, zone, changed=False)
                 size += 50 + len(r.shown[zone])
             elif self._agenda.now >= r.check_at and not any(r.shown.values()):

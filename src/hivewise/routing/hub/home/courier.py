@@ -11,7 +11,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Final, TypeAlias
 
-from hivewise.routing.hub.home.registration import Registration
+from hivewise.routing.hub.home.registration import UNKNOWN, Registration
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
@@ -103,7 +103,8 @@ class Courier:
 
     def post_whereabouts(self, r: Registration, far: bool = True) -> None:
         """Unless the `far` keepers must know, they learn it from their next refresh."""
-        keepers, zones = self._mesh.ring.keepers, [zone for zone in r.shown if r.shown[zone]]
+        keepers = self._mesh.ring.keepers
+        zones = [zone for zone, offers in r.shown.items() if offers not in (b"", UNKNOWN)]
         for keeper in dict.fromkeys([seat for zone in zones for seat in keepers(zone)]):
             if far or not self._mesh.is_far(keeper):
                 self.post(r, keeper, None, True)

@@ -1,6 +1,7 @@
 """A phone's summary, as the home that is its agent holds it."""
 
 from math import inf
+from typing import Final
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
@@ -8,6 +9,9 @@ from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import LOST_MEMORY_S, OFFER_MEMORY_S
 from hivewise.routing.ranks import Ranks, rank_of, unpack_ranks
+
+UNKNOWN: Final = b"\0"
+"""Stands for what another agent has shown, until this one has checked the zone."""
 
 
 class ZoneCutOffs:
