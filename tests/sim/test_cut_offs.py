@@ -45,6 +45,12 @@ class Crowd:
         def count(by, to, message):
             if isinstance(body := getattr(message, "body", None), Deliver):
                 offers.extend(len(unpack(zone[2])) for one in body.reports for zone in one.zones)
+                held = story.devices[by].router.hub.agent.registrations.values()
+                shown = {r.incarnation: r.shown for r in held}
+                for zone, experts in body.unchanged:  # a checksum counts as its offers
+                    offers.extend(
+                        len(unpack(shown[one][zone])) for one, _ in experts if one in shown
+                    )
 
         story.on_sent = count
         for _ in range(seconds):

@@ -17,7 +17,7 @@ from tests.sim.town import agent_of, any_seed, keepers, listen, named
 ROAD, BESIDE = Story.context(7), Story.context(7, hour=9)
 
 
-def crowd(seed, confidences, boxes=8):
+def crowd(seed, confidences, boxes=12):
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(boxes))
     for n, confidence in enumerate(confidences):
@@ -37,9 +37,10 @@ def checks_by(home, said):
 
 
 def home_far_from_the_road(story, callers=("bob", "cat")):
-    """It is the only box that these new phones can reach. They have yet to start."""
+    """It has no cut-offs yet, and is all that these phones can reach once they start."""
     boxes = named(story, "f")
-    home = next(box for box in boxes if box not in keepers(story, ROAD))
+    unused = [box for box in boxes if not story.devices[box].router.hub.agent._checks._held]
+    home = next(box for box in unused if box not in keepers(story, ROAD))
     for name in callers:
         story.phone(name, {ROAD: 0.3}, dialable=False, relay=False, seeds=[home], start=False)
         story.sever([name], [box for box in boxes if box != home])
@@ -81,7 +82,7 @@ def test_cut_offs_from_before_a_heal_are_not_used_after_it(seed):
     """The other side never had the offers that set them."""
     story = crowd(seed, [0.9] * EXPERTS)
     home = home_far_from_the_road(story)
-    heal = story.partition(*[box for box in named(story, "f") if box != home][:3])
+    heal = story.partition(*[box for box in named(story, "f") if box != home][:4])
     story.run(GRACE_S)
     story.start("bob")
     story.run(SPREAD_S)

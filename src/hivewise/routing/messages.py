@@ -6,6 +6,7 @@ Confidences are whole thousandths. Times are durations, since no two clocks agre
 from collections.abc import Iterable, Iterator
 from struct import Struct
 from typing import Annotated, Final, Literal, TypeAlias
+from zlib import crc32
 
 import msgspec
 from msgspec import Meta
@@ -501,6 +502,8 @@ class Members(Message, tag=16):
 
 Stops: TypeAlias = Annotated[list[tuple[Seat, Count]], Meta(max_length=MAX_STOPS)]
 """The keepers that took a batch before its last, each with its incarnation."""
+Lacking: TypeAlias = list[tuple[Zone, Count]]
+"""The zones and incarnations of which some of them did not have the report that was meant."""
 
 
 class Deliver(Message, tag=20):
@@ -511,6 +514,13 @@ class Deliver(Message, tag=20):
     stops: Annotated[list[tuple[Seat, list[Zone]]], Meta(max_length=MAX_STOPS)] = []
     """If it is for several keepers: this one and those still to come, each with its zones."""
     earlier: Stops = []
+    unchanged: list[tuple[Zone, list[tuple[Count, Count]]]] = []
+    """In place of reports that every keeper should have: incarnations, each with a `checksum`."""
+    lacking: Lacking = []
+
+
+def checksum(offers: Offers, version: int) -> int:
+    return crc32(offers, version & 0xFFFFFFFF)
 
 
 def first_stop(deliver: Deliver) -> list[Report]:
@@ -529,6 +539,7 @@ class Delivered(Message, tag=21):
     incarnation: Count
     """A keeper that has restarted needs everything again."""
     earlier: Stops = []
+    lacking: Lacking = []
 
 
 class Check(Message, tag=22):

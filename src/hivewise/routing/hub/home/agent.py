@@ -155,7 +155,7 @@ class Agent:
         if offers != shown or always:
             news = always or not m.unpack(offers).items() <= m.unpack(shown).items()
             r.shown[zone] = offers
-            self._courier.post_zone(r, zone, changed=True, news=news)
+            self._courier.post_change(r, zone, news)
             self._stir(r)
 
     # Keepers that come and go
@@ -239,6 +239,11 @@ class Agent:
         for r in self._courier.on_delivered(keeper, delivered):
             if r in self.unsettled:
                 self._stirred[r] = None
+        lacking = set(delivered.lacking)
+        for zone in sorted({zone for zone, _ in lacking}):
+            for r in self._in_zone.get(zone, ()):
+                if (zone, r.incarnation) in lacking and r.refreshed.pop(zone, None) is not None:
+                    self._courier.refresh(r, zone)
         self._gather()
 
     def _stir(self, r: Registration) -> None:
@@ -333,10 +338,9 @@ class Agent:
             if r.lost_at < inf:
                 continue
             self._check(r, zone, _RENEW_S)
-            size += len(r.offers[zone]) // 8
+            size += 1 + len(r.offers[zone]) // 32  # for the time that it takes
             if r.shown.get(zone, b"") not in (b"", UNKNOWN):
-                self._courier.post_zone(r, zone, changed=False)
-                size += 50 + len(r.shown[zone])
+                size += self._courier.refresh(r, zone)
             elif self._agenda.now >= r.check_at and not any(r.shown.values()):
                 self._prepare_rest(r)
 

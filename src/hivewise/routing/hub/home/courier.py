@@ -9,13 +9,13 @@ batch calls at several in turn, and the last answers for all. If that fails, eac
 
 from collections.abc import Callable
 from math import inf
-from typing import Final, TypeAlias
+from typing import Final
 
 from hivewise.routing.hub.home.registration import UNKNOWN, Registration
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered
+from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, checksum
 from hivewise.routing.params import EPOCH_S, LOST_MEMORY_S, OVERDUE_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.ring import seats_in
@@ -25,6 +25,7 @@ _PACKET_BYTES: Final = 950
 """A batch grows for another keeper's sake only up to this, which leaves room for the stops."""
 _REPORT_BYTES: Final = 100
 """Before its offers."""
+_CHECKSUM_BYTES: Final = 16
 _LINKS: Final = 4
 """To one far keeper and back. Each further stop adds one."""
 _LATE_S: Final = 15.0
@@ -32,15 +33,44 @@ _LATE_S: Final = 15.0
 
 
 class _Post:
-    __slots__ = ("due_at", "zones")
+    __slots__ = ("due_at", "unchanged", "zones")
 
     def __init__(self, due_at: float) -> None:
         self.due_at = due_at
         self.zones: set[int] = set()
         """With none, it is only the expert's homes or its loss."""
+        self.unchanged = True
+        """Whether the keeper should have it all, so that checksums will do."""
 
 
-_Batch: TypeAlias = dict[Registration, set[int]]
+class _Batch:
+    __slots__ = ("unchanged", "whole")
+
+    def __init__(self) -> None:
+        self.whole: dict[Registration, set[int]] = {}
+        self.unchanged: dict[Registration, set[int]] = {}
+
+    def added_bytes(self, r: Registration, post: _Post) -> int:
+        had = (self.unchanged if post.unchanged else self.whole).get(r)
+        zones = post.zones if had is None else post.zones - had
+        if post.unchanged:
+            return _CHECKSUM_BYTES * len(zones)
+        return _REPORT_BYTES * (had is None) + sum([16 + len(r.shown[zone]) for zone in zones])
+
+    def add(self, r: Registration, post: _Post) -> None:
+        (self.unchanged if post.unchanged else self.whole).setdefault(r, set()).update(post.zones)
+
+    def zones(self) -> set[int]:
+        return set[int]().union(*self.whole.values(), *self.unchanged.values())
+
+    def message(self, number: int, owing: bool, now: float) -> Deliver:
+        checksums: dict[int, list[tuple[int, int]]] = {}
+        for r, zones in self.unchanged.items():
+            for zone in zones:
+                one = r.incarnation, checksum(r.shown[zone], r.version)
+                checksums.setdefault(zone, []).append(one)
+        reports = [r.report(sorted(zones), now) for r, zones in self.whole.items()]
+        return Deliver(number, reports, owing, unchanged=list(checksums.items()))
 
 
 class _Outbox:
@@ -63,12 +93,6 @@ class _Outbox:
         self.due_at = min([post.due_at for post in posts], default=inf)
 
 
-def _added_bytes(batch: _Batch, r: Registration, post: _Post) -> int:
-    had = batch.get(r)
-    zones = post.zones if had is None else post.zones - had
-    return _REPORT_BYTES * (had is None) + sum([16 + len(r.shown[zone]) for zone in zones])
-
-
 class Courier:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths, round_trip: RoundTrip) -> None:
         self._agenda, self._mesh, self._paths = host.agenda, mesh, paths
@@ -82,8 +106,9 @@ class Courier:
         self.on_restart: Callable[[int], None] = lambda keeper: None
 
     def post(
-        self, r: Registration, keeper: int, zone: int | None, changed: bool, news: bool = False
-    ) -> None:
+        self, r: Registration, keeper: int, zone: int | None, changed: bool, news: bool = False,
+        unchanged: bool = False,
+    ) -> None:  # fmt: skip
         """The phone waits to hear that a change has arrived. `news` may be a better offer."""
         outbox = self._outbox(keeper)
         due, due_at = outbox.due, self._agenda.now + (OVERDUE_S if news else _LATE_S)
@@ -91,15 +116,22 @@ class Courier:
         post = due.get(r)
         if post is None:
             post = due[r] = _Post(due_at)
-        post.due_at = min(post.due_at, due_at)
+        post.due_at, post.unchanged = min(post.due_at, due_at), post.unchanged and unchanged
         if zone is not None:
             post.zones.add(zone)
         if changed:
             r.waiting.add(keeper)
 
-    def post_zone(self, r: Registration, zone: int, changed: bool, news: bool = False) -> None:
+    def post_change(self, r: Registration, zone: int, news: bool) -> None:
         for keeper in self._mesh.ring.keepers(zone):
-            self.post(r, keeper, zone, changed, news)
+            self.post(r, keeper, zone, True, news)
+
+    def refresh(self, r: Registration, zone: int) -> int:
+        """Returns about how many bytes that takes. A new version's homes may be news to some."""
+        unchanged, r.refreshed[zone] = r.refreshed.get(zone) == r.version, r.version
+        for keeper in self._mesh.ring.keepers(zone):
+            self.post(r, keeper, zone, False, unchanged=unchanged)
+        return _CHECKSUM_BYTES if unchanged else _REPORT_BYTES // 2 + len(r.shown[zone])
 
     def post_whereabouts(self, r: Registration, far: bool = True) -> None:
         """Unless the `far` keepers must know, they learn it from their next refresh."""
@@ -198,39 +230,39 @@ class Courier:
             self._paths.send(keeper, Deliver(0, []), retrace=outbox.tries % 3 == 0)
             return
         now, alone = self._agenda.now, bool(outbox.flight) or not self._mesh.is_far(keeper)
-        batch: _Batch = {}
+        batch = _Batch()
         size = self._load(outbox, batch)
         stops = [keeper] if alone else self._stops(keeper, batch, size)
         self._number += 1
         self._await(stops)
-        reports = [r.report(sorted(zones), now) for r, zones in batch.items()]
-        deliver = Deliver(self._number, reports, self._is_owing(batch))
+        deliver = batch.message(self._number, self._is_owing(batch), now)
         for seat in stops:
             box = self._outboxes[seat]
             box.number, box.sent_at = self._number, now
             if len(stops) > 1:
-                zones = {zone for post in box.flight.values() for zone in post.zones}
-                deliver.stops.append((seat, sorted(zones)))
+                whole = [post.zones for post in box.flight.values() if not post.unchanged]
+                deliver.stops.append((seat, sorted(set[int]().union(*whole))))
         self._paths.send(stops[0], deliver)
 
     def _is_owing(self, batch: _Batch) -> bool:
         """Only to these zones' keepers. Else one slow keeper would open a whole city's cut-offs."""
         owed, keepers = self._mesh.owed, self._mesh.ring.keepers
-        zones = set[int]().union(*batch.values()) if owed else set[int]()
-        return any(owed >> keeper & 1 for zone in zones for keeper in keepers(zone))
+        return bool(owed) and any(owed >> seat & 1 for z in batch.zones() for seat in keepers(z))
 
     def _load(self, outbox: _Outbox, batch: _Batch) -> int:
         """Moves its most pressing posts into the batch. Returns the bytes that they add."""
         for r, unsent in outbox.flight.items():
             post = outbox.due.setdefault(r, unsent)
             post.zones, post.due_at = post.zones | unsent.zones, min(post.due_at, unsent.due_at)
+            post.unchanged = False  # a keeper that has been silent may have forgotten
         outbox.flight, size = {}, 0
         for r, post in sorted(outbox.due.items(), key=lambda item: item[1].due_at):
             if size >= _BATCH_BYTES:
                 break
             outbox.flight[r] = outbox.due.pop(r)
-            size += _added_bytes(batch, r, post)
-            batch.setdefault(r, set()).update(post.zones)
+            post.unchanged &= r.lost_at == inf
+            size += batch.added_bytes(r, post)
+            batch.add(r, post)
         return size
 
     def _stops(self, keeper: int, batch: _Batch, size: int) -> list[int]:
@@ -240,7 +272,7 @@ class Courier:
             box = self._outboxes.get(seat)
             if box is None or box.flight or box.tries or not box.due or not self._mesh.is_far(seat):
                 continue
-            added = sum([_added_bytes(batch, r, post) for r, post in box.due.items()])
+            added = sum([batch.added_bytes(r, post) for r, post in box.due.items()])
             if (not added or size + added <= _PACKET_BYTES) and not mesh.is_doubted(seat):
                 size += self._load(box, batch)
                 stops.append((step, seat))

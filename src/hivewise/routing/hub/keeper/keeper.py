@@ -12,7 +12,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure, near
-from hivewise.routing.params import GRACE_S, REFRESH_S, REST_S, SPREAD_S
+from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REFRESH_S, REST_S, SPREAD_S
 from hivewise.routing.ranks import MAX_AGE_S
 from hivewise.routing.ring import NOTHING
 
@@ -120,11 +120,30 @@ class Keeper:
             self.table.forget_empty_rows(now)
 
     def on_deliver(self, home: int, deliver: m.Deliver) -> None:
-        for holding in self.take(m.first_stop(deliver)):
+        taken = self.take(m.first_stop(deliver))
+        for number, experts in deliver.unchanged:
+            if (zone := self.zones.get(number)) is not None:
+                taken += self._renew(number, zone, experts, deliver.lacking)
+        for holding in taken:
             holding.told_at, holding.agent = self._agenda.now, home
             if not deliver.owing:
                 holding.shared_at = holding.told_at
         self._paths.pass_along(home, deliver, self._incarnation)
+
+    def _renew(
+        self, number: int, zone: Zone, experts: list[tuple[int, int]], lacking: m.Lacking
+    ) -> list[Holding]:
+        """Returns the holdings that are as their agent has them, and notes the others."""
+        now, renewed = self._agenda.now, []
+        for whose, checksum in experts:
+            held = zone.holdings.get(whose)
+            if held is not None and m.checksum(held.offers, held.version) == checksum:
+                held.until = now + OFFER_MEMORY_S
+                renewed.append(held)
+            else:
+                lacking.append((number, whose))
+        self.on_reports([held.report(number, held.offers, now) for held in renewed])
+        return renewed
 
     def take(self, reports: list[m.Report]) -> list[Holding]:
         """Returns the holdings for which these were the latest word."""

@@ -50,7 +50,7 @@ class Paths:
             onward = replace(deliver, stops=stops, earlier=[*earlier, (mesh.seat, incarnation)])
             self._forward(Routed(stops[0][0], home, _HOPS, onward))
         else:
-            self.send(home, Delivered(deliver.number, incarnation, earlier))
+            self.send(home, Delivered(deliver.number, incarnation, earlier, deliver.lacking))
 
     def on_routed(self, routed: Routed) -> None:
         if routed.to == self._mesh.seat:
