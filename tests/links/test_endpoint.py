@@ -107,3 +107,16 @@ def test_a_peer_that_is_heard_but_never_hears_is_given_up():
             pair.use("bob", lambda link, number=number: link.cast(Note(number)))
         pair.run(0.1)
     assert pair.ann.events[-1] == "unlinked"
+
+
+def test_a_peer_that_is_heard_but_acknowledges_nothing_is_suspect_until_it_does():
+    pair = Pair(links="none")
+    mend = pair.cut(["ann"], ["bob"])
+    pair.stream("ann", [Note(0)])
+    for _ in range(400):
+        pair.use("bob", lambda link: link.cast(Note(1)))
+        pair.run(0.01)
+    assert pair.ann.events == ["linked", "suspected"]
+    mend()
+    pair.run(3)
+    assert pair.ann.events[2:] == ["recovered"] and pair.bob.heard == [Note(0)]

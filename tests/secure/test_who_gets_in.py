@@ -160,6 +160,17 @@ def test_a_session_ends_with_its_certificate_but_survives_a_clock_reset(network,
     assert fog.inboxes[0].losses == 1
 
 
+def test_a_session_ends_with_its_authority_though_its_certificate_runs_on(network, tmp_path):
+    authority = Authority.create(tmp_path / "ca", days=40)
+    authority.identity = authority.identity._replace(expires_at=time.time() + 999 * DAY_S)
+    phone, fog = (network.add(Device(authority, name).credentials()) for name in ("p", "fog"))
+    _, at_fog = network.link(phone, fog)
+    fog.unix_s += 41 * DAY_S
+    assert at_fog.identity.expires_at > fog.unix_s
+    network.run(REVIEW_S)
+    assert fog.inboxes[0].losses == 1
+
+
 def test_a_node_that_boots_before_its_certificate_says_so_and_waits(network, phone, fog, caplog):
     phone.unix_s = 0
     phone.wire.dial(fog.address)
