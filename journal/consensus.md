@@ -47,6 +47,51 @@ alone covers 74 to 77%.
 others that agree with each other supply the reply. Two that contradict the first and also each other only
 label it, since nothing says which to prefer.
 
+## Losing the reply takes more than chance
+
+A reply that changes hands is a miss, and in `rush-hour` nearly every miss was one: 99.73% good in one set of
+runs. Nothing was wrong with those experts. Their claimed errors are honest, so a test at 2.7 errors fails
+about one in a thousand, and one busy context can hold 1% of the questions.
+
+So the most confident now loses the reply only if it also lies 5.5 errors, and 35%, from the median of the
+rest. The others' errors are pooled, so a steady rider who is truly different is still caught, while one as
+loose as the rest needs to be further off. The consensus keeps the old limits: leaving an unlucky expert out
+of a mean costs almost nothing.
+
+That was not enough at a city's density, where 0.03% still lost. Among hundreds, the winner is often a rider
+whose six trips happen to agree, or whose slower trips were taken for stops. Such an expert must be 60% off.
+
+`python -m bench.model.consensus --seed 300 --seeds 45 --options`, and `--seed 200 --seeds 12 --city`. The
+limits were chosen on other seeds. Honest answers outvoted, by question, as the mean and the worst world:
+
+| The median must be | `rush-hour` | A city's density |
+| --- | --- | --- |
+| Anywhere, as before | 0.079%, 0.30% | 0.20%, 0.45% |
+| 4.5 errors off | 0.012%, 0.11% | 0.019%, 0.046% |
+| **5.5** | 0.0017%, 0.016% | 0.0043%, 0.015% |
+| 6.5 | 0.0006%, 0.016% | 0.0017%, 0.015% |
+
+The price is in errors of under twice the truth. Caught before and after, on the first five and three seeds:
+
+| The wrong expert | World | x1.5 | x1.75 | x2 | x3 |
+| --- | --- | --- | --- | --- | --- |
+| Claims certainty, against two others | `rush-hour` | 56, 41% | 84, 77% | 93, 90% | 99.2, 99.2% |
+| | City | 63, 53% | 89, 84% | 95, 93% | 99.5, 99.5% |
+| Is the real winner, with its time moved | `rush-hour` | 48, 7% | 78, 36% | 90, 63% | 99, 96% |
+| | City | 64, 24% | 88, 58% | 95, 78% | 99.6, 98% |
+
+What was tried on the way, on `rush-hour`, where the lie is a steady rider's x1.5 against three others:
+
+| Test | Honest outvoted | Lie caught | Why not |
+| --- | ---: | ---: | --- |
+| Each of two at 3.5 errors and 50% | 0.006% | 34% | It catches half as many. |
+| The rivals' pooled time, at 5.5 | 0.001% | 58% | It ignores an expert who agrees with the first. |
+| The mean of all the rest, at 5 | 0.004% | 69% | One sure ally would shield a liar. |
+| The median of the rest, at 5.5 | 0.003% | 61% | Chosen. |
+
+The last two were without the allowance for stops, and the first two excused an expert whose own stops covered
+the others' time.
+
 ## Age
 
 Two riders who left a road a year ago outvoted one who drives it daily. A field for the last trip's date
@@ -81,5 +126,5 @@ far steadier than other riders: a synthetic crowd of 150 with no incidents staye
 ## Limits
 
 - The lies that escape are mostly those among experts with 3 to 5 trips, whose own times are loose.
-- On roads with a spread of 0.45, 0.4 to 0.7% of honest answers are disputed.
+- A liar who claims stops, or only six trips, keeps the reply up to 60% off. The consensus still leaves it out.
 - Two liars who agree tie with two honest experts, and outvote one.
