@@ -87,3 +87,25 @@ def test_what_a_phone_heard_just_before_a_freeze_shortens_the_silence_that_follo
     story.network.call(story.devices["rare"], lambda router: router.notify("network_changed"))
     story.run(GRACE_S)
     assert story.ask("rare", road("p1")).vouched
+
+
+@any_seed
+def test_idle_phones_hear_at_once_that_a_home_is_lost_and_the_others_are_not_woken(seed):
+    story = town(fog=16, phones=24, seed=seed, links="none", relay=False)
+    story.run(3 * ACTIVE_S)
+    homes = {phone: story.status(phone).neighbours for phone in named(story, "p")}
+    lost = Counter(home for each in homes.values() for home in each).most_common(1)[0][0]
+    woken, sent_at = set(), {}
+
+    def note(by, to, _):
+        if to.name in homes and story.now > sent_at.get(to.name, 0) + 1:
+            woken.add(to.name)
+        sent_at[by.name] = story.now
+
+    story.network.on_send = note
+    story.kill(lost)
+    story.run(6)
+    bereft = {phone for phone in homes if lost in homes[phone]}
+    links = [story.devices[phone].router.links.all.get(lost) for phone in bereft]
+    assert len(bereft) > 3 and not any(link and link.usable for link in links)
+    assert len(woken - bereft) <= 3  # a trial of its NAT wakes a phone too

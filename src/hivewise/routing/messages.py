@@ -364,6 +364,12 @@ class Watching(Message, tag=48):
     for_ms: Milliseconds
 
 
+class OtherHomes(Message, tag=49):
+    """A phone wants to hear at once if one of these is lost, though its radio must be woken."""
+
+    seats: Annotated[list[Seat], Meta(max_length=MAX_HOMES)]
+
+
 class Advise(Message, tag=12):
     """Asks which homes to have."""
 
@@ -601,7 +607,7 @@ ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
     Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver, CallBack, CalledBack,
-    Watching,
+    Watching, OtherHomes,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""

@@ -129,6 +129,7 @@ class Peer:
                 **hub.handlers(),
                 m.Reply: self._on_reply,
                 m.CallBack: CallBacks(host.agenda).on_request,
+                m.OtherHomes: hub.riders.on_other_homes,
                 m.Watching: Beacons(host.agenda, hub.riders).on_watching,
             }
         )

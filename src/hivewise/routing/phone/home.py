@@ -17,8 +17,8 @@ PATIENCE_S: Final = 1.0
 
 class Home:
     __slots__ = (
-        "absent", "elsewhere", "kept", "link", "relieved", "resumed", "sent", "sent_stamp",
-        "settled", "settled_stamp", "view", "zones",
+        "absent", "elsewhere", "kept", "link", "others", "relieved", "resumed", "sent",
+        "sent_stamp", "settled", "settled_stamp", "view", "zones",
     )  # fmt: skip
 
     def __init__(self, link: Neighbour) -> None:
@@ -31,6 +31,8 @@ class Home:
         """The phone's table: one entry for the zones that this home keeps, one for the rest."""
         self.sent = self.settled = self.sent_stamp = self.settled_stamp = 0
         """The latest versions of the phone's summary that it was sent, and has delivered."""
+        self.others: list[int] = []
+        """The phone's other homes, as this one was last told them."""
         self.relieved = False
         """Whether another agent has taken over, so that this one is sent no more."""
         self.resumed = False

@@ -11,7 +11,7 @@ from typing import Final
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address
 from hivewise.routing.labels import AskerTrust
-from hivewise.routing.messages import Roster, Watching, in_ms
+from hivewise.routing.messages import MAX_HOMES, OtherHomes, Roster, Watching, in_ms
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import ACTIVE_S, BEACON_S, PROBE_S, USUAL_KEEP_ALIVE_S
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home
@@ -157,8 +157,13 @@ class Watch:
     def _send_keep_alives(self, live: list[Home], watched: list[Home], vigilant: bool) -> None:
         now = self._agenda.now
         tried = self.nat.begin_period([home.link for home in live], idle=not vigilant)
+        seats = sorted([home.seat for home in live if home.link.member is not None])[:MAX_HOMES]
         for home in live:
-            if home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
+            others = [seat for seat in seats if seat != home.seat]
+            if others and others != home.others:
+                home.others = others
+                home.link.send(OtherHomes(others))
+            elif home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
                 home.link.probe()
             else:
                 home.link.keep_alive()

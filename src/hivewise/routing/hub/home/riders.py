@@ -10,7 +10,7 @@ from hivewise.links.link import DEAD_S
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import must_search
-from hivewise.routing.messages import NetworkAge, Range, View, pack_seats
+from hivewise.routing.messages import NetworkAge, OtherHomes, Range, View, pack_seats
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, KEEP_ALIVE_S, PROBE_S, TRUST_S
@@ -37,6 +37,10 @@ class Riders:
         self._view = View(NOTHING, steady=False, supermajority=False)
         self._behind: dict[Neighbour, None] = {}
         """Those that have an older view."""
+        self._other_homes: dict[Neighbour, list[int]] = {}
+        self._absent = 0
+        self._bereft: dict[Neighbour, None] = {}
+        """Those that have lost another home, and would send their next question there."""
         self._unborn: set[Neighbour] = set()
         """Those that have yet to hear of `init`."""
         self._view_at = self._wake_since = self._owing_at = -inf
@@ -62,12 +66,17 @@ class Riders:
         self._tell(link)
 
     def parted(self, link: Neighbour) -> None:
-        for group in (self.all, self.willing, self._behind):
+        for group in (self.all, self.willing, self._behind, self._bereft):
             group.pop(link, None)
+        self._other_homes.pop(link, None)
         self._unborn.discard(link)
 
+    def on_other_homes(self, link: Neighbour, others: OtherHomes) -> None:
+        if link in self.all:
+            self._other_homes[link] = others.seats
+
     def tick(self) -> None:
-        """A phone is told when it next sends something, so that no view wakes its radio."""
+        """A phone is told when it next sends something, so that few views wake a radio."""
         now = self._agenda.now
         self._look()
         if (self._mesh.owed or self._owing) and now >= self._owing_at:
@@ -86,6 +95,8 @@ class Riders:
         ]
         for link in due[: _VIEWS_A_TICK // 4 if self._agenda.behind else _VIEWS_A_TICK]:
             self._tell(link)
+        if self._bereft and not self._agenda.behind:  # one a tick, since each will then move
+            self._tell(next(iter(self._bereft)))
 
     def sweep(self, agent_of: Container[str]) -> None:
         """A phone repeats its keep-alives only to its agent, so another home allows for a loss.
@@ -105,6 +116,7 @@ class Riders:
 
     def _tell(self, link: Neighbour) -> None:
         self._behind.pop(link, None)
+        self._bereft.pop(link, None)
         now = self._agenda.now
         age_s = now - self._mesh.trust.born_at
         if link in self._unborn and age_s < 3 * TRUST_S:
@@ -137,3 +149,7 @@ class Riders:
         if view != old:
             self._view_at = now + (PROBE_S if self._agenda.behind else EPOCH_S)
             self._view, self._behind = view, dict(self.all)
+            lost, self._absent = absent & ~self._absent, absent
+            for link, seats in self._other_homes.items() if lost else ():
+                if any(lost >> seat & 1 for seat in seats):
+                    self._bereft[link] = None
