@@ -246,7 +246,7 @@ class Link(Casts):
         if not self._flight:
             return
         if not self._acked:
-            self.rtt_s = min(rtt_s, 0.1)
+            self.rtt_s = min(rtt_s, max(self.rtt_s, 0.1))  # it may be known to be slow
         elif awake:
             self.measured(rtt_s)
         self._tries = 1

@@ -150,6 +150,6 @@ class Riders:
             self._view_at = now + (PROBE_S if self._agenda.behind else EPOCH_S)
             self._view, self._behind = view, dict(self.all)
             lost, self._absent = absent & ~self._absent, absent
-            for link, seats in self._other_homes.items() if lost else ():
-                if any(lost >> seat & 1 for seat in seats):
+            for link, others in self._other_homes.items() if lost else ():
+                if any(lost >> seat & 1 for seat in others):
                     self._bereft[link] = None
