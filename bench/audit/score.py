@@ -22,7 +22,7 @@ from bench.audit.record import HOP_LIMIT, IDLE_S, LEASE_MS, STALE_MS, WINDOW_S
 EXAMPLES = 5
 QUESTIONS_PER_PROCESS = 200_000
 COUNTS = "answerable", "good", "unanswered", "late", "loops", "false_tags", "missing_labels", "lost"
-COUNTS += "too_old", "early_stale"
+COUNTS += "too_old", "early_stale", "unexplained", "hidden_asks", "leaks"
 
 
 def table(path: Path, *texts: str, **numbers: type) -> pl.DataFrame:
@@ -86,7 +86,9 @@ def findings(row: dict, context: tuple, history: History, asked: Spans, out: Spa
     found["late"] = row["replied_s"] - due_s > WINDOW_S
     ways = row["visits"] or [], (row["path"] or "").split()
     found["loops"] = any(len(way) > min(len(set(way)), HOP_LIMIT + 1) for way in ways)
+    found["unexplained"] = not row["vouched_by" if row["degraded"] == "false" else "reason"]
     if row["outcome"] == "answer":
+        found["hidden_asks"] = not row["age_ms"] and row["node"] not in ways[0]
         confidence, stale = row["confidence"], row["reason"] == "stale"
         worth = min(confidence, history.offer(context, row["node"], due_s)) if stale else confidence
         near_best = 0.9 * best <= worth + 1e-9
@@ -146,6 +148,14 @@ def count_lost(run: Path, history: History) -> int:
     return sum(at_s > max(history.wipes_s[name], default=-1e9) for name, _, at_s in gone.rows())
 
 
+def count_leaks(world: Path, run: Path) -> int:
+    """Offers that rest on under three trips, and phones that other riders saw by name."""
+    offers = table(run / "offers.csv", confidence=float, count=int)
+    phones = table(world / "devices.csv", "device", "kind").filter(kind="phone")
+    named = table(run / "shown.csv", "name").join(phones, left_on="name", right_on="device")
+    return len(offers.filter(pl.col("confidence") > 0, pl.col("count") < 3)) + len(named)
+
+
 def score(world: Path, run: Path) -> dict[str, float]:
     questions = read_questions(world, run)
     today = date.fromisoformat(table(world / "observations.csv", "time")["time"].max()[:10])
@@ -159,7 +169,7 @@ def score(world: Path, run: Path) -> dict[str, float]:
         with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
             counts = sum((pool.map if processes > 1 else map)(job, shares), Counter())
     history = History(world, run, [])
-    counts["lost"] = count_lost(run, history)
+    counts["lost"], counts["leaks"] = count_lost(run, history), count_leaks(world, run)
     waits_ms = 1000 * (questions["replied_s"] - questions["at_s"])
     return {
         **{name: counts[name] for name in ("asked", "unlabelled", "stale", *COUNTS)},

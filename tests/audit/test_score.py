@@ -10,7 +10,7 @@ def run_files(folder, **changes):
     files = {
         "devices": "device,kind\na,phone\nb,phone\nc,phone\nd,phone\nf,fog\ng,fog",
         "observations": "time\n2027-01-09T08:00:00",
-        "offers": "at_s,device,model_version,segment,hour,weather,days,confidence"
+        "offers": "at_s,device,model_version,segment,hour,weather,days,confidence,count"
         "\n0,b,1,-1,8,fog,weekend,0.8\n0,c,2,-1,8,fog,weekend,0.4\n0,d,3,-1,8,fog,weekday,0.99",
         "questions": "at_s,device,segment,time,weather",
         "replies": "question,replied_s,id,outcome,path,node,model_version,confidence,degraded"
@@ -20,6 +20,7 @@ def run_files(folder, **changes):
         "acks": "at_s,device,id",
         "erased": "at_s,device,id",
         "disks": "device,id",
+        "shown": "name,zone,device",
         "machines": "device,machine\nb,0\nc,1",
     }
     for name, text in files.items():
@@ -82,3 +83,20 @@ def test_a_stale_answer_is_a_last_resort_and_never_good(tmp_path, wait_s, age_ms
     scores = score(*run_files(tmp_path, questions=asked(200), replies=[reply]))
     expected = {"stale": 1, "good": 0, "stable_near_best": 1, "too_old": 0, "early_stale": 0}
     assert (expected | faults).items() <= scores.items()
+
+
+def test_the_naive_scorer_finds_hidden_asks_leaks_and_replies_with_no_reason(tmp_path):
+    files = run_files(
+        tmp_path,
+        questions=asked(1, 2, 3, 4),
+        visits=["0,b", "1,f", "2,b"],
+        replies=[
+            "0,1.1,0,answer,a f b,b,1,0.8,false,f,0",
+            "1,2.1,1,answer,a f,b,1,0.8,false,f,0",
+            "2,3.1,2,answer,a f b,b,1,0.8,true,,0",
+            "3,4.1,3,refusal,a,,,,,,",
+        ],
+        offers=["1,d,4,-1,9,fog,weekend,0.1,2", "1,d,4,-1,10,fog,weekend,0.1,3"],
+        shown=["f,1,f", "~1,1,b", "c,1,c"],
+    )
+    assert {"hidden_asks": 1, "unexplained": 2, "leaks": 2}.items() <= score(*files).items()
