@@ -19,7 +19,7 @@ stops near 1,000 devices a machine. [The manual](../docs/scale.md) has the curre
 | Phones that share a processor | They start at once too. `--phones-over` spreads them over a fixed time, whatever the network does. | Starting the next when the process has time to spare would be pacing again, and unseen in the command. |
 | Records of a lost machine | The journal is flushed before each packet is sent. | Flushing every 0.1 s lost the last visits, which read as a hidden hop. |
 | The list of hubs | The plan's authority seats them all in one step. A process holds one decoded copy. | A list for each enrolment would start 4,000 boxes on 4,000 lists, and each machine has only a copy of the authority. |
-| One runner | Both kinds of run share the plan, the cast, the cuts, the links' model, the rule for "formed" and the record of stalls. | Their launchers, apps and gatherers stay apart: one drives real nodes through HTTP, signals and disks, and the other calls routers. |
+| One runner | [One entry, plan, gatherer and report](runner.md). | The two ways of hosting stay apart: one drives real nodes through HTTP, signals and disks, and the other calls routers. |
 | The world | A map, a recipe and a census of who knows what. Each machine generates its own devices. | Everyone's habits on each machine do not fit. A sampled census would cut off the tail. |
 | Judging | The usual checker on slices of the zones, and the scores add up. | A sample of questions needs every offer for its contexts anyway. Slices score them all. |
 
