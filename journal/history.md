@@ -24,10 +24,23 @@ MB against 372. A context of 8 trips takes 553 bytes against 441. A start takes 
 
 ## Trips that wait
 
-No rule that publishes any three trips, and never moves by fewer than three, can depend on the set alone. Of four
-trips, any three may have come first and been published. The fourth must change nothing, so all four triples
-would need the same answer. Sent one at a time, at least two trips must therefore be able to wait, and which two
-depends on the order. Fourteen trips gave a time up to 13% from that of one batch.
+Promise 3 forbids a move by one trip, since the difference would be that trip. So suppose that what is
+published is a function *f* of the set of trips, and that a set *A* has just been published as a step.
+
+1. One more trip *x* arrives alone. Nothing may move, so *f*(*A* + *x*) = *f*(*A*).
+2. Any three ordinary trips are a step. So the four triples among any four trips all give the same figures.
+3. Any triple becomes any other by swapping one trip at a time. So *f* gives every road the same time.
+
+No choice of which trips wait escapes that, and nor does a secret, which only picks another *f*. Rounding
+makes most single trips move nothing, but some trip crosses each edge of a grid. To publish at that moment
+would show when the trip came, and on which side it lay. So order must show in what is published, and the most that
+can hold is what `tests/model/test_order.py` checks:
+
+- The trips that the model holds, and the answers that it gives its own rider, are exactly the same in any order.
+- What is published is exactly the model of all trips but those that wait, so it is the same wherever none does.
+
+The difference falls as one over the number of trips. On Aarhus, with two waiting, the time differs on average by
+6.4% at 5 trips, 2.1% at 14 and 0.9% at 32 (1,000 contexts each).
 
 Batching alone could be made not to matter, by using only a multiple of three in time order. But that throws away
 up to two trips of every import, and a late trip would still have to wait, or it would swap one for another,
@@ -46,19 +59,27 @@ stopped trips are not counted apart, since a crossing would then wait for 30 tri
 
 ## The device's prior
 
-It was fixed for a context until its next step or the next 14-day period. When 60 roads were imported one by one,
-that moved confidence by over 0.05 on up to 29% of roads with 3 trips, and by 0.49 at most.
+A prior that all contexts share cannot both follow the trips at once and leave other contexts still. We first let it
+follow: each step took the latest, and a trip from an earlier day renewed it everywhere. That had three faults.
+
+- A late trip could move confidence in all of a phone's zones at one moment, which links its aliases. No trip's
+  time could be read from it, since the prior is pooled from published figures.
+- Such moves fell within milliseconds of other trips, so `lab check` reported 118 and 32 small steps in two
+  audits, although it had an excuse for them.
+- Confidence depended on the order of today's trips until midnight.
 
 | Option | Verdict |
 | --- | --- |
-| One prior for all | Intervals cover 93% on steady roads and 54% on wild ones. |
-| A wider mixture for each context alone, with the interval from its own trips | Covers 74 to 85% everywhere, and Aarhus's error falls from 8.5 to 8.3%. But three trips cannot show that a road is steady, so confidence there is 0.37 too low on average, against 0.10. |
-| Republish every context whenever the rounded prior changes | A fresh trip would move all of a phone's zones at one moment, and a busy box near the edge of a cell would republish everything again and again. |
-| Pool only the trips from before this period | A second evidence for each context, and trips that wait still cross that line. Not built. |
-| **Republish after a backlog, a control and midnight** | Chosen. Order is free only in a backlog, and that steps in all zones at once anyway. |
+| One prior for all | Aarhus is no worse. But intervals cover 93% on steady roads and 54% on wild ones, where the error rises from 16.5 to 21.5%. |
+| No prior, with the interval from a context's own trips | Steady roads are mended. Wild ones reach 68% at best, since three lucky trips win, and confidence on steady ones is 0.39 too low. |
+| Each context keeps the prior of its last step | Nothing else moves. But roads imported one by one differ in confidence by over 0.05 on up to 29% of those with 3 trips. |
+| A prior for each zone | It links no aliases, but changes more often, and still moves contexts that had no step. Not built. |
+| Renew only when far off, or after an import | Rarer, but neither exact nor free of the leak. Not built. |
+| **One prior from midnight to midnight, and none on the first day** | Chosen. |
 
-A context with trips that wait is left until midnight. Otherwise it would move as one or two trips arrived, and
-no outside check could tell that from a leak.
+Now no trip moves another context, so the checker's excuse is deleted. A simulated `rush-hour` of 300 devices with
+2,000 earlier-day writes a second for 30 s raised one alarm with the excuse, and raises none without it. The price is a first day
+with the second row's calibration. A lab's history counts as held before the day began.
 
 ## The knee
 

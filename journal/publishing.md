@@ -14,7 +14,7 @@ for every way in which a step of 3 could really be a step of 1, and made each a 
 | Daily fading rounds the same mean again and again | Fade the statistics, or only the confidence | Only the confidence, computed from rounded values. |
 | A restart forgets what was published | Rebuild from observations, or store the steps | Store them, in the observations' own commit. |
 | Erase one trip, and publish the rest; or erase all, and import them again with one more | Require 3 more trips than before; bar times before the last trip; retire every trip of the context by a short hash; trust the rounding | The rounding: see [Erasing](#erasing). |
-| A private context shifts the device's prior | A fixed prior, or one from published contexts only | The second, [renewed](history.md#the-devices-prior) at a context's own step and at few other times. A fixed prior fails calibration (see confidence.md). |
+| A private context shifts the device's prior | A fixed prior, or one from published contexts only | The second, [renewed](history.md#the-devices-prior) at midnight. A fixed prior fails calibration (see confidence.md). |
 
 ## A disk that forgets
 

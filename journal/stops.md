@@ -62,19 +62,38 @@ The options were tried in a script that scores the same replies in each way, ove
 
 The last was chosen, but only where a cause is present. Four experts add 0.45 standard errors. Under three
 expected stops a rider add one stop, or two for a sole expert, whose other roads show none. The two cases then
-cover 72 to 75% and 79 to 80% (`python -m bench.model.trip coverage --seeds 831 832`). The time itself is not
-corrected, and over 60 legs a crowd's bias can still outgrow the allowance.
+cover 72 to 75% and 79 to 80% (`python -m bench.model.trip coverage --seeds 831 832`). Over 60 legs a crowd's
+bias can still outgrow the allowance.
 
 A wait of over 10 minutes needed three trips like it, which a rider with 6 or 8 seldom has. Twenty ferries with
 four riders of 8 trips covered 53 to 66%. Two now suffice among 5 to 12 trips, which gives 76 to 78%. The price is
 that two timers left running for about as long read as a ferry there. And with 30 riders of 12 trips the ferries'
 time is 20% too low where it was 14%.
 
-Moving the time itself by half of the allowance was tried for riders with 6 to 8 trips. Over 20 lights it cut a
-bias of 26% to 7%. But it made a sole rider's time 20% too long, and five crossings covered 43%.
+### Six to eight trips
 
-Six trips are still too few where most of them stop: fewer than three keep moving, so no stops are published,
-and a route covers under 50%.
+Six roads were each tried with seven crowds, from one rider to 20, over 1, 5 and 20 legs. Each row includes those above it.
+
+| Change | Of 126 cases, outside 70 to 90% | Over 5 points outside | The time over 20 legs is off by |
+| --- | --- | --- | --- |
+| None | 26 | 9 | 16% on average, and up to 41% |
+| Two quick trips make a group, and 0.3 of the allowance moves the time | 17 | 7 | 10%, and up to 22% |
+| A split of *n* trips need gain only *n*² / 40, up to 2.5 | 14 | 2 | |
+
+- Where most trips stop, a rider with two quick ones had published one wide log-normal, and lost to riders with
+  none. Their time now gets the widest grid, as two waits do.
+- Moving the time by 0.4 of the allowance made a sole rider's 18% too long.
+- Six trips could never gain 2.5 for a 40 s light on a 36 s road, whose routes covered 60 to 98%. They now cover
+  68 to 92%. A gain of 1 for any number of trips raised Aarhus's error from 7.48 to 7.53%. The shipped rule leaves it
+  at 7.49%, and takes it from 8.67 to 8.63% with eight devices a road.
+- Capping the part of a leg's deviation that legs share narrowed the wide cases, and made the narrow ones worse.
+
+Twelve of the 14 lie between 68 and 92%. The other two lack the information. A sole rider with six trips over a crossing
+shows its stops on one road in nine, and a route covers 54%. Each of the other roads shows none, or hides one slow trip
+that promise 3 keeps in. And four riders with six trips at a light that stops most cover 64%, as the lone quick trips are hidden.
+
+On a device's first day there is no prior, so riders who met no stop look far steadier than the rest. Among 20 riders with 6
+trips, a route then covered 22 to 58% on two of the roads, before the last change. With 12 trips a first day is like any other.
 
 ## Walkers
 

@@ -66,6 +66,18 @@ In the simulator, over four fresh cities, of which the reader learns from the fi
 reaches it against the other two, even at the price of more answers. A reader who links home to work
 must first find the home, so these figures bound that too.
 
+The limit of 1,000 m is what binds. Hiding more makes the edge sharper, and so makes it worse (no network, seeds 211 to 214):
+
+| Stops at home, and the reach elsewhere | Answered | From a sweep | From every offer | From the morning's route alone |
+| --- | --- | --- | --- | --- |
+| **Square, 500 m** | 84.9% | 7.6% | 11.3% | 5.8% |
+| The same, with weekend trips hidden further | 84.5% | 8.3% | 12.7% | 6.8% |
+| Fourth power, 350 m | 84.8% | 7.8% | 11.8% | 6.5% |
+| Eighth power, 350 m | 84.1% | 7.1% | 14.3% | 7.3% |
+| Always the whole 1,000 m, and 350 m | 83.5% | 10.9% | 23.3% | 10.4% |
+
+One route is enough for over 5%, since few junctions within 1,000 m have their quickest way along it.
+
 ## Nothing is stored
 
 We meant to store each end, as the prototype did. But an end is provisional until the rest of its trip
