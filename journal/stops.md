@@ -92,8 +92,8 @@ Twelve of the 14 lie between 68 and 92%. The other two lack the information. A s
 shows its stops on one road in nine, and a route covers 54%. Each of the other roads shows none, or hides one slow trip
 that promise 3 keeps in. And four riders with six trips at a light that stops most cover 64%, as the lone quick trips are hidden.
 
-On a device's first day there is no prior, so riders who met no stop look far steadier than the rest. Among 20 riders with 6
-trips, a route then covered 22 to 58% on two of the roads, before the last change. With 12 trips a first day is like any other.
+On a device's first day there is no prior, so riders who met no stop look far steadier than the rest. Routes then cover
+59 to 92% with 6 to 8 trips, and down to 68% with 12.
 
 ## Walkers
 
