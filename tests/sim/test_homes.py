@@ -18,12 +18,12 @@ def sent_to(said, phone, kind):
     return [to for by, to, message in said if by == phone and isinstance(message, kind)]
 
 
-def well_known_town(seed):
+def well_known_town(seed, fog=6):
     """Whoever knows the main road less than these do is no expert. No packet is lost."""
-    story = town(fog=6, phones=0, seed=seed, links="none")
+    story = town(fog, phones=0, seed=seed, links="none")
     for n in range(7):
         story.phone(f"p{n}", {MAIN_ROAD: 0.9}, relay=False)
-    story.run(REFRESH_S + 2 * GRACE_S)  # only an offer that was reported again holds others back
+    story.run(3 * REFRESH_S)  # only an offer that was reported again holds others back
     return story
 
 
@@ -59,6 +59,23 @@ def test_a_check_in_waits_for_a_slow_agent_and_calls_no_other_home(seed):
 
 
 @any_seed
+def test_a_resting_phone_whose_home_has_died_resumes_with_its_seed(seed):
+    story = well_known_town(seed, fog=12)
+    first = next(box for box in named(story, "f") if box not in keepers(story, MAIN_ROAD))
+    story.phone("ann", {MAIN_ROAD: 0.2}, relay=False, seeds=[first])
+    story.run(2)
+    agent = agent_of(story, "ann")
+    story.run(ACTIVE_S)
+    story.kill(agent)
+    story.run(GRACE_S)
+    story.impair("ann", delay_s=0.025)
+    called = set()
+    story.network.on_send = lambda by, to, _: by.name == "ann" and called.add(to.name)
+    asked = story.ask("ann", MAIN_ROAD)
+    assert asked.vouched and asked.wait_s < 0.2 and called == {agent, first}
+
+
+@any_seed
 def test_advice_that_no_trouble_shaped_is_not_asked_for_again(seed):
     story = well_known_town(seed)
     said = listen(story)
@@ -68,8 +85,37 @@ def test_advice_that_no_trouble_shaped_is_not_asked_for_again(seed):
     story.load(["ann", "bob"], [MAIN_ROAD], 0.2, 60)
     assert len(sent_to(said, "ann", Advise)) == 1
     assert len(sent_to(said, "bob", Advise)) == 2  # the second time as an expert
-    homes = [one.homes for by, _, one in said if by == "bob" and isinstance(one, Summary)]
-    assert [len(named) for named in homes] == [1, HOMES]
+    assert len(story.status("bob").neighbours) == HOMES
+
+
+@any_seed
+def test_a_new_expert_reports_its_further_homes_together(seed):
+    story = town(fog=6, phones=0, seed=seed, links="none")
+    for n, name in enumerate(named(story, "f")):
+        story.impair(name, delay_s=0.005 * n)
+    said = listen(story)
+    story.phone("ann", {MAIN_ROAD: 0.8}, relay=False)
+    story.run(GRACE_S)
+    homes = [one.homes for by, _, one in said if by == "ann" and isinstance(one, Summary)]
+    assert [len(names) for names in homes] == [1, HOMES]
+
+
+@any_seed
+def test_after_an_outage_a_phone_goes_back_to_its_latest_agent_and_not_its_nearest(seed):
+    story = town(fog=3, phones=1, seed=seed, links="none", relay=False)
+    first = agent_of(story, "p0")
+    mend = story.sever(["p0"], [first])
+    story.publish("p0", {MAIN_ROAD: 0.8})
+    story.run_until(lambda: agent_of(story, "p0") != first, within_s=2)
+    mend()
+    story.load(["p0"], [MAIN_ROAD], 1, GRACE_S)
+    latest = agent_of(story, "p0")
+    story.impair(latest, delay_s=0.02)
+    heal = story.partition("p0")
+    story.load(["p0"], [MAIN_ROAD], 1, 15)
+    heal()
+    story.load(["p0"], [MAIN_ROAD], 1, 2 * GRACE_S)
+    assert agent_of(story, "p0") == latest != first
 
 
 @any_seed
@@ -99,7 +145,7 @@ def test_phones_that_start_before_most_hubs_still_gather_at_their_keepers(seed, 
     if troubled:  # it keeps a caller out, and every hub hears of that
         story.devices["f0"].agenda.waited_s = 0.2
         story.phone("late", seeds=["f0"], relay=False)
-        story.run(3)
+        story.run(GRACE_S)
         story.devices["f0"].agenda.waited_s = 0
     for name in boxes[5:]:
         story.start(name)
@@ -108,7 +154,7 @@ def test_phones_that_start_before_most_hubs_still_gather_at_their_keepers(seed, 
         len(set(story.status(phone).neighbours) & set(keepers(story, road(phone))))
         for phone in named(story, "p")
     ]
-    assert sum(near) / len(near) >= 1.8
+    assert sum(near) / len(near) >= 2.2
 
 
 @pytest.fixture(scope="module")

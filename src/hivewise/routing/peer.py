@@ -32,7 +32,7 @@ from hivewise.routing.summary import OwnSummary
 
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
-_DETOURS: Final = 6
+_DETOURS: Final = 3
 """So many asks by way of a home, in one zone, are worth asking for another link."""
 
 

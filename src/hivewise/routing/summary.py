@@ -17,7 +17,7 @@ from hivewise.routing.messages import (
 )
 
 _MESSAGE_BYTES: Final = 1 << 16
-_DETOUR_WEIGHT: Final = 2500
+_DETOUR_WEIGHT: Final = 5000
 """An ask that came by way of a home weighs as much as a few contexts do."""
 
 

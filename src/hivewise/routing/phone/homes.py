@@ -29,6 +29,8 @@ from hivewise.routing.summary import OwnSummary
 
 _OFTEN: Final = 4
 """Questions in one spell that are worth a link to every home. Many rare askers reach two."""
+_RESUME_S: Final = 0.07
+"""Most resumptions take less. A question that waits much longer for a dead home would be late."""
 _FIRST_HOME_S: Final = PROBE_S - PATIENCE_S
 """A new phone's summary waits this long for its advised home, as news may for a silent agent."""
 
@@ -162,7 +164,7 @@ class Homes:
 
     def linked(self, link: Neighbour) -> None:
         """An advised home is used at once. Any other must first show that it is a hub."""
-        if link.session.role != "phone" and link.name in self.placement.names():
+        if link.session.role != "phone" and self.placement.expects(link.name):
             self._add(link)
 
     def greeted(self, link: Neighbour) -> None:
@@ -378,16 +380,19 @@ class Homes:
         return min(due, self._trust.active_until, placement.ask_at) if watch.active else due
 
     def _look_for_a_home(self) -> float:
-        unhurried_until = self.search.alone_at + PATIENCE_S / 2
-        if self._agenda.now < unhurried_until < inf and not (
-            self.watch.active or self._is_expert()
-        ):
-            return unhurried_until  # a check-in can wait for its agent, and spare a handshake
+        now, since, stopgap = self._agenda.now, self.search.alone_at, self.placement.stopgap()
+        # The search calls every home and pings strangers, which is wasted on one that is only slow.
+        wait_s = 0.0 if self.all or self._is_expert() else PATIENCE_S / 2
+        if self.watch.active:
+            wait_s = min(wait_s, 3 * _RESUME_S * bool(stopgap))
+            if since + _RESUME_S <= now < since + wait_s:
+                self._links.dial(stopgap[0], brief=True)
+        if now < since + wait_s < inf:
+            return since + (_RESUME_S if now < since + _RESUME_S else wait_s)
         self._returning.guide_search()
-        due = self.search.for_a_home(
-            self._returning.agent_first(self.placement.advised), bool(self.all)
-        )
+        homes = self._returning.agent_first(self.placement.advised)
+        due = self.search.for_a_home(homes + stopgap, bool(self.all))
         self.placement.forget_dials()
         if self.search.may_step_up():
             self._step_up(self.search.strangers())
-        return due
+        return min(due, now + _RESUME_S) if wait_s and since == inf else due

@@ -25,7 +25,7 @@ _ADVICE_IDLE_S: Final = 1800.0
 class Placement:
     __slots__ = (
         "_agenda", "_as_expert", "_deputies", "_dial_at", "_dialled", "_failed", "_hold_until",
-        "_homes", "_links", "_pause_s", "_provisional", "_random", "_returning", "_search",
+        "_homes", "_links", "_pause_s", "_provisional", "_random", "_returning", "_search", "_seed",
         "_summary", "_unanswered", "_wake", "advised", "ask_at", "confirmed", "patience_s",
     )  # fmt: skip
 
@@ -48,12 +48,23 @@ class Placement:
         """Whether it last asked as one."""
         self._provisional = not self.advised
         """Whether it has yet to be advised as an expert, and so to dial all that it was advised."""
+        self._seed: tuple[str, Address] | None = None
         self._dial_at = self._hold_until = -inf
         self._dialled: dict[Address, Backoff] = {}
         self._failed: dict[str, float] = {}
 
     def names(self) -> list[str]:
         return [name for name, _ in self.advised]
+
+    def expects(self, name: str) -> bool:
+        return name in self.names() or (self._seed is not None and name == self._seed[0])
+
+    def stopgap(self) -> list[Address]:
+        """Where a resting phone can ask if its home has died. Its spare takes a whole handshake,
+        but it can resume with the box that first advised it.
+        """
+        seed, resting = self._seed, self._agenda.now < self._summary.rest_until
+        return [seed[1]] if seed and resting and self.advised and seed not in self.advised else []
 
     # Advice
 
@@ -113,6 +124,8 @@ class Placement:
     def on_advice(self, advice: m.Advice, by: Home | None) -> None:
         awaited, self._unanswered, self._hold_until = self._unanswered, False, -inf
         if advice.homes and self._returning.heeds(advice.homes, by):
+            if not self.advised and by is not None and by.link.session.role == "fog":
+                self._seed = by.link.name, by.link.session.address
             self.confirmed = advice.lasting or set(advice.homes) == set(self.advised)
             self.advised, self._provisional = advice.homes, not self._as_expert
             if advice.lasting and awaited and self.ask_at > self._agenda.now:

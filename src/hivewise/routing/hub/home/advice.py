@@ -134,9 +134,10 @@ class Adviser:
             homes = fresh if fresh_worth > margin * worth else homes
         if full and not self._mostly_phones:
             homes = self._fill_out([seat for seat in had if seat in merits], homes, merits)
-        for seat in homes:  # until its next heartbeat, expect that other hubs advise the same
+        for seat in homes if had or advise.expert else homes[:1]:  # a new phone dials only one
             if seat not in had:
                 self._add_at = max(self._add_at, now) + self._gap_s * bool(rationed and left)
+                # Until its next heartbeat, expect that other hubs advise the same.
                 self._sent[seat] = self._sent.get(seat, 0) + min(len(self._near), _ADVISERS)
         slighted = any(merits.get(seat, 0.0) < _SLIGHTED * best for seat in keepers)
         return [mesh.directory.members[s] for s in homes], not (slighted or rationed or full)
@@ -211,10 +212,11 @@ class Adviser:
                 continue
             if mesh.is_present(seat):
                 luck = crc32(f"{phone} {member.name}".encode()) * 2654435761 % 1024 / 1024
-                merits[seat] = self._merit(member) * (1 - _LUCK * luck)
+                coming = 0 if member.name in advise.homes else self._sent.get(seat, 0)
+                merits[seat] = self._merit(member, coming) * (1 - _LUCK * luck)
         return merits
 
-    def _merit(self, member: Member) -> float:
+    def _merit(self, member: Member, coming: int) -> float:
         """Fast, trusted hubs with room are better."""
         mesh, fair = self._mesh, self._crowd * member.capacity
         trusted, load, phones = mesh.trust.steady, mesh.load, mesh.phones
@@ -222,7 +224,7 @@ class Adviser:
             trusted, load, phones = link.trusted, link.load, link.phones
         elif member.seat != mesh.seat:
             trusted, load, phones = trusted and mesh.has_unbroken_contact(member.seat), 0, int(fair)
-        crowded = (phones + self._sent.get(member.seat, 0)) / (fair + HOMES)
+        crowded = (phones + coming) / (fair + HOMES)
         full = load / max(self._load, FILLING)  # when all are full, a move gains nothing
         merit = 1 / (1 + (crowded / 2) ** 3 + full**6)
         return merit * (0.2 if member.alias_key else 1.0) * (1.0 if trusted else 0.25)
