@@ -252,7 +252,8 @@ def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(pl
     story = town(**plain)
     hub = next(name for name in keepers(story, road("p4")) if name != "p4")
     story.kill("p4")
-    story.run(KEEP_ALIVE_S + 12)  # until its home has given it up
+    story.run(KEEP_ALIVE_S + 12)  # until its agent has given it up
+    story.run_until(lambda: "p4" not in story.status(hub).neighbours, within_s=KEEP_ALIVE_S + 12)
     assert story.ask(hub, road("p4")).outcome.reason == "expert_lost"
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 
