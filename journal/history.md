@@ -36,7 +36,8 @@ makes most single trips move nothing, but some trip crosses each edge of a grid.
 would show when the trip came, and on which side it lay. So order must show in what is published, and the most that
 can hold is what `tests/model/test_order.py` checks:
 
-- The trips that the model holds, and the answers that it gives its own rider, are exactly the same in any order.
+- The trips that the model holds, and what it tells its own rider of withheld roads, are exactly the same in any order.
+  On other roads the rider gets the published answer, whose tags must be those of an offer.
 - What is published is exactly the model of all trips but those that wait, so it is the same wherever none does.
 
 The difference falls as one over the number of trips. On Aarhus, with two waiting, the time differs on average by
