@@ -23,6 +23,8 @@ _RENEW_FROM: Final = 0.7
 """An answer that is served this far into its lease has the lease renewed, before anyone waits."""
 _SPARE_S: Final = 0.17
 """With less time left, an answer in hand waits for no opinion. A resend takes about this."""
+_RUNNER_UP_S: Final = 0.12
+"""Enough to ask a phone, even from another."""
 _TIE: Final = 0.98
 """An answer in hand is as good as one on offer that is no further above it than this."""
 
@@ -129,7 +131,7 @@ class Consulting:
             elif _has_restarted(holding, minus, row):
                 continue
             else:
-                tries = 0 if last else self._ask(query, holding, offered)
+                tries = 0 if last else self._ask(query, holding, offered, first=not hope)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
                 refers = tries < 0 and not hope and not near(have, offered)
                 if refers and query.target in holding.answers:
@@ -179,7 +181,7 @@ class Consulting:
         waited = holding.answered_at >= query.began_at
         return self._agenda.now - holding.asked_at < (LEASE_S if waited else self._lease_s)
 
-    def _ask(self, query: Consultation, holding: Holding, offered: int) -> int:
+    def _ask(self, query: Consultation, holding: Holding, offered: int, first: bool = False) -> int:
         """Has the query wait for an ask of this expert, and returns the ask's tries.
 
         That is 0 for no hope, and -1 if the way there is through a hub that the query has visited.
@@ -207,7 +209,9 @@ class Consulting:
         if fetch.paged and holding not in (query.idle or ()):
             query.idle = [*(query.idle or ()), holding]
         query.overdue |= fetch.tries > 2 and not fetch.refused
-        return fetch.tries + fetch.refused + fetch.paged
+        # A slow link's silence would show too late for a runner-up to be asked then.
+        slow = fetch.due_at > query.deadline - _RUNNER_UP_S and not self._agenda.behind
+        return fetch.tries + fetch.refused + fetch.paged + (slow and first)
 
     def _refer(
         self, query: Consultation, row: Row, answer: Answer | None, source: Holding | None,
@@ -330,7 +334,7 @@ class Consulting:
                 if fetch is None:
                     continue
                 coming += 1
-                if fetch.tries <= 2 and not fetch.paged:
+                if fetch.tries <= 2 and not fetch.paged and fetch.due_at < query.deadline:
                     awaited.append(fetch)
             else:
                 continue

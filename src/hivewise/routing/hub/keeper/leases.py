@@ -40,7 +40,7 @@ class Fetch:
     """An ask that has yet to be answered."""
 
     __slots__ = (
-        "carried", "context", "expert", "first", "holding", "leases", "nonce", "opinion",
+        "carried", "context", "due_at", "expert", "first", "holding", "leases", "nonce", "opinion",
         "paged_by", "refused", "route", "sent_at", "starter", "timer", "tried", "tries", "urgent",
         "waiters", "zone",
     )  # fmt: skip
@@ -50,7 +50,8 @@ class Fetch:
     ) -> None:
         self.leases, self.holding, self.context, self.zone = leases, holding, context, zone
         self.expert, self.route = holding.expert, route
-        self.sent_at = 0.0
+        self.sent_at = self.due_at = 0.0
+        """The second is when its latest copy will count as unanswered."""
         self.paged_by = -inf
         """When the expert's radio will have woken, if it was idle."""
         self.nonce = self.tries = self.tried = 0
@@ -146,9 +147,8 @@ class Leases:
         if route.home < 0 and route.link and self._reaching.radios.is_idle(route.link, ask):
             fetch.paged_by = fetch.sent_at + PAGING_S
         cancel(fetch.timer)
-        fetch.timer = agenda.at(
-            agenda.now + resend_s(rtt_s, fetch.tries) + agenda.lag_s, fetch.on_timer
-        )
+        fetch.due_at = agenda.now + resend_s(rtt_s, fetch.tries)
+        fetch.timer = agenda.at(fetch.due_at + agenda.lag_s, fetch.on_timer)
 
     def resend(self, fetch: Fetch, dead_end: bool = False) -> None:
         """The second copy goes the same way, and later ones by another home if there is one."""
