@@ -47,7 +47,7 @@ against HMAC's 21.
 
 **Huge pages.** Most kernels give them only on request, and Python makes none. `use_huge_pages` cuts Python's
 arenas from advised chunks and advises malloc's heap. Freed arenas are kept for reuse, so a process stays at its
-peak size. Only a fog box's own process and the lab's packed ones call it. A phone's heap is too small to gain.
+peak size. Only a fog box's own process and the lab's packed ones call it. A phone gains little and would hold more ([processor.md](processor.md)).
 
 **A held ACK.** It says how long it was held, so the round trip is unaffected. Probes, resends and a full window
 are acknowledged at once, so failure detection waits at most 30 ms longer, once. A phone holds none, since a
@@ -66,7 +66,8 @@ second wake-up would cost it more than the packet.
 
 ## Wrong guesses
 
-- That acknowledgements, being a quarter of packets, would nearly all go. Most answered probes, which have no reply to ride on. Beacons removed those.
+- That acknowledgements, being a quarter of packets, would nearly all go. Over a third answered probes, which have no reply to ride on,
+  and beacons removed those. Of the rest, many answer the last message of an exchange.
 - That a handshake's Python was its cost. Reading the certificate is 89 µs of 1,200 at each end, and the rest is mostly OpenSSL's.
 - That a shared TLS context is free. Giving each connection the certificate and key costs 270 µs, so it loses from about the fourth handshake, and a fog box keeps its own.
 
