@@ -6,7 +6,7 @@ from math import inf
 from typing import Any, NamedTuple
 
 from hivewise.routing.messages import Report, pack
-from hivewise.routing.ranks import confidence_of, rank_of
+from hivewise.routing.packing import confidence_of, rank_of
 from spec.explore import Table, freeze, thaw
 from spec.parts import BEST, STEP_S, Keeping, less, owed_s
 from spec.shipped import OFFERS, Rule

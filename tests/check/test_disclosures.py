@@ -9,7 +9,7 @@ from hivewise.lab.records import STATEMENT, Tapes
 from hivewise.model.estimate import Estimate
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Answer
-from hivewise.routing.ranks import pack_ranks, rank_of
+from hivewise.routing.packing import pack_ranks, rank_of
 from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))

@@ -7,8 +7,8 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import OfferTable
 from hivewise.routing.messages import Deliver, Reopen, Report, pack, unpack
+from hivewise.routing.packing import confidence_of
 from hivewise.routing.peer import Peer
-from hivewise.routing.ranks import confidence_of
 from tests.sim.poor_answers import ROAD, town
 from tests.sim.town import any_seed, keepers, listen, named
 

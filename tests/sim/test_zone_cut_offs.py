@@ -9,9 +9,9 @@ from hivewise.routing.hub.home.registration import ZoneCutOffs
 from hivewise.routing.hub.keeper.cut_offs import CutOffTable
 from hivewise.routing.hub.keeper.offers import EXPERTS, OfferTable
 from hivewise.routing.messages import Check, Report, SummaryAck, pack
+from hivewise.routing.packing import confidence_of, unpack_ranks
 from hivewise.routing.params import GRACE_S, REST_S, SPREAD_S
 from hivewise.routing.peer import Peer
-from hivewise.routing.ranks import confidence_of, unpack_ranks
 from tests.sim.town import agent_of, any_seed, keepers, listen, named
 
 ROAD, BESIDE = Story.context(7), Story.context(7, hour=9)

@@ -3,8 +3,7 @@
 Confidences are whole thousandths. Times are durations, since no two clocks agree.
 """
 
-from collections.abc import Iterable, Iterator
-from struct import Struct
+from collections.abc import Iterator
 from typing import Annotated, Final, Literal, TypeAlias
 from zlib import crc32
 
@@ -17,7 +16,10 @@ from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
 from hivewise.pki.hublist import MAX_SEATS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
-from hivewise.routing.ranks import Ranks, confidence_of, unpack_ranks
+from hivewise.routing.packing import Offers as Offers
+from hivewise.routing.packing import Ranks, confidence_of, unpack_ranks
+from hivewise.routing.packing import pack as pack
+from hivewise.routing.packing import unpack as unpack
 
 SEATS: Final = MAX_SEATS + 64
 MAX_BESIDE: Final = 12
@@ -60,21 +62,8 @@ Dialable: TypeAlias = tuple[
 Range: TypeAlias = tuple[Zone, Zone]
 """The zones from the first up to but not including the second, going round the ring."""
 
-Offers: TypeAlias = bytes
-"""Contexts with a confidence for each, packed: hubs hold millions that they never look at."""
 ZoneOffers: TypeAlias = tuple[Zone, Count, Offers]
 """With a stamp, which rises whenever any of the expert's answers there changes."""
-_OFFER: Final = Struct("!qBH")
-
-
-def pack(offers: Iterable[tuple[Context, int]]) -> Offers:
-    return b"".join([_OFFER.pack(context >> 8, context & 255, value) for context, value in offers])
-
-
-def unpack(offers: Offers) -> dict[Context, int]:
-    """Leaves out whatever no honest peer would have packed."""
-    rows = _OFFER.iter_unpack(offers[: len(offers) - len(offers) % _OFFER.size])
-    return {s << 8 | slot: value for s, slot, value in rows if slot < SLOTS and 0 < value <= 1000}
 
 
 def in_ms(seconds: float) -> int:

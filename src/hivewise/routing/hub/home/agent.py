@@ -189,7 +189,7 @@ class Agent:
         cut_offs = self._checks.held(zone, within_s)
         if cut_offs is None:
             self._checks.add(r, zone, news)
-        elif news or r.cut_offs.get(zone) is not cut_offs or r.shown.get(zone):
+        else:
             self._hold_to(r, zone, cut_offs, news, self._agenda.now > cut_offs.as_of + _FRESH_S)
 
     def _checked(self, r: Registration, zone: int, cut_offs: ZoneCutOffs) -> None:
@@ -318,8 +318,11 @@ class Agent:
             self._former = {name: r for name, r in self._former.items() if r.lost_at > back_by}
 
     def _sweep_due(self) -> int:
-        """How many zones the sweep should have passed by now. A lap takes `REFRESH_S`."""
-        return int((self._agenda.now / REFRESH_S + self._phase) * len(self._city.zones))
+        """How many zones the sweep should have passed by now. A lap takes `REFRESH_S`.
+
+        It moves once a second, since zones that are passed together share batches.
+        """
+        return int((self._agenda.now // 1 / REFRESH_S + self._phase) * len(self._city.zones))
 
     def _sweep(self) -> None:
         """Experts are refreshed and checked along the ring, so that a keeper's share packets.
@@ -337,7 +340,9 @@ class Agent:
             r, zone = sweeping.popleft()
             if r.lost_at < inf:
                 continue
-            self._check(r, zone, _RENEW_S)
+            held_to = r.cut_offs.get(zone)
+            if held_to is None or self._agenda.now > held_to.as_of + _RENEW_S or r.shown.get(zone):
+                self._check(r, zone, _RENEW_S)
             size += 1 + len(r.offers[zone]) // 32  # for the time that it takes
             if r.shown.get(zone, b"") not in (b"", UNKNOWN):
                 size += self._courier.refresh(r, zone)

@@ -14,9 +14,9 @@ from hivewise.routing.hub.home.registration import Registration, ZoneCutOffs
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
+from hivewise.routing.packing import MAX_AGE_S
 from hivewise.routing.params import GRACE_S, OVERDUE_S, REST_S
 from hivewise.routing.pressure import RoundTrip
-from hivewise.routing.ranks import MAX_AGE_S
 
 
 class _Row:

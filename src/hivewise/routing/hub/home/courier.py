@@ -266,17 +266,23 @@ class Courier:
         return size
 
     def _stops(self, keeper: int, batch: _Batch, size: int) -> list[int]:
-        """With those beside it that can share its batch, in the order of the ring."""
-        mesh, stops = self._mesh, [(0, keeper)]
-        for step, seat in mesh.ring.seating.beside(keeper)[: MAX_STOPS - 1]:
-            box = self._outboxes.get(seat)
-            if box is None or box.flight or box.tries or not box.due or not self._mesh.is_far(seat):
-                continue
-            added = sum([batch.added_bytes(r, post) for r, post in box.due.items()])
-            if (not added or size + added <= _PACKET_BYTES) and not mesh.is_doubted(seat):
-                size += self._load(box, batch)
-                stops.append((step, seat))
-        return [seat for _, seat in sorted(stops)]
+        """With those along the ring that can share its batch. Each is linked to the next."""
+        mesh, stops = self._mesh, [keeper]
+        for side in 1, -1:
+            ahead = self._beside(keeper, side)
+            while ahead and len(stops) < MAX_STOPS:
+                box = self._outboxes.get(seat := ahead.pop(0))
+                if box is None or box.flight or box.tries or not box.due or not mesh.is_far(seat):
+                    continue
+                added = sum([batch.added_bytes(r, post) for r, post in box.due.items()])
+                if (not added or size + added <= _PACKET_BYTES) and not mesh.is_doubted(seat):
+                    size += self._load(box, batch)
+                    stops.insert(len(stops) if side > 0 else 0, seat)
+                    ahead = self._beside(seat, side)
+        return stops
+
+    def _beside(self, keeper: int, side: int) -> list[int]:
+        return [seat for step, seat in self._mesh.ring.seating.beside(keeper) if step * side > 0]
 
     def _await(self, stops: list[int]) -> None:
         now, round_trip = self._agenda.now, self._round_trip

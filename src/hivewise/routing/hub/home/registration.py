@@ -7,8 +7,8 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
 from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.packing import Ranks, rank_of, unpack_ranks
 from hivewise.routing.params import LOST_MEMORY_S, OFFER_MEMORY_S
-from hivewise.routing.ranks import Ranks, rank_of, unpack_ranks
 
 UNKNOWN: Final = b"\0"
 """Stands for what another agent has shown, until this one has checked the zone."""

@@ -11,8 +11,8 @@ from hivewise.routing.hub.keeper.keeper import Keeper, Zone
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
+from hivewise.routing.packing import unpack_ranks
 from hivewise.routing.params import FULL_MESH, KEEPERS, REFRESH_S, RETRY_S, SPREAD_S, UNAIDED_S
-from hivewise.routing.ranks import unpack_ranks
 from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE
 
 _ZONES: Final = 128

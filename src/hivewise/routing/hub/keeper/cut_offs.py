@@ -6,7 +6,7 @@ from math import inf
 from hivewise.model.context import Context
 from hivewise.routing.hub.keeper.offers import Holding, Row
 from hivewise.routing.messages import unpack
-from hivewise.routing.ranks import Ranks, pack_ranks
+from hivewise.routing.packing import Ranks, pack_ranks
 
 
 class CutOffTable:

@@ -12,8 +12,8 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure, near
+from hivewise.routing.packing import MAX_AGE_S
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REFRESH_S, REST_S, SPREAD_S
-from hivewise.routing.ranks import MAX_AGE_S
 from hivewise.routing.ring import NOTHING
 
 _SWEEP_S: Final = 5.0

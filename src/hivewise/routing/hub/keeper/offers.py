@@ -10,8 +10,8 @@ from hivewise.model.estimate import Consensus
 from hivewise.routing.interface import Answer
 from hivewise.routing.labels import FallenCutOff, known_to_all
 from hivewise.routing.messages import Offers, Report, unpack
+from hivewise.routing.packing import confidence_of, rank_of
 from hivewise.routing.params import OFFER_MEMORY_S, REST_S
-from hivewise.routing.ranks import confidence_of, rank_of
 
 EXPERTS: Final = 6
 """An offer with this many better ones ahead of it is held back. With more, all of them are less
