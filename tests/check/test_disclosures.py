@@ -9,12 +9,12 @@ from hivewise.lab.records import STATEMENT, Tapes
 from hivewise.model.estimate import Estimate
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Answer
-from hivewise.routing.packing import pack_ranks, rank_of
+from hivewise.routing.packing import pack_slots, rank_of
 from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))
 HELD = m.pack([(7 << 8 | 32, 800)])
-RANKS = pack_ranks([(7 << 8 | 32, rank_of(800, 1))])
+RANKS = [(7, pack_slots([32], [rank_of(800, 1)]))]
 REPORT = m.Report("ann", 1, b"", 1, [], True, 1000, [(0, 1, HELD)])
 REPORTED = {
     "InformedQuery.answer": m.InformedQuery(1, 7, 32, 400, 8, answer=ANSWER),
@@ -79,7 +79,7 @@ PLAIN = {
     "Acting": "hub",
     "Members": "members signed_list",
     "Sync": "list_number known digests",
-    "CatchUp": "zones",
+    "CatchUp": "zones blank",
     "Handover": "zone unsure_ms",
     "Deliver": "number owing stops earlier unchanged lacking",
     "Delivered": "number incarnation earlier lacking",

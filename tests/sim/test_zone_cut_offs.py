@@ -169,7 +169,8 @@ class Zone:
 
 
 def heights(cut_offs):
-    return {context: confidence_of(rank) for context, rank in cut_offs.ranks.items() if rank}
+    ranks = {s << 8 | slot: r for s, slots in cut_offs.ranks.items() for slot, r in slots.items()}
+    return {context: confidence_of(rank) for context, rank in ranks.items() if rank}
 
 
 def test_a_keeper_sends_only_the_cut_offs_that_changed():

@@ -16,9 +16,9 @@ MAX_AGE_S: Final = 1.0
 Offers: TypeAlias = bytes
 """Contexts with a confidence for each, packed: hubs hold millions that they never look at."""
 Ranks: TypeAlias = list[tuple[int, bytes]]
-"""By segment: each slot with its cut-off, or with 0 if it no longer has one."""
+"""By segment: a byte for each slot, and then two for each one's cut-off, or 0 if it has none."""
 _OFFER: Final = Struct("!qBH")
-_RANK: Final = Struct("!BH")
+_RANKS: Final = [Struct(f"!{count}H") for count in range(SLOTS + 1)]
 
 
 def pack(offers: Iterable[tuple[Context, int]]) -> Offers:
@@ -40,16 +40,26 @@ def confidence_of(rank: int) -> int:
     return rank >> 6
 
 
-def pack_ranks(ranks: list[tuple[Context, int]]) -> Ranks:
-    packed: dict[int, bytes] = {}
-    for context, rank in ranks:
-        packed[context >> 8] = packed.get(context >> 8, b"") + _RANK.pack(context & 255, rank)
-    return list(packed.items())
+def pack_slots(slots: list[int], ranks: list[int]) -> bytes:
+    return bytes(slots) + _RANKS[len(slots)].pack(*ranks)
+
+
+def unpack_slots(packed: bytes) -> dict[int, int]:
+    count = min(len(packed) // 3, SLOTS)
+    return dict(zip(packed[:count], _RANKS[count].unpack_from(packed, count), strict=True))
 
 
 def unpack_ranks(ranks: Ranks) -> dict[Context, int]:
-    return {
-        segment << 8 | slot: rank
-        for segment, packed in ranks
-        for slot, rank in _RANK.iter_unpack(packed[: len(packed) - len(packed) % _RANK.size])
-    }
+    return {s << 8 | slot: r for s, packed in ranks for slot, r in unpack_slots(packed).items()}
+
+
+def above(offers: Offers, incarnation: int, cut_offs: dict[int, dict[int, int]]) -> Offers:
+    """Those that the cut-offs, by segment and slot, do not hold back."""
+    passed: list[bytes] = []
+    size = _OFFER.size
+    for start in range(0, len(offers) - size + 1, size):
+        segment, slot, confidence = _OFFER.unpack_from(offers, start)
+        ranks = cut_offs.get(segment)
+        if ranks is None or rank_of(confidence, incarnation) >= ranks.get(slot, 0):
+            passed.append(offers[start : start + size])
+    return b"".join(passed)

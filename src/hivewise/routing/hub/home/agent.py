@@ -116,7 +116,7 @@ class Agent:
         known, r.offers[zone], r.stamps[zone] = zone in r.offers, offers, stamp
         self._in_zone.setdefault(zone, {})[r] = None
         if known and r.shown.get(zone):  # keepers hold its answers, so this waits for no check
-            self._show(r, zone, self._above(r, zone), always=True)
+            self._show(r, zone, r.above_cut_offs(zone), always=True)
         self._check(r, zone, within_s, news=True)
 
     def parted(self, link: Neighbour) -> None:
@@ -136,7 +136,7 @@ class Agent:
         for zone in r.offers:
             del self._in_zone[zone][r]
         for zone in sorted(r.unchecked):  # they stood, so they are remembered
-            self._show(r, zone, self._above(r, zone))
+            self._show(r, zone, r.above_cut_offs(zone))
         self.unsettled.pop(r, None)
         r.lost_at, r.link, r.cut_offs = self._agenda.now, None, {}
         self._courier.post_whereabouts(r)
@@ -202,17 +202,13 @@ class Agent:
         self, r: Registration, zone: int, cut_offs: ZoneCutOffs, news: bool, is_old: bool
     ) -> None:
         r.cut_offs[zone] = cut_offs
-        above = cut_offs.above(r.offers[zone], r.incarnation)
+        above = r.above_cut_offs(zone)
         if above and not r.shown.get(zone):
             if is_old and cut_offs.has_let_in:
                 self._checks.add(r, zone, news)
                 return
             cut_offs.has_let_in = True
         self._show(r, zone, above)
-
-    def _above(self, r: Registration, zone: int) -> m.Offers:
-        cut_offs = r.cut_offs.get(zone)
-        return r.offers[zone] if cut_offs is None else cut_offs.above(r.offers[zone], r.incarnation)
 
     def _prepare_rest(self, r: Registration) -> None:
         r.check_at = self._agenda.now + REFRESH_S

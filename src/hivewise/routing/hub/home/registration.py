@@ -4,10 +4,9 @@ from math import inf
 from typing import Final
 
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context
 from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.packing import Ranks, rank_of, unpack_ranks
+from hivewise.routing.packing import Ranks, above, unpack_slots
 from hivewise.routing.params import LOST_MEMORY_S, OFFER_MEMORY_S
 
 UNKNOWN: Final = b"\0"
@@ -21,7 +20,8 @@ class ZoneCutOffs:
 
     def __init__(self) -> None:
         self.version = 0
-        self.ranks: dict[Context, int] = {}
+        self.ranks: dict[int, dict[int, int]] = {}
+        """By segment and slot."""
         self.keeper, self.as_of = -1, -inf
         self.has_let_in = False
         """Whether a phone has since become an expert here, which will have raised some."""
@@ -30,16 +30,10 @@ class ZoneCutOffs:
         """A copy, since phones' offers have yet to be held to it."""
         new = ZoneCutOffs()
         new.version, new.ranks = version, self.ranks.copy() if base == self.version else {}
-        new.ranks.update(unpack_ranks(changes))
+        for segment, packed in changes:
+            had, slots = new.ranks.get(segment), unpack_slots(packed)
+            new.ranks[segment] = slots if had is None else had | slots
         return new
-
-    def above(self, offers: Offers, incarnation: int) -> Offers:
-        passed = [
-            (context, confidence)
-            for context, confidence in unpack(offers).items()
-            if rank_of(confidence, incarnation) >= self.ranks.get(context, 0)
-        ]
-        return pack(passed) if passed else b""
 
 
 class Registration:
@@ -87,6 +81,10 @@ class Registration:
             if (found := touched.get(city.zone_of.get(offer[0] >> 8, -1))) is not None:
                 found.append(offer)
         return [(zone, stamp, pack(offers)) for zone, offers in touched.items()]
+
+    def above_cut_offs(self, zone: int) -> Offers:
+        offers, cut_offs = self.offers[zone], self.cut_offs.get(zone)
+        return offers if cut_offs is None else above(offers, self.incarnation, cut_offs.ranks)
 
     def report(self, zones: list[int], now: float) -> Report:
         memory_s = max(min(OFFER_MEMORY_S, self.lost_at + LOST_MEMORY_S - now), 0.0)

@@ -5,49 +5,63 @@ from math import inf
 
 from hivewise.model.context import Context
 from hivewise.routing.hub.keeper.offers import Holding, Row
-from hivewise.routing.messages import unpack
-from hivewise.routing.packing import Ranks, pack_ranks
+from hivewise.routing.packing import Ranks, pack_slots, unpack
+
+
+class _Segment:
+    __slots__ = ("ranks", "set_by", "version", "whole")
+
+    def __init__(self) -> None:
+        self.ranks: dict[int, int] = {}
+        self.set_by: dict[int, int] = {}
+        """The version that last changed each slot."""
+        self.version = 0
+        self.whole = b""
+
+    def since(self, version: int) -> bytes:
+        if not version and self.whole:
+            return self.whole
+        slots = [slot for slot, set_by in self.set_by.items() if set_by > version]
+        packed = pack_slots(slots, [self.ranks[slot] for slot in slots])
+        self.whole = self.whole if version else packed
+        return packed
 
 
 class CutOffTable:
-    __slots__ = ("_first", "_ranks", "_whole", "made_at", "stale", "version")
+    __slots__ = ("_first", "_segments", "made_at", "stale", "version")
 
     def __init__(self, version: int) -> None:
         """The first version is random, so that another table's is not taken for one of these."""
         self._first = self.version = version
         self.made_at = -inf
         self.stale: set[Context] = set()
-        self._ranks: dict[Context, tuple[int, int]] = {}
-        """Each with the version that set it, the latest last."""
-        self._whole: Ranks | None = None
+        self._segments: dict[int, _Segment] = {}
 
     def update(
         self, holdings: Iterable[Holding], rows: dict[Context, Row], rejoined_at: float, now: float
     ) -> None:
-        stale, ranks, version = self.stale, self._ranks, self.version + 1
+        stale, version = self.stale, self.version + 1
         self.stale, self.made_at = set(), now
         for holding in holdings:
             if holding.regrade(rejoined_at, now):
                 stale.update(unpack(holding.offers))
         for context in stale:
             row = rows.get(context)
-            rank = 0 if row is None else row.set_cut_off(context, now)
+            self._set(context, 0 if row is None else row.set_cut_off(context, now), version)
             if row is not None and now < row.open_until:
                 self.stale.add(context)
-            if rank != ranks.get(context, (0, 0))[0]:
-                ranks.pop(context, None)
-                ranks[context], self.version, self._whole = (rank, version), version, None
+
+    def _set(self, context: Context, rank: int, version: int) -> None:
+        segment, slot = self._segments.get(context >> 8), context & 255
+        if rank != (0 if segment is None else segment.ranks.get(slot, 0)):
+            if segment is None:
+                segment = self._segments[context >> 8] = _Segment()
+            segment.ranks[slot], segment.set_by[slot], segment.whole = rank, version, b""
+            self.version = segment.version = version
 
     def since(self, version: int) -> tuple[int, Ranks]:
         """The changes, after the version that they amend. That is 0 if they are the whole table."""
-        ranks = self._ranks
         if not self._first <= version <= self.version:
-            if self._whole is None:
-                self._whole = pack_ranks([(c, rank) for c, (rank, _) in ranks.items() if rank])
-            return 0, self._whole
-        changes = []
-        for context, (rank, set_by) in reversed(ranks.items()):
-            if set_by <= version:
-                break
-            changes.append((context, rank))
-        return version, pack_ranks(changes)
+            version = 0
+        segments = self._segments.items()
+        return version, [(n, one.since(version)) for n, one in segments if one.version > version]
