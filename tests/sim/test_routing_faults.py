@@ -7,11 +7,12 @@ from itertools import count
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.links.link import DEAD_S
 from hivewise.pki.certs import MAX_NAME_BYTES
 from hivewise.routing.calls import SUSPECT_AT_TRY
 from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.messages import Ask, AskReply, Query, Reply
-from hivewise.routing.params import ACTIVE_S, HOMES, KEEP_ALIVE_S, TRUST_S
+from hivewise.routing.params import ACTIVE_S, HOMES, KEEP_ALIVE_S, PROBE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
@@ -252,8 +253,7 @@ def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(pl
     story = town(**plain)
     hub = next(name for name in keepers(story, road("p4")) if name != "p4")
     story.kill("p4")
-    story.run(KEEP_ALIVE_S + 12)  # until its agent has given it up
-    story.run_until(lambda: "p4" not in story.status(hub).neighbours, within_s=KEEP_ALIVE_S + 12)
+    story.run(KEEP_ALIVE_S + DEAD_S + 6 + PROBE_S)  # its agent sweeps every 6 s, and then waits
     assert story.ask(hub, road("p4")).outcome.reason == "expert_lost"
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 
