@@ -75,6 +75,11 @@ The answer in hand now goes ahead as an interim reply once the expert has missed
 
 About a quarter of the misses come in the first 16 s, after nine phones in ten have left at once.
 
+A *slow* expert did like harm. The runner-up was asked at the first resend, which follows the link's round
+trip, and so came too late. It is now asked at once if that resend would leave under 0.12 s. Beside an expert
+with 0.2 s of delay each way, among phones that relay, refusals fell from 6.1 to 0.4% over eight seeds.
+Simulated `no-fog` with 400 devices went from 99.76 to 99.81% good, for 4% more bytes.
+
 ## Considered, and not built
 
 - **The keeper holds the stale answer until its own deadline.** It would have to cross the slowest link in
