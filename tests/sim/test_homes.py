@@ -7,7 +7,18 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.home.advice import FEWEST_HOMES
 from hivewise.routing.messages import Advise, Hello, Summary
-from hivewise.routing.params import ACTIVE_S, GRACE_S, HOMES, KEEPERS, REFRESH_S, REST_S
+from hivewise.routing.params import (
+    ACTIVE_S,
+    BEACON_S,
+    EPOCH_S,
+    GRACE_S,
+    HOMES,
+    KEEPERS,
+    PRESENT_S,
+    PROBE_S,
+    REFRESH_S,
+    REST_S,
+)
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, any_seed, keepers, listen, named, road, town
 
@@ -101,6 +112,24 @@ def test_a_new_expert_reports_its_further_homes_together(seed):
 
 
 @any_seed
+def test_an_idle_expert_that_cannot_reach_its_advised_homes_soon_has_others_and_names_them(seed):
+    story = town(fog=12, phones=0, seed=seed, links="none")
+    blocked = keepers(story, MAIN_ROAD)
+    seeds = [box for box in named(story, "f") if box not in blocked]
+    story.phone("ann", {MAIN_ROAD: 0.8}, relay=False, seeds=seeds)
+    story.sever(["ann"], blocked)
+    story.run(ACTIVE_S)
+    router, amiss_s = story.devices["ann"].router, Counter()
+    for _ in range(150):  # it tries the keepers again whenever it has forgotten their silence
+        story.run(1)
+        homes = router.homes.placement
+        amiss_s["few"] = (amiss_s["few"] + 1) * (len(homes.advised) < HOMES)
+        unnamed = set(homes.names()) & set(router.links.all) - set(router.summary.homes)
+        amiss_s["unnamed"] = (amiss_s["unnamed"] + 1) * bool(unnamed)
+        assert max(amiss_s.values()) <= PROBE_S + 1
+
+
+@any_seed
 def test_after_an_outage_a_phone_goes_back_to_its_latest_agent_and_not_its_nearest(seed):
     story = town(fog=3, phones=1, seed=seed, links="none", relay=False)
     first = agent_of(story, "p0")
@@ -191,3 +220,17 @@ def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_
     assert len(ann) == FEWEST_HOMES and ann & set(keepers(city, Story.context(250)))
     assert all(bob & set(keepers(city, Story.context(s))) for s in (8, 70, 140, 200, 254))
     assert [len(set(sent_to(said, name, Summary))) for name in ("ann", "bob")] == [1, 1]
+
+
+@pytest.mark.long
+def test_among_many_hubs_an_asker_looks_at_once_for_a_lost_box_that_was_its_home(city):
+    """A view that concerns none of its homes, past or present, costs it no tick."""
+    city.phone("cat", {road("p50"): 0.01}, seeds=["f197"])
+    city.run(GRACE_S)
+    assert "f197" not in city.status("cat").neighbours
+    city.ask("cat", MAIN_ROAD)
+    city.run(3 * PROBE_S)  # by now it only hears beacons
+    called = set()
+    city.network.on_send = lambda by, to, _: by.name == "cat" and called.add(to.name)
+    city.kill("f197")
+    city.run_until(lambda: "f197" in called, within_s=PRESENT_S + 2 * EPOCH_S + BEACON_S)

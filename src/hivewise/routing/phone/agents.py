@@ -78,12 +78,12 @@ class Agents:
 
     def appoint(
         self, advised: list[str], apart: list[Home], patience_s: float, joining: bool
-    ) -> None:
+    ) -> float:
         """Sees that the phone has the agents that it needs, and that they know its other homes.
 
         A silent agent keeps its place for `patience_s`, unless there is news: an offer, or that
         none of the homes which keepers know of can be reached. While it is `joining` more homes are
-        about to open, and each report of them would go to every keeper.
+        about to open, and each report of them would go to every keeper. Returns when to go on.
         """
         now, summary, homes = self._agenda.now, self._summary, self._homes
         reachable = any(home.link.usable and home.link.name in summary.homes for home in homes)
@@ -113,9 +113,10 @@ class Agents:
             self.tell([])
         elif names != summary.homes and summary.expert_in != []:
             if (joining and reachable) or now < summary.moved_at + PROBE_S:
-                return
+                return max(summary.moved_at + PROBE_S, now + PATIENCE_S / 2)
             summary.homes, summary.moved_at = names, now
             self.tell([])
+        return inf
 
     def _fitness(self, home: Home) -> tuple[bool, int, float]:
         """Of its former agents, keepers have its offers from the latest."""

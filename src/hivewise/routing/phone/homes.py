@@ -217,14 +217,19 @@ class Homes:
             view = replace(view, may_sleep=False)
             if (given := self._host.hubs.given).number > view.list_number:
                 link.send(m.Members([], given.signed))
+        was, changed = home.view, home.absent
         home.see(view)
+        changed ^= home.absent
         if not view.supermajority:
             missed = [other.link.name for other in self.all if home.misses(other)]
             self._trust.outnumbered(link.name, missed, self._agenda.now)
         for other in self.all:
             if home.misses(other) and other.link.heard_at < self._agenda.now - PATIENCE_S:
                 other.link.suspect()
-        self._tick()
+        # After a loss every asker in a city is sent a view, and few have had any of those hubs.
+        elsewhere = view.supermajority and not (view.search or self.watch.has_had(changed))
+        if not (elsewhere and self.awake and replace(view, absent=was.absent) == was):
+            self._tick()
 
     def on_refer(self, link: Neighbour, refer: m.Refer) -> None:
         if (home := home_of(self.all, link)) is not None:
@@ -360,12 +365,13 @@ class Homes:
         names = placement.names()
         waits = returning.awaits_agent(names, live, bool(lasting))
         lacking = lacking or waits
+        due = inf
         if not (waits or (early and lacking)):
             joining = lacking and now < self._met_at + SEARCH_S
-            self._agents.appoint(names, lasting, placement.patience_s, joining)
+            due = self._agents.appoint(names, lasting, placement.patience_s, joining)
         may_sleep = self.delivered and any(home.view.may_sleep and home.is_agent for home in live)
         vigilant = watch.active or not may_sleep
-        due = watch.keep_alive(live, vigilant, bool(apart))
+        due = min(due, watch.keep_alive(live, vigilant, bool(apart)))
         due = min(due, self.deputies.tend(often))
         if vigilant:
             missing = watch.missing_hubs(live, self.search.known(), bool(apart))
@@ -377,7 +383,9 @@ class Homes:
             placement.ask(live, self.joined, often)
         if lacking or apart or len(live) < len(self.all):
             return min(due, now + PATIENCE_S / 2)
-        return min(due, self._trust.active_until, placement.ask_at) if watch.active else due
+        # Advice that is merely due waits until the radio wakes.
+        due = min(due, placement.ask_at) if watch.active or placement.has_cause else due
+        return min(due, self._trust.active_until) if watch.active else due
 
     def _look_for_a_home(self) -> float:
         now, since, stopgap = self._agenda.now, self.search.alone_at, self.placement.stopgap()

@@ -26,7 +26,8 @@ class Placement:
     __slots__ = (
         "_agenda", "_as_expert", "_deputies", "_dial_at", "_dialled", "_failed", "_hold_until",
         "_homes", "_links", "_pause_s", "_provisional", "_random", "_returning", "_search", "_seed",
-        "_summary", "_unanswered", "_wake", "advised", "ask_at", "confirmed", "patience_s",
+        "_summary", "_unanswered", "_wake", "advised", "ask_at", "confirmed", "has_cause",
+        "patience_s",
     )  # fmt: skip
 
     def __init__(
@@ -44,6 +45,8 @@ class Placement:
         # One that has homes already first hears from its agent whether it is an expert.
         self.ask_at = host.agenda.now + _ADVICE_S * bool(self.advised)
         self._pause_s, self._unanswered = _ADVICE_S * (2 if self.advised else 1 / 2), False
+        self.has_cause = False
+        """Whether something has gone wrong since it last asked."""
         self._as_expert = False
         """Whether it last asked as one."""
         self._provisional = not self.advised
@@ -70,10 +73,12 @@ class Placement:
 
     def want_advice(self) -> None:
         """Something suggests that other homes would serve better."""
-        sooner = self.ask_at - self._pause_s + _ADVICE_S
-        if sooner < self.ask_at and not self._unanswered:  # a hub that is behind gives none
-            self.ask_at, self._pause_s = sooner, _ADVICE_S
-            self._wake(sooner)
+        if self._unanswered:  # a hub that is behind gives none
+            return
+        if self._pause_s > _ADVICE_S:
+            self.ask_at, self._pause_s = self.ask_at - self._pause_s + _ADVICE_S, _ADVICE_S
+        self.has_cause = True
+        self._wake(self.ask_at)
 
     def note_expertise(self) -> None:
         """Advice for an expert goes by the zones where it is one, so it dials nobody until then."""
@@ -114,7 +119,7 @@ class Placement:
         summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
         longest_s = _ADVICE_ASKING_S if often else _ADVICE_IDLE_S
         self._pause(min(2 * self._pause_s or _ADVICE_S, longest_s))
-        self._unanswered = True
+        self._unanswered, self.has_cause = True, False
 
     def _pause(self, longest_s: float) -> None:
         """By chance, or a loss would keep phones in step."""

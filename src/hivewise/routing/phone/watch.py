@@ -64,6 +64,10 @@ class Watch:
             if len(former) > _FORMER_HOMES:
                 del former[min(former, key=lambda seat: home.absent >> seat & 1)]
 
+    def has_had(self, hubs: int) -> bool:
+        """Whether any of these is a home, or a former one that it would have to look for."""
+        return any(hubs >> seat & 1 for seat in [*self._former, *[h.seat for h in self._homes]])
+
     def missing_hubs(self, live: list[Home], roster: Roster, split: bool) -> list[Address]:
         """Listed hubs that may be on a side of their own, which none of these homes is on."""
         absent, search, seats = -1 if split else 0, False, 0
