@@ -45,6 +45,7 @@ passes over an offer if the same device's equal one has been reported since.
 | A side of twelve phones had no hub for four minutes | Its volunteers had just retired, and the roster still named them. Each took the others' answers to pings for busy hubs, and waited. | A node that says on its link that it is no hub does not count. Retired volunteers step up after the standbys. |
 | Poor answers for 30 s from a keeper that had restarted in under 3 s | Far agents never saw it absent, and its fellows, being unsure too, handed nothing over. | For its first 30 s it is given each zone once by any older keeper. That makes it no surer than the giver. |
 | `expert_lost` after a keeper's pause | The expert had left it meanwhile, and the keeper spent three tries on the dead link. | A quiet link is not used if the expert's report leaves it out. |
+| No phone stepped up when all boxes died | Advice had come to last half an hour, and with it a roster from before any standby was named. A mutation that went unnoticed showed it. | The first eight standbys each make a new edition of the roster. |
 | A path named a hub that never had the query | A phone that asked a second side kept the first side's interim reply. | An interim reply ends with its way. |
 
 ## Needless resends

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.params import ENOUGH_HUBS, GRACE_S
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, named, road, survey
 
@@ -64,4 +64,17 @@ def test_volunteers_that_have_just_retired_do_not_take_each_other_for_busy_hubs(
     allow_relay(story, named(story, "p"), True)
     assert not volunteers(story)
     survey(story, questions=round(100 * 3 * GRACE_S))
+    assert survey(story) > 0.9
+
+
+def test_phones_hear_of_a_standby_that_came_after_their_advice(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("p0", {road("p0"): 0.8}, dialable=False)
+    story.settle()
+    story.phone("p1", {road("p1"): 0.8})
+    story.run(KEEP_ALIVE_S + GRACE_S)
+    story.kill(*named(story, "f"))
+    survey(story, questions=round(100 * 2 * GRACE_S))
+    assert volunteers(story) == ["p1"]
     assert survey(story) > 0.9

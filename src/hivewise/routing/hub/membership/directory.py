@@ -46,7 +46,7 @@ class Directory:
         self.seating = seating_of(host.hubs.current)
         self.own = own
         self.members: dict[int, m.Member] = {}
-        self.known = self.digest = 0
+        self.known = self.digest = self._standbys = 0
         self.unseated = False
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
@@ -57,8 +57,9 @@ class Directory:
 
     @property
     def edition(self) -> int:
-        """Changes when a phone's roster should."""
-        return self.seating.number + (self.known & self.seating.counted).bit_count()
+        """Changes when a phone's roster should. Only the first few standbys are worth that."""
+        hubs = (self.known & self.seating.counted).bit_count()
+        return self.seating.number + hubs + min(self._standbys, 2 * m.MAX_STANDBYS)
 
     def adopt_list(self) -> None:
         self.seating = seating = seating_of(self._hubs.current)
@@ -146,4 +147,5 @@ class Directory:
         self._digests[member.seat // GRID] ^= digest
         self.digest ^= digest
         self.known ^= 1 << member.seat
+        self._standbys += len(member.standbys) * (1 if self.known >> member.seat & 1 else -1)
         return member
