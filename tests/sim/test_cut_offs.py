@@ -97,6 +97,6 @@ def test_a_keeper_that_finds_all_its_experts_silent_tells_its_fellows(seed):
     said, fellows = listen(story), keepers(story, ROAD)
     story.kill(*six)
     story.load(fellows[:1], [ROAD], 10, 5)
-    told = [(by, to) for by, to, one in said if isinstance(getattr(one, "body", None), Reopen)]
-    first = told[0][0]
-    assert {first, *[to for by, to in told if by == first]} >= set(fellows)
+    told = [one for _, _, one in said if isinstance(getattr(one, "body", None), Reopen)]
+    first, seats = told[0].origin, {story.devices[hub].router.hub.mesh.seat for hub in fellows}
+    assert {first, *[one.to for one in told if one.origin == first]} >= seats

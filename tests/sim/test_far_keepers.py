@@ -13,6 +13,10 @@ ROADS = [Story.context(segment) for segment in range(256)]
 
 @pytest.fixture(scope="module")
 def city():
+    return new_city()
+
+
+def new_city():
     story = Story(Peer)
     story.boxes(f"f{n}" for n in range(130))
     story.phone("ann", {ROADS[0]: 0.9}, dialable=False, seeds=["f129"])
@@ -57,6 +61,17 @@ def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):
     assert not know(city, others, road)
     city.run_until(lambda: know(city, others, road) == others, within_s=OVERDUE_S / 2)
     assert not city.devices["ann"].router.homes.delivered
+
+
+@pytest.mark.long
+def test_an_agent_keeps_up_with_a_hundred_keepers_that_lag():
+    story = new_city()
+    story.impair(*named(story, "f"), delay_s=0.03)
+    mesh = story.devices[agent_of(story, "ann")].router.hub.mesh
+    for second in range(12):
+        story.publish("ann", dict.fromkeys(ROADS[second % 4 :: 4], 0.5 + second / 100))
+        story.run(1)
+        assert not mesh.owed
 
 
 @pytest.mark.long

@@ -193,3 +193,17 @@ def test_a_rise_in_one_context_leaves_the_cut_offs_beside_it():
     zone.offer({ROAD: 800, BESIDE: 700})
     zone.offer({ROAD: 800, BESIDE: 750}, after_s=1)
     assert heights(zone.tell(ZoneCutOffs())[0]) == {ROAD: 800}
+
+
+def test_a_cut_off_outlasts_one_loss_and_then_lets_in_a_few():
+    table, cut_offs = OfferTable(), []
+    for n in range(EXPERTS):
+        report = Report(f"p{n}", n, b"", 1, [], True, 100_000, [])
+        held = table.take(report, 0, 1, pack([(ROAD, 900 - 10 * n)]), 0.0)
+        held.told_at = held.shared_at = GRACE_S
+    for expert in list(table.experts.values())[:5]:
+        for *_, held in table.rows[ROAD].entries:
+            held.regrade(-inf, GRACE_S)
+        cut_offs.append(confidence_of(table.rows[ROAD].set_cut_off(ROAD, GRACE_S)))
+        expert.present = False
+    assert cut_offs == [850, 850, 830, 820, 0]

@@ -10,6 +10,7 @@ from math import inf
 from zlib import crc32
 
 from hivewise.routing import messages as m
+from hivewise.routing.hub.home.courier import window_of
 from hivewise.routing.hub.home.registration import Registration, ZoneCutOffs
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
@@ -92,6 +93,8 @@ class Checks:
 
     def flush(self) -> None:
         now, queue = self._agenda.now, self._queue
+        if not (queue or self._flight or self._late):
+            return
         for number, (sent_at, _, asked) in list(self._flight.items()):
             if now > sent_at + self._round_trip.wait_s(asked[0].tries // 2):
                 self._late[number] = self._flight.pop(number)
@@ -100,7 +103,8 @@ class Checks:
             self._late = {n: late for n, late in self._late.items() if late[0] > now - OVERDUE_S}
         groups: dict[int, list[_Row]] = {}
         recent, later = now - self._round_trip.counts_s, list[_Row]()
-        room = self._round_trip.window - sum([at > recent for at, _, _ in self._flight.values()])
+        under_way = sum([at > recent for at, _, _ in self._flight.values()])
+        room = window_of(self._round_trip, self._mesh) - under_way
         while queue and room > 0 and len(later) < 8 * m.MAX_CHECKED:
             row = queue.popleft()
             if not row.wanted:

@@ -16,7 +16,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, checksum
-from hivewise.routing.params import EPOCH_S, LOST_MEMORY_S, OVERDUE_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, LOST_MEMORY_S, OVERDUE_S
 from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.ring import seats_in
 
@@ -30,6 +30,14 @@ _LINKS: Final = 4
 """To one far keeper and back. Each further stop adds one."""
 _LATE_S: Final = 15.0
 """What is no news may wait this long behind what is. Keepers remember an offer far longer."""
+_LEAST_AMONG_MANY: Final = 12
+
+
+def window_of(round_trip: RoundTrip, mesh: Mesh) -> int:
+    """An agent on a long list serves hundreds of keepers. With less than the least, it would fall
+    behind with its usual work whenever hubs lag, and a few such agents make every hub label.
+    """
+    return max(round_trip.window, _LEAST_AMONG_MANY * (mesh.ring.seating.count > FULL_MESH))
 
 
 class _Post:
@@ -171,7 +179,7 @@ class Courier:
 
     def flush(self) -> None:
         """Keepers take turns, by when their posts are due. One that was just tried goes behind."""
-        now, mesh, window = self._agenda.now, self._mesh, self._round_trip.window
+        now, mesh, window = self._agenda.now, self._mesh, window_of(self._round_trip, self._mesh)
         if self._under_way:
             self._under_way = {keeper: at for keeper, at in self._under_way.items() if at > now}
         if len(self._under_way) >= window:
