@@ -1,6 +1,7 @@
 """A resend is for a lost packet, and between fog boxes few are lost."""
 
 from hivewise.lab.sim.story import Story
+from hivewise.routing.interface import MAX_HOP_LIMIT
 from hivewise.routing.messages import Query, Reply
 from hivewise.routing.next_hop import KEEPS, Way
 from hivewise.routing.peer import Peer
@@ -56,3 +57,20 @@ def test_one_hub_s_interim_reply_does_not_speak_for_the_next(seed):
     story.network.call(story.devices[box], ask_another)
     story.run(0.5)
     assert len(asked.path) == 2
+
+
+def test_an_interim_reply_is_passed_on_with_no_more_hops_than_the_query_had(seed):
+    story, box, kept_by = box_and_keepers(seed)
+    story.kill(*kept_by)
+    said = listen(story)
+    story.phone("bob", dialable=False, seeds=[box])
+    story.run_until(lambda: box in story.status("bob").neighbours, within_s=2, step_s=0.01)
+    story.run(0.1)
+    story.send("bob", ROADS[0])
+    serving = story.devices[box].router.hub.serving
+    story.run_until(lambda: serving.pending, within_s=0.3, step_s=0.001)
+    (call,) = serving.pending.values()
+    lie = Reply(call.id, 0, None, "timeout", reached=["x"] * MAX_HOP_LIMIT, interim=True)
+    story.network.call(story.devices[box], lambda _: serving.on_reply(call.way.link, lie))
+    (onward,) = [one for _, to, one in said if to == "bob" and isinstance(one, Reply)]
+    assert len(onward.reached) == 1 + call.hops_left

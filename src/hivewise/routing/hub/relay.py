@@ -264,7 +264,8 @@ class Serving:
         if (reply := query.interim_now()) is not None:
             reply.id = query.id
             if query.way is not None:
-                reply.reached = [query.way.link.public(query.zone), *reply.reached]
+                further = reply.reached[: query.hops_left]  # only a liar names more
+                reply.reached = [query.way.link.public(query.zone), *further]
             else:
                 reply.reached = query.reached()
         return reply
