@@ -140,6 +140,19 @@ def test_resting_phones_call_in_groups_that_share_a_check(seed):
     assert 2 <= checks_by(home, said) <= 10 < len(callers)
 
 
+def test_a_keeper_that_has_just_rejoined_sends_no_cut_off_from_before():
+    story = crowd(1, [0.9] * EXPERTS, boxes=4)
+    hub, zone = story.devices["f0"].router.hub, story.network.city.zone_of[ROAD >> 8]
+
+    def cut_off():
+        hub.keeper.on_check(hub.mesh.seat, Check(0, [(zone, 0)]))
+        return unpack_ranks(hub.keeper.zones[zone].cut_offs.since(0)[1])[ROAD]
+
+    assert cut_off()
+    hub.mesh.trust.rejoined_at = story.devices["f0"].agenda.now
+    assert not cut_off()
+
+
 @any_seed
 def test_a_crowd_of_equals_has_few_experts(seed):
     assert len(experts(crowd(seed, [0.8] * 40))) <= 2 * EXPERTS

@@ -106,8 +106,9 @@ class Agent:
         if summary.base and old is not None:
             r.as_sent = old.as_sent
             r.shown = {zone: UNKNOWN for zone in summary.shown if zone in old.offers}
+            within_s = _RECENT_S if summary.zones else _RESTING_S  # with news it is out of turn
             for zone, offers in old.offers.items():
-                self._take_zone(r, zone, old.stamps[zone], offers, _RESTING_S)
+                self._take_zone(r, zone, old.stamps[zone], offers, within_s)
         return r
 
     def _take_zone(

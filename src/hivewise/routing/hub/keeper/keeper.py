@@ -193,10 +193,9 @@ class Keeper:
         self._paths.send(home, reply)
 
     def _cut_offs(self, zone: Zone) -> CutOffTable:
-        now, cut_offs = self._agenda.now, zone.cut_offs
+        now, cut_offs, rejoined_at = self._agenda.now, zone.cut_offs, self._mesh.trust.rejoined_at
         self._recheck()
-        if now > cut_offs.made_at + MAX_AGE_S:
-            rejoined_at = self._mesh.trust.rejoined_at
+        if now > cut_offs.made_at + MAX_AGE_S or rejoined_at >= cut_offs.made_at:
             cut_offs.update(zone.holdings.values(), self.table.rows, rejoined_at, now)
         return cut_offs
 
