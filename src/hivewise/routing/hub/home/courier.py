@@ -30,7 +30,7 @@ _LINKS: Final = 4
 """To one far keeper and back. Each further stop adds one."""
 _LATE_S: Final = 15.0
 """What is no news may wait this long behind what is. Keepers remember an offer far longer."""
-_LEAST_AMONG_MANY: Final = 12
+_LEAST_AMONG_MANY: Final = 24
 
 
 def window_of(round_trip: RoundTrip, mesh: Mesh) -> int:
