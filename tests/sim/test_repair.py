@@ -3,6 +3,8 @@
 from collections import Counter
 from itertools import pairwise
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.lab.sim.wire import SimWire
 from hivewise.routing.hub.membership.pinging import PINGS_A_SECOND
@@ -261,8 +263,9 @@ def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
     assert shares(story.load(["f0"], [ROAD], 4, 2))["best"] == 1
 
 
-def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed):
-    story = town(seed, phones=40, links="none")  # the bound leaves no room for a lost ping
+@pytest.mark.parametrize("lost", [0, 1], ids=["no loss", "first ping lost"])
+def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed, lost):
+    story = town(seed, phones=40, links="none")
     standbys = story.devices["bob"].router.homes.search.known().standbys
     story.run(25)
     idle = [name for name in named(story, "p") if not story.status(name).neighbours]
@@ -273,7 +276,16 @@ def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed):
     story.impair(hub, delay_s=0.05)  # so that it is the last to answer
     story.partition("bob", hub, *idle)
     heal()
-    within_s = PING_S + PROBE_S / 2 + 0.3  # one long round, and the handshake
+    to_hub = []
+
+    def drops(sender, receiver, *_):
+        if (sender.name, receiver.name) == ("bob", hub):
+            to_hub.append(story.now)
+            return len(to_hub) <= lost
+        return False
+
+    story.network.drops = drops
+    within_s = (1 + lost) * (PING_S + PROBE_S / 2) + 0.3  # long rounds, and the handshake
     story.run_until(lambda: hub in story.status("bob").neighbours, within_s=within_s)
 
 
