@@ -1,0 +1,112 @@
+# Fewer homes, and the busiest box
+
+## The problem
+
+On real machines, with 320 boxes and 160,000 phones joining, handshakes were 38% of all work. A join took 4.1 of
+them, and up to seven pieces of advice. The busiest box had 16,220 links against a median of 753. It fell behind,
+and took the network with it. In play, a resting phone opened three links to check in, and each question came
+with two requests for advice.
+
+Three homes by knowledge had been chosen for 20 boxes, where every phone is an expert. In the city half are not,
+and nearly all know the centre.
+
+## The rules now
+
+| A phone | Has |
+| --- | --- |
+| That is new | One home. Among far keepers it keeps one of the phone's zones, drawn with odds of 1/n², where n phones have named that zone to the adviser. |
+| That its agent calls an expert | New advice, by the zones where it is one. It keeps its agent and adds a keeper, and more if they earn it. |
+| Among up to 128 hubs | Three, if it is an expert or asks often. A home then keeps a 32nd of the ring or more, so a third saves an asker hops. |
+| That rests | No link. If its home is silent for 70 ms while a question waits, it also resumes with its seed. |
+| Whose advice passed no keeper over | No more advice for 15 to 30 minutes, unless something goes wrong. |
+
+## What each change gained
+
+ABLATIONS
+
+On real machines, with the first five together, a join took 2.66 handshakes and 2.6 pieces of advice. The busiest
+of 512 boxes had 3.6 times the median's links.
+
+## Which homes, in the whole city
+
+A throw-away static model: 2 million phones with the generator's commutes, 50,000 segments and 4,000 hubs, with
+confidence taken from trip counts. 45% are experts, in 3.5 zones each. The shipped adviser placed 100,000 of them,
+and could see no crowds. Asks were weighted by the generator's demand, and 120 s of them could earn links.
+
+| First home | Handshakes a join | Busiest hub's links, over the median | Its summaries, and the median | Straight asks |
+| --- | ---: | ---: | ---: | ---: |
+| Three by knowledge, as before | 4.73 | 22 | 22,000 and 220 | 65% |
+| The seed itself | 1.50 | 3.0 | 880 and 500 | 56% |
+| A keeper of the least-named zone | 2.45 | 4.7 | 3,540 and 400 | 81% |
+| Of a zone drawn with odds of 1/n | 2.45 | 4.9 | 2,540 and 440 | 79% |
+| **With odds of 1/n²** | 2.45 | 4.0 | 2,360 and 460 | 79% |
+
+The first two rows have the old limits on further links, and the rest the new. Staying at the seed is the cheapest
+join, and was built first. But an agent pays for each zone that any of its phones knows, for as long as they run,
+and a random hub's phones know most of the map. That was estimated at 50 cores, against 10 for the handshake.
+
+| Further links, each by itself | Straight asks | An expert's links |
+| --- | ---: | ---: |
+| **As shipped** | 79% | 2.16 |
+| One for each 100 of capacity, as before, and not each 25 | 62% | 2.12 |
+| Earned by six asks through a home, as before, and not three | 76% | 2.15 |
+| Never earned by asks | 58% | 2.13 |
+| Earned by about half the knowledge | 83% | 2.47 |
+
+A few heavy commuters are the best for most contexts, in all their zones. So the limit on links mattered, and
+giving every expert more did not: 3.3 links each, under the old limit, gave 55% where 2.1 gave 43%.
+
+## Clustering in a new network
+
+In `rush-hour`, a phone shared 2.2 to 2.8 times as many homes with a similar phone as with a random one, where
+0.4.0 had 3.5. The first advice goes by the few hubs that have started, and a move then had to gain 30%. A poor
+second or third home seldom costs that much. Any trouble in the first rush also banned moves for 130 s. Before
+`init` a move now needs 3%, and trouble does not count.
+
+The start of one world, simulated, one run each:
+
+| Start | Before | With one home first, and no ban | And a move for 3% |
+| --- | ---: | ---: | ---: |
+| All together | 2.66 | 2.46 | 3.40 |
+| Processors at 0.3 of the speed | 2.31 | 3.02 | 3.63 |
+| Most boxes start among the phones, over 12 s | 2.93 | 3.01 | 3.89 |
+| Eight boxes stall for 6 s | 2.88 | 2.87 | 3.69 |
+
+The price is about 40% more deliveries while a small network forms. After `init` the 30% stays, or phones would
+follow every change in the hubs' crowds.
+
+| Simulated, one run each, with other changes of the same hour | Good before | Good after | Clustering before | After |
+| --- | ---: | ---: | ---: | ---: |
+| `rush-hour`, 20,000 questions a second for 5 s | 99.99% | 100.00% | 3.06 | 3.59 |
+| `no-fog`, 15 s | 99.73% | 99.57% | | |
+| `two-fog`, 15 s | 99.48% | 99.47% | | |
+| `weak-hubs`, its first 12 s | 70.6% | 69.1% | 2.25 | 3.46 |
+
+## A resting phone whose home has died
+
+Simulated among 140 hubs, of which an eighth die. Each resting phone that has lost its home asks once, 20 in all.
+
+| It turns to | Median wait |
+| --- | ---: |
+| Its spare after 100 ms, with a whole handshake | 280 ms |
+| Its seed too, with which it can resume | 252 ms |
+| **Its seed after 70 ms, and the spare after 210** | 233 ms |
+
+A phone that has restarted has forgotten its seed, and turns to the spare.
+
+## Wrong guesses
+
+- That crowding or luck broke the clusters. A softer penalty for crowds, and ties broken by zone, gave 2.2 to 2.5.
+- That an adviser should expect a crowd at every home that it names. It counted a phone's own spares, and so moved
+  that phone's agent a moment later.
+- That all phones should take the least-named zone. A quiet zone beside a main road then gets everyone who passes.
+- That a phone's tick would come soon anyway. Once it did not, two things that had no timer waited for a keep-alive:
+  advice after a home had failed, and a report of homes that had been put off.
+
+## Left as it is
+
+- The seed still costs a handshake. It cannot advise before one, since the weights tell where a rider drives.
+- A roster is 2 kB, once. A dial to an advised home knocks first, which is two packets.
+- A new phone watches its home for 31 s, as if it had just asked, which is 11 packets.
+- A dead home stays a resting phone's spare until its next advice.
+- A phone that cannot reach its keepers tries them again whenever it has forgotten that, and moves meanwhile.
