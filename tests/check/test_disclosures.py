@@ -64,7 +64,7 @@ PLAIN = {
     "NetworkAge": "age_ms",
     "CallBack": "after_ms",
     "Watching": "for_ms",
-    "OtherHomes": "seats",
+    "OtherHomes": "seats former",
     "Advise": "weights homes failed roster expert",  # `weights` sums a phone's offers in each zone
     "Advice": "homes roster trusted lasting",
     "Recruit": "seat signed_list members",

@@ -66,7 +66,9 @@ def phones_that_know_nothing_spread_over_the_hubs(city):
     assert max(len(city.status(phone).neighbours) for phone in named(city, "p")) <= FEWEST_HOMES + 1
     homes = [city.devices[phone].router.homes.placement.advised for phone in named(city, "p")]
     assert {len(home) for home in homes} == {FEWEST_HOMES}
-    assert max(Counter(hub for home in homes for hub in home).values()) <= PHONES // 6
+    assert (
+        max(Counter(hub for home in homes for hub in home).values()) <= PHONES * FEWEST_HOMES // 18
+    )
 
 
 def a_revocation_reaches_every_hub_and_phone_within_30_s(city):

@@ -6,7 +6,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.home.advice import FEWEST_HOMES
-from hivewise.routing.messages import Advise, Hello, Summary
+from hivewise.routing.messages import Advise, Hello, Summary, View
 from hivewise.routing.params import (
     ACTIVE_S,
     BEACON_S,
@@ -234,3 +234,22 @@ def test_among_many_hubs_an_asker_looks_at_once_for_a_lost_box_that_was_its_home
     city.network.on_send = lambda by, to, _: by.name == "cat" and called.add(to.name)
     city.kill("f197")
     city.run_until(lambda: "f197" in called, within_s=PRESENT_S + 2 * EPOCH_S + BEACON_S)
+
+
+@pytest.mark.long
+def test_among_many_hubs_a_phone_hears_of_a_lost_box_only_once_that_concerns_it(city):
+    city.phone("dan", {road("p60"): 0.9}, seeds=["f196"])
+    city.run(GRACE_S)
+    city.ask("dan", MAIN_ROAD)
+    city.run(2 * PROBE_S)
+    homes, said = city.devices["dan"].router.homes.all, listen(city)
+    lost, other = [f"f{n}" for n in range(9) if f"f{n}" not in city.status("dan").neighbours][:2]
+    seat = city.devices[lost].router.hub.mesh.seat
+    city.kill(lost)
+    city.run(GRACE_S)
+    assert not any(to == "dan" and isinstance(message, View) for _, to, message in said)
+    first, address = list(homes), city.devices[other].address
+    city.network.call(city.devices["dan"], lambda router: router.links.dial(address))
+    city.run(0.5)
+    assert all(home.absent >> seat & 1 for home in first if home.others is not None)
+    assert any(home.others is not None for home in first)

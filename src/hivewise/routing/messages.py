@@ -357,6 +357,8 @@ class OtherHomes(Message, tag=49):
     """A phone wants to hear at once if one of these is lost, though its radio must be woken."""
 
     seats: Annotated[list[Seat], Meta(max_length=MAX_HOMES)]
+    former: Annotated[list[Seat], Meta(max_length=MAX_FAILED)] = []
+    """The listed hubs that it has had, and would look for. It needs no word of any other."""
 
 
 class Advise(Message, tag=12):

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from hivewise.routing.messages import View, unpack_seats
+from hivewise.routing.messages import OtherHomes, View, unpack_seats
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import HOP, KEEPS, Way
 from hivewise.routing.ring import FIRST_LISTED, NOTHING
@@ -31,7 +31,7 @@ class Home:
         """The phone's table: one entry for the zones that this home keeps, one for the rest."""
         self.sent = self.settled = self.sent_stamp = self.settled_stamp = 0
         """The latest versions of the phone's summary that it was sent, and has delivered."""
-        self.others: list[int] = []
+        self.others: OtherHomes | None = None
         """The phone's other homes, as this one was last told them."""
         self.relieved = False
         """Whether another agent has taken over, so that this one is sent no more."""

@@ -59,10 +59,22 @@ class Watch:
     def remember(self, home: Home) -> None:
         member, former = home.link.member, self._former
         if member is not None and member.seat >= FIRST_LISTED:
-            former.pop(member.seat, None)
+            known = former.pop(member.seat, None)
             former[member.seat] = member.address
             if len(former) > _FORMER_HOMES:
                 del former[min(former, key=lambda seat: home.absent >> seat & 1)]
+            for other in () if known else self._homes:
+                if other.others is not None:  # it would spare this phone any news of the new one
+                    self._name_others(other)
+
+    def _name_others(self, home: Home) -> bool:
+        """Returns whether they have changed since it was last told."""
+        homes = [one.seat for one in self._homes if one is not home and one.link.member is not None]
+        others = OtherHomes(sorted(homes)[:MAX_HOMES], sorted(self._former))
+        if changed := others != home.others:
+            home.others = others
+            home.link.send(others)
+        return changed
 
     def has_had(self, hubs: int) -> bool:
         """Whether any of these is a home, or a former one that it would have to look for."""
@@ -144,7 +156,7 @@ class Watch:
             gap_s = _GAP_S if home.is_agent or not spaced else 2 * PROBE_S - PATIENCE_S
             quiet_until = home.link.heard_at + (PATIENCE_S / 2 if split else gap_s)
             if now >= quiet_until:
-                self._probe(home.link)
+                self._probe(home)
                 due = min(due, now + PROBE_S)
             elif len(watched) == 1 and sure and not split and self._between_questions:
                 self.beacon = home.link
@@ -161,21 +173,19 @@ class Watch:
     def _send_keep_alives(self, live: list[Home], watched: list[Home], vigilant: bool) -> None:
         now = self._agenda.now
         tried = self.nat.begin_period([home.link for home in live], idle=not vigilant)
-        seats = sorted([home.seat for home in live if home.link.member is not None])[:MAX_HOMES]
         for home in live:
-            others = [seat for seat in seats if seat != home.seat]
-            if others and others != home.others:
-                home.others = others
-                home.link.send(OtherHomes(others))
-            elif home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
+            if self._name_others(home):
+                continue
+            if home in watched or home.link is tried or now > home.link.heard_at + _UNHEARD_S:
                 home.link.probe()
             else:
                 home.link.keep_alive()
 
-    def _probe(self, link: Neighbour) -> None:
+    def _probe(self, home: Home) -> None:
         """A phone that is busy asking goes on probing, since it chooses homes by round trips."""
-        watch_s = self._trust.active_until - self._agenda.now
+        link, watch_s = home.link, self._trust.active_until - self._agenda.now
         if self._between_questions and watch_s > BEACON_S and link.drained:
+            self._name_others(home)
             link.send(Watching(in_ms(watch_s)))
         else:
             link.probe()

@@ -14,7 +14,7 @@ from hivewise.routing.messages import NetworkAge, OtherHomes, Range, View, pack_
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, KEEP_ALIVE_S, PROBE_S, TRUST_S
-from hivewise.routing.ring import FIRST_LISTED, NOTHING, VOLUNTEERS
+from hivewise.routing.ring import FIRST_LISTED, NOTHING, VOLUNTEERS, seats_in
 
 _VIEWS_A_TICK: Final = 100
 
@@ -37,7 +37,9 @@ class Riders:
         self._view = View(NOTHING, steady=False, supermajority=False)
         self._behind: dict[Neighbour, None] = {}
         """Those that have an older view."""
-        self._other_homes: dict[Neighbour, list[int]] = {}
+        self._other_homes: dict[Neighbour, OtherHomes] = {}
+        self._spared: dict[Neighbour, None] = {}
+        """Those whose older view differs only in hubs that are nothing to them."""
         self._absent = 0
         self._bereft: dict[Neighbour, None] = {}
         """Those that have lost another home, and would send their next question there."""
@@ -66,14 +68,16 @@ class Riders:
         self._tell(link)
 
     def parted(self, link: Neighbour) -> None:
-        for group in (self.all, self.willing, self._behind, self._bereft):
+        for group in (self.all, self.willing, self._behind, self._bereft, self._spared):
             group.pop(link, None)
         self._other_homes.pop(link, None)
         self._unborn.discard(link)
 
     def on_other_homes(self, link: Neighbour, others: OtherHomes) -> None:
         if link in self.all:
-            self._other_homes[link] = others.seats
+            self._other_homes[link] = others
+            if link in self._spared:
+                self._tell(link)
 
     def tick(self) -> None:
         """A phone is told when it next sends something, so that few views wake a radio."""
@@ -115,8 +119,8 @@ class Riders:
         return behind
 
     def _tell(self, link: Neighbour) -> None:
-        self._behind.pop(link, None)
-        self._bereft.pop(link, None)
+        for group in (self._behind, self._bereft, self._spared):
+            group.pop(link, None)
         now = self._agenda.now
         age_s = now - self._mesh.trust.born_at
         if link in self._unborn and age_s < 3 * TRUST_S:
@@ -148,8 +152,19 @@ class Riders:
         )  # fmt: skip
         if view != old:
             self._view_at = now + (PROBE_S if self._agenda.behind else EPOCH_S)
-            self._view, self._behind = view, dict(self.all)
-            lost, self._absent = absent & ~self._absent, absent
-            for link, others in self._other_homes.items() if lost else ():
-                if any(lost >> seat & 1 for seat in others):
-                    self._bereft[link] = None
+            # A lost machine would otherwise cost a view, or several, for every link in the city.
+            whole = view.supermajority and not search and replace(view, absent=old.absent) == old
+            self._view = view
+            self._mark(absent, sparing=whole and not (absent ^ self._absent) & VOLUNTEERS)
+
+    def _mark(self, absent: int, sparing: bool) -> None:
+        """Decides who is told of a new view, and how soon."""
+        changed, self._absent = set(seats_in(absent ^ self._absent)), absent
+        for link in self.all:
+            others = self._other_homes.get(link)
+            if sparing and others is not None and changed.isdisjoint(others.seats + others.former):
+                self._spared[link] = None
+                continue
+            self._behind[link] = None
+            if others is not None and any(s in changed and absent >> s & 1 for s in others.seats):
+                self._bereft[link] = None
