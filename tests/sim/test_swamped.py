@@ -10,6 +10,8 @@ from hivewise.routing.params import GRACE_S, TRUST_S
 from tests.links.pair import Note, Pair
 from tests.sim.town import SPARE, listen, named, shares, town, vouched_for
 
+RESUME_BYTES = 220
+
 
 def swamp(story, *names, waited_s=0.2):
     for name in names:
@@ -167,3 +169,27 @@ def test_a_long_wait_in_the_queue_does_not_put_off_a_resend_once_it_is_over():
     swamp(pair, "ann", waited_s=0)
     pair.run(1)
     assert pair.bob.heard == [Note(0)]
+
+
+def test_a_node_that_would_drop_the_acknowledgement_resends_nothing(monkeypatch):
+    pair, sends = Pair(), count_sends(monkeypatch)
+    swamp(pair, "ann", waited_s=1.5)
+    pair.stream("ann", [Note(1)])
+    pair.run(6)
+    assert sends == {"bob": 1} and pair.bob.heard == [Note(1)]
+    swamp(pair, "ann", waited_s=0.0)
+    pair.run(2)
+    assert pair.link("ann").drained
+
+
+def test_a_hub_that_has_answered_a_ping_as_busy_is_not_pressed_to_resume():
+    story = swamped_town()
+    hub, links = story.devices["f0"], story.devices["ann"].router.links
+    swamp(story, "f0", waited_s=0.5)
+    story.network.call(story.devices["ann"], lambda _: links.ping(hub.address))
+    story.run(0.5)
+    sizes = Counter()
+    story.network.on_send = lambda by, _, size: sizes.update([(by.name, size)])
+    story.network.call(story.devices["ann"], lambda _: story.devices["ann"].wire.dial(hub.address))
+    story.run(3)
+    assert 1 <= sizes["ann", RESUME_BYTES] <= 2

@@ -47,6 +47,10 @@ class Calls:
     def put_off(self, address: Address, wait_s: float) -> None:
         self._trouble(address).turn_at = self._agenda.now + wait_s
 
+    def pinged_in_vain(self, address: Address) -> None:
+        """It is busy. Every ping is given a turn, so those say little of when a call would do."""
+        self.put_off(address, max(self.wait_s(address), 0.0))
+
     def wait_s(self, address: Address) -> float:
         trouble = self._troubled.get(address)
         return 0.0 if trouble is None else trouble.turn_at - self._agenda.now

@@ -256,7 +256,7 @@ class Dial:
         cancel(self._timer)
         agenda, resuming = self._host.agenda, self._awaited == Kind.RESUMED
         wait_s = given_s or resend_s(self._silences, resuming=resuming)
-        if not given_s and not resuming and self._host.calls.is_crowded(self.address):
+        if not given_s and self._host.calls.is_crowded(self.address):
             wait_s = max(wait_s, CROWDED_RESEND_S + self._round_trip_s)
         again = agenda.now + wait_s if given_s or resuming else agenda.beat(wait_s)
         self._timer = agenda.at(min(again, self._deadline()), partial(self._waited, then))

@@ -11,7 +11,7 @@ from typing import Final
 
 import msgspec
 
-from hivewise.links.agenda import Timer, cancel
+from hivewise.links.agenda import STALE_S, Timer, cancel
 from hivewise.links.casts import COPY_BYTES, Casts
 from hivewise.links.frames import ACK, CAST, COPY, DATA, HEAD_BYTES, URGENT
 from hivewise.links.shared import Shared
@@ -225,6 +225,8 @@ class Link(Casts):
         agenda = self._endpoint.agenda
         if agenda.waited_s < self.resend_s / 2 or not self._flight:
             return 0.0
+        if agenda.waited_s > STALE_S:  # it would drop the acknowledgement unread
+            return agenda.waited_s
         sent_at = min(at for at, _ in self._flight.values())
         return sent_at + self.resend_s + agenda.waited_s - agenda.now
 

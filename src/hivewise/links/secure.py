@@ -246,6 +246,8 @@ class SecureWire:
         elif dial_id in self._dials and self.agenda.waited_s <= LATE_REPLY_S:
             self._dials[dial_id].take(kind, body)
         elif dial_id == self._knock_id and self.listener is not None:
+            if kind == Kind.BUSY:
+                self.calls.pinged_in_vain(address)
             self.listener.answered(address)
         elif kind in (Kind.BUSY, Kind.LATER) and self.calls.made(address, dial_id):
             self.calls.put_off(address, turn_s(body))  # a hub that is far behind replies late

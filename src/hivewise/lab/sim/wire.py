@@ -144,6 +144,8 @@ class SimWire:
             if own_id in self.sessions:
                 self.sessions[own_id].end(tell_peer=False)
         elif own_id == _KNOCK_ID:
+            if -number == Kind.BUSY:
+                self._crowd.pinged_in_vain(packet[6])
             if self.listener is not None:
                 self.listener.answered(packet[6])
         elif (flight := Kind(-number)) not in _REPLIES:
@@ -185,9 +187,9 @@ class SimWire:
             call.sent_at = self.agenda.now
         self._send_flight(call.address, their_id, flight, call.id, again)
         wait_s = resend_s(silences, resuming=flight == Kind.RESUME)
+        if self._crowd.is_crowded(call.address):
+            wait_s = max(wait_s, CROWDED_RESEND_S + call.round_trip_s)
         if flight != Kind.RESUME:
-            if self._crowd.is_crowded(call.address):
-                wait_s = max(wait_s, CROWDED_RESEND_S + call.round_trip_s)
             wait_s *= 0.5 + self.station.uniform()
         self._wait(call, wait_s, partial(self._silence, call))
 
