@@ -46,6 +46,8 @@ passes over an offer if the same device's equal one has been reported since.
 | Poor answers for 30 s from a keeper that had restarted in under 3 s | Far agents never saw it absent, and its fellows, being unsure too, handed nothing over. | For its first 30 s it is given each zone once by any older keeper. That makes it no surer than the giver. |
 | `expert_lost` after a keeper's pause | The expert had left it meanwhile, and the keeper spent three tries on the dead link. | A quiet link is not used if the expert's report leaves it out. |
 | No phone stepped up when all boxes died | Advice had come to last half an hour, and with it a roster from before any standby was named. A mutation that went unnoticed showed it. | The first eight standbys each make a new edition of the roster. |
+| Missing labels for 12 s or more after a phone's cut had healed | It had stepped up alone. A new hub is taken to have a supermajority for a moment, so it dropped its roster, and then pinged only its seeds. | It keeps the roster until it has the addresses of a supermajority. |
+| A missing label, by a box that was only asked as an expert | The box had lately been on another side, and had no answer. On a path that looks like a relay, whose past counts. | Such an answer is labelled, unless that box gave it. |
 | A path named a hub that never had the query | A phone that asked a second side kept the first side's interim reply. | An interim reply ends with its way. |
 
 ## Needless resends

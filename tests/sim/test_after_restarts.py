@@ -120,3 +120,24 @@ def test_a_keeper_that_restarts_unnoticed_gets_its_offers_from_fellows_that_are_
     story.start(keeper)
     story.run(GRACE_S)
     assert story.devices[keeper].router.entries().keys() == {*roads}
+
+
+def test_an_answer_is_labelled_if_a_box_with_broken_contact_was_asked_in_vain(seed):
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("ann", {ROAD: 0.5}, dialable=False)
+    keeper, *fellows = keepers_once_settled(story)
+    box = min({*named(story, "f")} - {keeper, *fellows, *homes_of(story, "ann")})
+    story.publish(box, {ROAD: 0.9})
+    story.run(GRACE_S)
+    story.kill(box)
+    story.run(2 * GRACE_S)
+    story.start(box)
+    story.run(GRACE_S)
+    asked = story.ask(fellows[0], ROAD)
+    assert asked.node == box and asked.vouched
+    story.models[box].publish({ROAD: 0})  # no keeper hears, as after a wipe
+    story.run(GRACE_S)
+    asked = story.ask(keeper, ROAD)
+    assert asked.path[:2] == [keeper, box] and asked.node == "ann"
+    assert asked.degraded

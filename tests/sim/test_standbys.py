@@ -78,3 +78,18 @@ def test_phones_hear_of_a_standby_that_came_after_their_advice(seed):
     survey(story, questions=round(100 * 2 * GRACE_S))
     assert volunteers(story) == ["p1"]
     assert survey(story) > 0.9
+
+
+def test_a_phone_that_stepped_up_alone_finds_boxes_that_are_not_its_seeds(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("p0", {road("p0"): 0.8})
+    story.settle()
+    story.partition(*(far := named(story, "f")[:8]))
+    story.run(GRACE_S)
+    heal = story.partition("p0")
+    survey(story, questions=round(100 * 2 * GRACE_S))
+    assert volunteers(story) == ["p0"]
+    heal()
+    story.run(GRACE_S)
+    assert story.ask(f"f{len(far)}", road("p0")).node == "p0"

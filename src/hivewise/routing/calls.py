@@ -94,6 +94,8 @@ class Call:
         self.tries = self.ways = 0
         self.unbroken = True
         """Whether contact is unbroken with every hub that it was sent to."""
+        self.strangers: tuple[str, ...] = ()
+        """Hubs with broken contact that were asked as experts. On a path they look like relays."""
         self.interim: Reply | None = None
         self.interim_at = self.sent_at
         self.expired = False
@@ -245,6 +247,9 @@ class Call:
         if own is not None and not (outvoted or near(thousandths(reply.answer), thousandths(own))):
             reply.answer, reply.age_ms, reply.consensus, reply.nearby = own, 0, None, None
             reply.reason, unbroken = "timeout" if reply.reason == "stale" else reply.reason, False
+        if self.strangers:
+            giver = None if reply.answer is None or reply.referral else reply.answer.node
+            unbroken &= self.strangers == (giver,)
         reply.reason = pass_on(reply.reason, unbroken and self.unbroken)
         if reply.referral is not None and not (unbroken and self.unbroken):
             reply.referral = replace(reply.referral, sure=False)

@@ -137,6 +137,8 @@ class Reaching:
         if first:
             call.visited.append(name)
             call.silent = [*(call.silent or ()), name]
+            if (seat := mesh.seat_of(expert.name)) >= 0 and not mesh.has_unbroken_contact(seat):
+                call.strangers += (name,)
         call.hops_left -= len(between) + first
         return route
 

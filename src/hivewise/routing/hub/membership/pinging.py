@@ -11,6 +11,7 @@ from typing import Final
 from hivewise.links.wire import Address
 from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.interface import Host
+from hivewise.routing.labels import is_supermajority
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PING_S, SWEEP_S, TRUST_S
@@ -91,9 +92,12 @@ class Pinging:
 
     def _unmet_seeds(self, present: int, supermajority: bool) -> list[Address]:
         """A seed that was wiped knows nobody, and one with a new list is a hub unheard of."""
-        if supermajority:
+        directory = self._directory
+        # A new hub is taken to have a supermajority for a moment, whoever it has met.
+        met = self._strangers and supermajority and directory.seating.count
+        if met and is_supermajority(directory.known, directory.seating.lists):
             self._strangers = []
-        directory, seeds = self._directory, {*self._seeds, *self._strangers}
+        seeds = {*self._seeds, *self._strangers}
         if (directory.digest, seeds) != self._looked_up:
             self._looked_up, members = (directory.digest, seeds), directory.members
             self._seat_at = {h.address: s for s, h in members.items() if h.address in seeds}
