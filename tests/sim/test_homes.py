@@ -1,6 +1,7 @@
 """A phone has as few homes as it needs, near its roads, and is advised only for a cause."""
 
 from collections import Counter
+from statistics import median
 
 import pytest
 
@@ -253,3 +254,48 @@ def test_among_many_hubs_a_phone_hears_of_a_lost_box_only_once_that_concerns_it(
     city.run(0.5)
     assert all(home.absent >> seat & 1 for home in first if home.others is not None)
     assert any(home.others is not None for home in first)
+
+
+@pytest.mark.long
+def test_among_many_hubs_a_phone_hears_that_its_home_is_steady_again_only_if_it_knew(city):
+    """A hub labels its own replies. But a phone that links meanwhile would label for good."""
+    city.phone("eve", {road("p70"): 0.9}, seeds=["f195"])
+    city.run(GRACE_S)
+    city.ask("eve", MAIN_ROAD)
+    city.run(2 * PROBE_S)
+    home, said = agent_of(city, "eve"), listen(city)
+    trust = city.devices[home].router.hub.mesh.trust
+    mended_at, trust.prompt.mended_at = trust.prompt.mended_at, city.devices[home].agenda.now
+    city.run(2 * EPOCH_S)
+    city.phone("fay", {road("p70"): 0.8}, seeds=[home])
+    city.sever(["fay"], [box for box in named(city, "f") if box not in (home, "fay")])
+    city.run(3 * PROBE_S)
+    assert city.ask("fay", road("p70")).degraded
+    trust.prompt.mended_at = mended_at
+    city.run(2 * PROBE_S)
+    views = [(to, one.steady) for by, to, one in said if by == home and isinstance(one, View)]
+    assert [view for view in views if view[0] in ("eve", "fay")] == [("fay", False), ("fay", True)]
+
+
+@pytest.mark.long
+def test_after_many_boxes_die_phones_that_have_a_home_left_replace_the_others_in_turn(city):
+    phones = [f"q{n}" for n in range(60)]
+    for phone in phones:
+        city.phone(phone, {road(phone): 0.95}, dialable=False, seeds=["f194"])
+        city.run(0.1)
+    city.run(ACTIVE_S + GRACE_S)
+    lost = {agent_of(city, phone) for phone in phones[:45]} - {"f194"}
+    advised = {p: set(city.devices[p].router.homes.placement.names()) for p in phones}
+    said, left_at, waits_s = listen(city), {}, {}
+    city.kill(*lost)
+    for _ in range(200):
+        city.run(0.1)
+        for phone in phones:
+            if advised[phone] - set(city.devices[phone].router.homes.placement.names()):
+                left_at.setdefault(phone, city.now)
+        for by, _, message in said:
+            if by in left_at and isinstance(message, Advise):
+                waits_s.setdefault(by, city.now - left_at[by])
+        said.clear()
+    assert len(lost) > 30 and len(waits_s) > 20
+    assert 1 < median(waits_s.values()) < len(lost) / 8

@@ -14,12 +14,15 @@ from hivewise.routing.phone.referrals import Referrals
 from hivewise.routing.phone.returning import Named, Returning
 from hivewise.routing.phone.search import Search
 from hivewise.routing.pressure import Backoff
+from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.summary import OwnSummary
 
 _ADVICE_S: Final = 2.0
 """The least pause between requests for advice. It doubles each time, up to one of these two."""
 _ADVICE_ASKING_S: Final = 40.0
 _ADVICE_IDLE_S: Final = 1800.0
+_SPREAD_S: Final = 0.125
+"""For each missing box, a phone that still has a home may wait this much longer for another."""
 
 
 class Placement:
@@ -155,6 +158,7 @@ class Placement:
             silent = home.link.silent_s > self.patience_s and not excused
             if (gone or silent) and home.link.name not in self._failed:
                 self.fail(home.link.name)
+                self._stand_back([] if often else live)
         names = {home.link.name for home in live}
         wanted = self._returning.to_call(self._wanted(names, often))
         lacking = [(name, address) for name, address in wanted if name not in names]
@@ -180,6 +184,12 @@ class Placement:
         if joined and len(names & advised) >= max(min(len(wanted), 2), 1):
             self._leave_others(advised, apart)
         return bool(lacking) or now < self._hold_until
+
+    def _stand_back(self, live: list[Home]) -> None:
+        """When many boxes die, their phones' handshakes would put all the other hubs behind."""
+        absent = [m.unpack_seats(home.view.absent) >> FIRST_LISTED for home in live]
+        spread_s = min(_SPREAD_S * max([hubs.bit_count() for hubs in absent], default=0), ACTIVE_S)
+        self.ask_at = max(self.ask_at, self._agenda.now + spread_s * self._random.random())
 
     def _wanted(self, live: set[str], often: bool) -> Named:
         """One link serves a rider who seldom asks, and a phone that may prove to be no expert."""

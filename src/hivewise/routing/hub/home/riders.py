@@ -39,7 +39,9 @@ class Riders:
         """Those that have an older view."""
         self._other_homes: dict[Neighbour, OtherHomes] = {}
         self._spared: dict[Neighbour, None] = {}
-        """Those whose older view differs only in hubs that are nothing to them."""
+        """Those whose older view differs only in what they have no need of."""
+        self._wary: dict[Neighbour, None] = {}
+        """Those that were last told that this hub is not steady."""
         self._absent = 0
         self._bereft: dict[Neighbour, None] = {}
         """Those that have lost another home, and would send their next question there."""
@@ -68,7 +70,7 @@ class Riders:
         self._tell(link)
 
     def parted(self, link: Neighbour) -> None:
-        for group in (self.all, self.willing, self._behind, self._bereft, self._spared):
+        for group in (self.all, self.willing, self._behind, self._bereft, self._spared, self._wary):
             group.pop(link, None)
         self._other_homes.pop(link, None)
         self._unborn.discard(link)
@@ -119,7 +121,7 @@ class Riders:
         return behind
 
     def _tell(self, link: Neighbour) -> None:
-        for group in (self._behind, self._bereft, self._spared):
+        for group in (self._behind, self._bereft, self._spared, self._wary):
             group.pop(link, None)
         now = self._agenda.now
         age_s = now - self._mesh.trust.born_at
@@ -127,6 +129,8 @@ class Riders:
             link.send(NetworkAge(int(age_s * 1000)))
         self._unborn.discard(link)
         view = self._view
+        if not view.steady:
+            self._wary[link] = None
         if link in self._owing:
             view = replace(view, may_sleep=self._mesh.trust.experts_may_sleep(now, owing=True))
         link.send(view)
@@ -153,16 +157,19 @@ class Riders:
         if view != old:
             self._view_at = now + (PROBE_S if self._agenda.behind else EPOCH_S)
             # A lost machine would otherwise cost a view, or several, for every link in the city.
-            whole = view.supermajority and not search and replace(view, absent=old.absent) == old
+            # A hub labels its own replies, so a phone need not hear that it is no longer steady.
+            alike = replace(view, absent=old.absent, steady=old.steady) == old
+            listed_only = not (absent ^ self._absent) & VOLUNTEERS
             self._view = view
-            self._mark(absent, sparing=whole and not (absent ^ self._absent) & VOLUNTEERS)
+            self._mark(absent, alike and listed_only and view.supermajority and not search)
 
     def _mark(self, absent: int, sparing: bool) -> None:
         """Decides who is told of a new view, and how soon."""
         changed, self._absent = set(seats_in(absent ^ self._absent)), absent
         for link in self.all:
             others = self._other_homes.get(link)
-            if sparing and others is not None and changed.isdisjoint(others.seats + others.former):
+            wary = self._view.steady and link in self._wary
+            if sparing and not wary and others and changed.isdisjoint(others.seats + others.former):
                 self._spared[link] = None
                 continue
             self._behind[link] = None
