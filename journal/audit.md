@@ -14,7 +14,21 @@ each kind of fault in their records and expects it to be found.
 `bench.audit.awkward` writes a legal world that is unlike the generator's. `bench.audit.machines` adds
 live writes to a world, and notes which machine was given old disks.
 
-`bench.audit.score` does not judge privacy, and makes no exception for over 100 boxes.
+## What is promised, and who judges it
+
+| Promise | `score`, over machines | The drill and `bench.audit` |
+| --- | --- | --- |
+| One reply, in time, with a reason or a voucher | Yes | Yes, over HTTP too, and with other deadlines |
+| Its tags name an offer that its node made | Yes | Yes |
+| A repeat is at most 1 s old; a `stale` answer at most 3 minutes, and a last resort | Yes | Yes, and that a change reaches it in 10 s |
+| No node twice, and at most 8 hops | By the nodes' records and the path | By the path, with other limits too |
+| No ask is hidden under another id | A fresh answer's node recorded the query | Its node is on the path |
+| Nothing is published from under three trips; no rider is named | Yes | Yes, and steps of three, aliases and the hold-back |
+| An acknowledged trip survives | Power cuts, by the disks at the end | Kills among writes, by the node's own answers |
+| 90% of stable answers are near the best | Yes | Yes |
+| No missing label | Yes, with no exception for over 100 boxes | Yes |
+| A start is ready in 5 s | Counted | Yes |
+| An offer comes in 2 s; erases, controls and revocations hold, through restores too | No | Yes |
 
 **A starved machine is no excuse.** Any late reply fails the audit. It prints how long the app or the
 node waited for a processor, for diagnosis only.
