@@ -53,6 +53,29 @@ peak size. Only a fog box's own process and the lab's packed ones call it. A pho
 are acknowledged at once, so failure detection waits at most 30 ms longer, once. A phone holds none, since a
 second wake-up would cost it more than the packet.
 
+## Against 0.4.0
+
+This includes all the changes to routing.
+
+`python -m bench.network.costs --hubs 40 --phones 400`, and the first two rows again with 200 hubs, compiled, on an
+otherwise idle 32-core AMD EPYC. `1b72971` (0.4.0) and `9cbeadc` ran alternately, three times each. Packets are exact.
+Times are the simulator's, with no cryptography or system calls: the median and the range, in ms.
+
+| Action | Packets, 0.4.0 | Packets, now | Time, 0.4.0 | Time, now |
+| --- | ---: | ---: | --- | --- |
+| A second of an idle hub, among 40 | 78 | 48 | 0.9 (0.9 to 1.6) | 1.1 (1.1 to 1.9) |
+| The same, among 200 | 150 | 48 | 5.0 (2.4 to 6.1) | 1.2 (1.1 to 1.9) |
+| A join, among 40 | 116 | 125 | 7.0 (5.7 to 8.8) | 9.0 (8.7 to 13.0) |
+| The same, among 200 | 128 | 140 | 13.1 (8.7 to 18.0) | 12.4 (12.3 to 17.3) |
+| A second of an idle phone | 0.86 | 0.47 | 0.044 (0.025 to 0.135) | 0.016 (0.005 to 0.024) |
+| A rare asker's question | 45 | 32 | 4.1 (2.0 to 5.6) | 2.5 (2.0 to 5.3) |
+| A published change | 41 | 16 | 4.5 (2.4 to 5.1) | 1.1 (1.1 to 3.1) |
+| A lost box | 6,644 | 4,485 | 706 (637 to 1,060) | 459 (132 to 721) |
+
+The host's speed drifted by a factor of two during the runs, so trust the packets. A join here is dearer than in
+0.4.0, and misses its aim of 100 packets, as the question misses 15. In this town 88% of phones keep links,
+against about half in the city.
+
 ## Rejected
 
 | Idea | Why not |
@@ -62,6 +85,8 @@ second wake-up would cost it more than the packet.
 | Link-time optimisation | No gain over the two flags, and a longer build |
 | Compiling the handshake modules | Built, and failed at once on an attribute that a call resets. The estimated gain, under 1% of the city, did not justify that hazard in this code. |
 | Half as many heartbeats | Reasoned, not run. Gossip reaches 4,000 hubs in about 0.65 s at 48 a second, and a hub is steered around after 0.75 s. It needs a schedule that follows the grid. |
+| Refusing handshakes from 160 ms behind, not 80 | Fewer hubs would report trouble, but at 50% busy the simulated network came back later: in 40 s against 34 from losing half its boxes, and in 33 against 25 from half joining. |
+| Skipping pings to a busy hub until its turn | With slower resends of `RESUME` it mended a surge that never ended, in 41 s. But it delays an asker's finding a second side, and for homeless phones alone it was not enough. |
 | `Goodbye` as a cast | It saves one packet in nine, but each one lost leaves a hub with a dead link for 41 s. |
 
 ## Wrong guesses
