@@ -215,8 +215,10 @@ def test_quality_a_keeper_that_never_doubts_is_caught(play, monkeypatch):
 def test_quality_settling_for_the_worst_expert_is_caught_even_if_labelled(play, monkeypatch):
     ask = Consulting._ask
 
-    def spare_the_expert(keeper, query, holding, offered):
-        return 0 if holding.expert.name == "expert" else ask(keeper, query, holding, offered)
+    def spare_the_expert(keeper, query, holding, *more, **named):
+        if holding.expert.name == "expert":
+            return 0
+        return ask(keeper, query, holding, *more, **named)
 
     monkeypatch.setattr(Consulting, "_ask", spare_the_expert)
     monkeypatch.setattr(consulting, "OPINIONS", 0)
