@@ -88,6 +88,19 @@ def test_a_resting_phone_whose_home_has_died_resumes_with_its_seed(seed):
 
 
 @any_seed
+def test_an_asker_that_leaves_the_hub_it_last_heard_still_watches_another(seed):
+    story = town(fog=8, phones=1, seed=seed, links="none", relay=False)
+    story.phone("ann", relay=False)
+    story.run(2 * ACTIVE_S)
+    advised = story.devices["ann"].router.homes.placement.names()
+    stranger = story.devices[next(box for box in named(story, "f") if box not in advised)]
+    story.ask("ann", road("p0"))
+    story.network.call(story.devices["ann"], lambda router: router.links.dial(stranger.address))
+    story.run(GRACE_S)
+    assert story.ask("ann", road("p0")).vouched
+
+
+@any_seed
 def test_advice_that_no_trouble_shaped_is_not_asked_for_again(seed):
     story = well_known_town(seed)
     said = listen(story)

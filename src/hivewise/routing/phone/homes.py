@@ -353,6 +353,7 @@ class Homes:
             placement.go_back()
         often = watch.active and self._questions >= _OFTEN
         lacking = placement.follow(live, apart, often, self.joined)
+        live = [home for home in live if home.link.open]  # a probe of one just left goes nowhere
         lacking = lacking or not self.joined
         if not self.joined and self.search.roster:
             self.search.call_another()
