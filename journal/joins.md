@@ -22,9 +22,29 @@ and nearly all know the centre.
 
 ## What each change gained
 
-ABLATIONS
+Simulated, with 140 hubs and 1,000 phones, of which 73% are experts. Each row takes out one rule, in one run. Packets are
+those to and from phones. A join counts its first 40 s, and a phone asks once in 100 s.
 
-On real machines, with the first five together, a join took 2.66 handshakes and 2.6 pieces of advice. The busiest
+| Without | A join: packets | Full handshakes | Advice | An idle minute | A question |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Nothing | 58.9 | 2.74 | 2.0 | 5.8 | 26.2 |
+| Advice that lasts | 74.0 | 2.77 | 7.2 | 8.1 | 26.4 |
+| One home until it is an expert | 69.5 | 3.53 | 1.9 | 5.9 | 26.6 |
+| Two homes among over 128 hubs, and not three | 69.1 | 3.40 | 1.9 | 7.4 | 26.4 |
+| Four questions before it links to all, and not two | 58.9 | 2.74 | 2.0 | 5.8 | 27.2 |
+| A check-in that waits 0.5 s for its agent | 59.0 | 2.74 | 1.9 | 5.9 | 26.3 |
+| Further homes reported together | 59.1 | 2.76 | 1.9 | 5.8 | 26.0 |
+| All of these, and the beacons' cheaper tick | 88.7 | 4.07 | 6.4 | 8.8 | 27.9 |
+
+The last two rules gain nothing here. One is for resumptions that take over 100 ms, and the other for three homes
+among neighbouring keepers, where it saves a report to each.
+
+| What is left, in packets | |
+| --- | --- |
+| A join | 15 for handshakes, 11 beacons, about 33 for greetings, advice, the summary, keep-alives and acknowledgements, and 44 between hubs |
+| An idle minute | 5.8 with its homes, nearly all keep-alives, and 25 between hubs. It has two ticks. |
+
+On real machines, with the first three rules together, a join took 2.66 handshakes and 2.6 pieces of advice. The busiest
 of 512 boxes had 3.6 times the median's links.
 
 ## Which homes, in the whole city
@@ -94,6 +114,16 @@ Simulated among 140 hubs, of which an eighth die. Each resting phone that has lo
 
 A phone that has restarted has forgotten its seed, and turns to the spare.
 
+## After a great loss
+
+In the whole city, losing 250 boxes brought 250,000 views and 10,000 more handshakes a second, from the third second to
+about the tenth. Hubs fell behind, and the worst 5 s were 61% good. Three rules followed. Each has a story, and
+[the city's later runs](city.md) have them together; they were not measured apart.
+
+- A phone names its former homes. While under a tenth of over 100 hubs are missing, it is sent no view for any others.
+- Nor for its home ceasing to be steady, since the home labels its own replies.
+- A phone that has a home left waits up to an eighth of a second for each missing box before it replaces the other.
+
 ## Wrong guesses
 
 - That crowding or luck broke the clusters. A softer penalty for crowds, and ties broken by zone, gave 2.2 to 2.5.
@@ -105,6 +135,8 @@ A phone that has restarted has forgotten its seed, and turns to the spare.
 
 ## Left as it is
 
+- In the whole city 64% of asks went straight to the expert, where the static model gave 79%. We have not found why.
+  More links would raise it, at the price in the table.
 - The seed still costs a handshake. It cannot advise before one, since the weights tell where a rider drives.
 - A roster is 2 kB, once. A dial to an advised home knocks first, which is two packets.
 - A new phone watches its home for 31 s, as if it had just asked, which is 11 packets.
