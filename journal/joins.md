@@ -39,6 +39,10 @@ those to and from phones. A join counts its first 40 s, and a phone asks once in
 The last two rules gain nothing here. One is for resumptions that take over 100 ms, and the other for three homes
 among neighbouring keepers, where it saves a report to each.
 
+`python -m bench.network.costs`, where 92% of phones are experts, gives 143 packets for a join's first 15 s, against 167
+before these changes and those to [cut-offs](cut-offs.md). With `--hubs 512 --phones 2000` it gives 144, against 152. The
+aim of 100 is missed. Most of those packets carry offers between hubs.
+
 | What is left, in packets | |
 | --- | --- |
 | A join | 15 for handshakes, 11 beacons, about 33 for greetings, advice, the summary, keep-alives and acknowledgements, and 44 between hubs |
@@ -132,6 +136,8 @@ about the tenth. Hubs fell behind, and the worst 5 s were 61% good. Three rules 
 - That all phones should take the least-named zone. A quiet zone beside a main road then gets everyone who passes.
 - That a phone's tick would come soon anyway. Once it did not, two things that had no timer waited for a keep-alive:
   advice after a home had failed, and a report of homes that had been put off.
+- That a tick's homes stay open throughout it. A phone that left its seed went on to probe that seed, and
+  heard nothing. On mobile links a third of rare askers' first answers were then labelled, against 1% once mended.
 
 ## Left as it is
 
