@@ -98,7 +98,9 @@ class Throttle:
         self._overloaded_at = -inf
 
     def admits(self, now: float, draw: float) -> bool:
-        kept = exp(min(self._at - now, 0.0) / _THROTTLE_S)
+        quiet_s = max(now - self._at, 0.0)
+        # After a lull it is no part of a surge, and one failed trip must not cost the next.
+        kept = exp(-quiet_s / _THROTTLE_S) if quiet_s < _THROTTLE_S else 0.0
         self._asked, self._served, self._at = self._asked * kept + 1, self._served * kept, now
         admitted = draw * self._asked < 2 * self._served + _ALWAYS_SENT
         self._served += admitted  # until it fails, or a trip's burst of questions would be cut

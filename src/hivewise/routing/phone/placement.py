@@ -153,7 +153,7 @@ class Placement:
         now, links, dialling = self._agenda.now, self._links, self._links.endpoint.dialling
         random = self._random
         for home in self._homes:
-            gone = not home.link.usable and any(other.misses(home) for other in live)
+            gone = home.link.silent_s > PROBE_S and any(other.misses(home) for other in live)
             excused = self._returning.excuses(home.link.session.address)
             silent = home.link.silent_s > self.patience_s and not excused
             if (gone or silent) and home.link.name not in self._failed:
