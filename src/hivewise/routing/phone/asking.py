@@ -37,7 +37,8 @@ class Question(Call):
     def or_best(self, reply: Reply) -> Reply:
         """The better of this and an earlier side's reply, unless that has outlived its lease."""
         best, now = self.best, self.agenda.now
-        if best is not None and thousandths(best.answer) > thousandths(reply.answer):
+        lost = reply.answer is None and reply.reason == "no_route"  # a keeper's word says more
+        if best is not None and (lost or thousandths(best.answer) > thousandths(reply.answer)):
             best.age_ms += int((now - self.best_at) * 1000) if best.age_ms else 0
             reply = best if best.age_ms <= 1000 * LEASE_S else reply
         self.best, self.best_at = reply, now
