@@ -48,6 +48,8 @@ passes over an offer if the same device's equal one has been reported since.
 | No phone stepped up when all boxes died | Advice had come to last half an hour, and with it a roster from before any standby was named. A mutation that went unnoticed showed it. | The first eight standbys each make a new edition of the roster. |
 | Missing labels for 12 s or more after a phone's cut had healed | It had stepped up alone. A new hub is taken to have a supermajority for a moment, so it dropped its roster, and then pinged only its seeds. | It keeps the roster until it has the addresses of a supermajority. |
 | A missing label, by a box that was only asked as an expert | The box had lately been on another side, and had no answer. On a path that looks like a relay, whose past counts. | Such an answer is labelled, unless that box gave it. |
+| A volunteer visited twice | An asker with another map tried a second side, and named the volunteer by an alias that no hub knew. | It tries a second side only from a fog box to a fog box. |
+| A stable period 89.7% near the best | A volunteer that had been cut off was not asked by way of a third hub, since that hub might know a rival in its seat. | The ask names it, and that hub checks the name. |
 | A path named a hub that never had the query | A phone that asked a second side kept the first side's interim reply. | An interim reply ends with its way. |
 
 ## Needless resends

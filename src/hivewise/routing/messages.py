@@ -243,6 +243,8 @@ class Ask(Message, tag=4):
     """Whether its query has the time to outwait an idle radio."""
     resent_ms: Count = 0
     """How long after the first copy this one was sent."""
+    for_home: bool = False
+    """Whether the expert is a volunteer and its own home. No rival for its seat is sent it."""
 
 
 class AskReply(Message, tag=5):

@@ -98,6 +98,7 @@ class Asking:
         if question.spent:  # a hub with another map would not know the experts' aliases
             homes = [home for home in homes if home.link.layout == question.layout]
             homes = [home for home in homes if not question.spent >> home.seat & 1]
+            homes = [home for home in homes if self._can_name(home.link)]
         ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
         if self._homes.deputies.ways and not (self._homes.split or question.spent):
             ways += self._homes.deputies.toward(zone)
@@ -123,11 +124,16 @@ class Asking:
             width = (1 << home.view.seats + GRID) - 1  # its list may have grown since its view
             question.avoid = question.spent | home.absent & width
             question.open, question.layout = width & ~question.avoid, home.link.layout
+            question.open *= self._can_name(home.link)
         if question.steps is not None:
             expected = max(way.first - way.link.cost(), 0.0)
             question.note(self._name, way.link.public(zone), expected, "is the most promising home")
         question.send(way)
         return True
+
+    def _can_name(self, link: Neighbour) -> bool:
+        """By another map a phone has another alias, and a second try could visit it again."""
+        return link.layout == self._layout or not link.alias_key
 
     def _admits(self) -> bool:
         return self._throttle.admits(self._agenda.now, self._random())

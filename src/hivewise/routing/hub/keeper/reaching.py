@@ -115,10 +115,10 @@ class Reaching:
                     mesh.linking.want_shortcut(home)
                 # After a cut, two volunteers may claim one seat, and the hub between would choose.
                 unsure = home < FIRST_LISTED and not mesh.has_unbroken_contact(home)
-                contested = link.seat != home and unsure
+                is_expert = mesh.seat_of(expert.name) == home  # then that hub checks the name
+                contested = link.seat != home and unsure and not is_expert
                 if contested or link.public(call.zone) in call.visited:
                     continue
-                is_expert = mesh.seat_of(expert.name) == home
                 between = [*dict.fromkeys([link.seat, home])][: -1 if is_expert else None]
                 if len(between) + first <= call.hops_left and self._unvisited(between, call):
                     route = Route(link, home)
@@ -169,6 +169,7 @@ class Reaching:
         link = route.link
         if route.home >= 0:
             ask.keeper, ask.expert, ask.alias_key = self.own_seat, expert.name, expert.alias_key
+            ask.for_home = FIRST_LISTED > route.home == self._mesh.seat_of(expert.name)
         if link is None:
             self._paths.send(route.home, ask)
             return 1.5 * _BEYOND_RTT_S
@@ -180,7 +181,8 @@ class Reaching:
     def pass_on(self, routed: Routed, ask: Ask) -> None:
         """As the hub before a home. Any further hub would be a hop that nobody has counted."""
         onward = self._mesh.link_to(routed.to)
-        if self._answering.admit_ask(ask) and onward is not None:
+        rival = onward is not None and ask.for_home and onward.name != ask.expert
+        if self._answering.admit_ask(ask) and onward is not None and not rival:
             onward.cast(routed)
         else:
             self._paths.send(routed.origin, AskReply(ask.nonce, 0, None, refusal="absent"))

@@ -1,0 +1,69 @@
+"""A volunteer that some hubs cannot reach is still asked, and never twice."""
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.citymap import CityMap
+from hivewise.routing.messages import Ask, AskReply, Query, Routed
+from hivewise.routing.params import GRACE_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, listen, tell
+
+pytestmark = any_seed
+
+ROAD = Story.context(7)
+SHIFTED = CityMap(replace(road, x=road.x + 100_000) for road in grid_city().segments.values())
+
+
+def with_a_volunteer(seed, *boxes):
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(boxes)
+    story.phone("ann", {ROAD: 0.8})
+    story.settle()
+    assert story.status("ann").role == "volunteer"
+    return story
+
+
+@pytest.mark.parametrize(("city", "sides"), [(None, 2), (SHIFTED, 1)], ids=["same", "another"])
+def test_an_asker_tries_a_second_side_only_if_its_map_can_name_the_volunteer(seed, city, sides):
+    story = with_a_volunteer(seed, "box")
+    story.phone("bob", dialable=False, city=city)
+    story.load(["bob"], [ROAD], 2, GRACE_S)
+    story.sever(["box"], ["ann"])
+    homes = story.devices["bob"].router.homes
+    for _ in range(4 * round(GRACE_S)):  # whatever it is advised, it keeps both
+        homes.placement.advised = [(name, story.devices[name].address) for name in ("box", "ann")]
+        story.load(["bob"], [ROAD], 10, 0.1)
+    assert homes.split
+    for first in ("box", "ann"):
+        for name, link in story.devices["bob"].router.links.all.items():
+            link.fault = 0.0 if name == first else 0.1
+        said = listen(story)
+        story.ask("bob", ROAD)
+        tried = [to for by, to, one in said if by == "bob" and isinstance(one, Query)]
+        assert tried[0] == first and len({*tried}) == sides
+
+
+def test_a_volunteer_that_was_cut_off_is_asked_by_way_of_a_third_hub(seed):
+    story = with_a_volunteer(seed, "f0", "f1")
+    heal = story.partition("ann")
+    story.run(GRACE_S)
+    story.sever(["f0"], ["ann"])
+    heal()
+    story.run(2 * GRACE_S)
+    assert story.ask("f0", ROAD).node == "ann"
+
+
+def test_an_ask_for_a_volunteer_is_not_passed_to_a_rival_in_its_seat(seed):
+    story = with_a_volunteer(seed, "f0", "f1")
+    seats = [story.devices[name].router.hub.mesh.seat for name in ("ann", "f0")]
+    asked, said = story.ask("f0", Story.context(100), hop_limit=0), listen(story)
+    asked.hop_limit = 8
+    (query,) = story.asked
+    ask = Ask(1, 7, ROAD & 255, 0, query, keeper=seats[1], expert="eve", for_home=True)
+    tell(story, "f0", "f1", Routed(*seats, 1, ask))
+    story.run(1)
+    assert asked.visits == ["f0", "f1"]
+    bodies = [getattr(message, "body", None) for _, _, message in said]
+    assert [body.refusal for body in bodies if isinstance(body, AskReply)] == ["absent"]
