@@ -36,7 +36,7 @@ def test_standbys_take_turns_to_step_up(seed):
     for _ in range(20):
         answered = survey(story, questions=60)
         most = max(most, len(volunteers(story)))
-    assert most <= ENOUGH_HUBS + 5
+    assert most <= ENOUGH_HUBS + 2
     assert answered > 0.9
 
 
