@@ -26,7 +26,7 @@ from hivewise.routing.labels import deputy_is_steady
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, KEEPS, Way
-from hivewise.routing.params import EPOCH_S, KEEP_ALIVE_S, PRESENT_S, PROBE_S
+from hivewise.routing.params import EPOCH_S, KEEP_ALIVE_S, PRESENT_S, PROBE_S, REFRESH_S
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.ring import NOTHING
 
@@ -58,13 +58,19 @@ class _Borrowing(Leases):
     """It asks nobody. An ask that seems to be under way shows that a keeper would now wait."""
 
     hub: Neighbour
+    sought: dict[Context, float]
+    """When each context's opinions were last sought from the hub."""
 
     def fetch(
         self, holding: Holding, context: Context, zone: int, call: Call | None,
         opinion: bool = False,
     ) -> Fetch | None:  # fmt: skip
-        if not holding.expert.present or (opinion and self.hub.load > FILLING):
-            return None  # opinions are the first that a full hub gives up
+        now = self._agenda.now
+        if not holding.expert.present:
+            return None
+        # A full hub gives up asking for opinions, but those that it holds may dispute the answer.
+        if opinion and self.hub.load > FILLING and self.sought.setdefault(context, now) < now:
+            return None
         fetch = Fetch(self, holding, context, zone, Route(None, -1))
         fetch.tries = 1
         return fetch
@@ -106,7 +112,7 @@ class Deputy:
         self._leases = leases = _Borrowing(host, reaching, keeper.table)
         consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
         self.serving = _Deputising(host, mesh, paths, keeper, leases, consulting, answering)
-        leases.hub, self.serving.way = hub, Way(hub, KEEPS)
+        leases.hub, leases.sought, self.serving.way = hub, {}, Way(hub, KEEPS)
         self.on_duty = hub.twice = True
         homes.deputies.serves = hub
         self._askers: dict[Neighbour, None] = {}
@@ -174,6 +180,8 @@ class Deputy:
             self._turn_at = now + MAX_DEADLINE_S + EPOCH_S
             self._agenda.at(now + EPOCH_S / 2, self.serving.turn)
             self._leases.tick()
+            sought = self._leases.sought.items()
+            self._leases.sought = {c: at for c, at in sought if now < at + REFRESH_S}
             self._askers = {link: None for link in self._askers if link.open}
             for link in list(self._askers):
                 if self._agenda.listened_s(link.heard_at) > KEEP_ALIVE_S + PROBE_S:
