@@ -83,6 +83,13 @@ No period changed. Cut-offs hold for `REST_S` from when the agent asked for them
 ones rests for less. However a cut-off is lowered, it is never above the third offer that every keeper has. `CutOffs` in `spec/` now
 lets the runner-up be on any side when its agent checks, and `Rows` tries lost and newly risen offers too.
 
+## A bug that sharing brought
+
+When all of a row's experts published a lower confidence together, each was held back by the cut-off that
+its own earlier offer had set, and rested. The context was then refused, with a label, for up to 100 s. Two
+mutations that went uncaught showed it. An offer that is shown is now withdrawn only by cut-offs that were fetched
+a grace after its phone last published. The figures above are from before this rule.
+
 ## Options not taken
 
 | Option | Why not |
