@@ -234,6 +234,14 @@ def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_
     assert len(ann) == FEWEST_HOMES and ann & set(keepers(city, Story.context(250)))
     assert all(bob & set(keepers(city, Story.context(s))) for s in (8, 70, 140, 200, 254))
     assert [len(set(sent_to(said, name, Summary))) for name in ("ann", "bob")] == [1, 1]
+    # Even an agent that keeps none of its zones stays, though two keepers would be far better.
+    roads, zone_of = [Story.context(3), Story.context(250)], city.network.city.zone_of
+    kept_by = {box for one in roads for box in keepers(city, one)}
+    agent = next(box for box in named(city, "f") if box not in kept_by)
+    advise = Advise([], [agent], [], 0, expert=True)
+    adviser = city.devices[agent].router.hub.adviser
+    homes, _ = adviser.choose({zone_of[one >> 8]: 900 for one in roads}, advise, HOMES, "cy")
+    assert [home.name in kept_by for home in homes] == [False, True] and homes[0].name == agent
 
 
 @pytest.mark.long
