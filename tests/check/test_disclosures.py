@@ -45,7 +45,7 @@ PLAIN = {
     "Query": QUERY,
     "InformedQuery": QUERY,
     "Ask": "nonce segment slot layout query keeper expert alias_key opinion first patient "
-    "resent_ms",
+    "resent_ms for_home",
     "AskReply": "nonce stamp keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim "

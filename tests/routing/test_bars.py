@@ -67,7 +67,17 @@ def test_a_runner_up_that_rests_is_allowed_for_until_it_calls_again(seed):
     story = crowded(seed, 2, {})
     assert not story.status("runner").neighbours
     fall(story, *BEST)
+    story.run(1)
+    assert story.ask("asker", ROAD).degraded
     ask_until_found(story, REST_S)
+
+
+@any_seed
+def test_experts_that_all_fall_together_still_answer(seed):
+    story = crowded(seed, 2, {})
+    story.kill("runner")
+    fall(story, *BEST)
+    assert all(one.node in BEST for one in story.load(["asker"], [ROAD], 1, REST_S))
 
 
 @any_seed

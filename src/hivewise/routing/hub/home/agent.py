@@ -117,6 +117,7 @@ class Agent:
         known, r.offers[zone], r.stamps[zone] = zone in r.offers, offers, stamp
         self._in_zone.setdefault(zone, {})[r] = None
         if known and r.shown.get(zone):  # keepers hold its answers, so this waits for no check
+            r.changed_at = self._agenda.now
             self._show(r, zone, r.above_cut_offs(zone), always=True)
         self._check(r, zone, within_s, news=True)
 
@@ -148,9 +149,10 @@ class Agent:
         if not (above or shown):
             return
         # A keeper takes what a report leaves out as withdrawn, and across a cut it may lack the
-        # offers that set the cut-off.
-        offers = above
-        if shown and not self._mesh.trust.experts_may_sleep(self._agenda.now):
+        # offers that set the cut-off. And one from before a change may rest on this very offer.
+        offers, cut_offs = above, r.cut_offs.get(zone)
+        outdated = cut_offs is not None and cut_offs.as_of < r.changed_at + GRACE_S
+        if shown and (outdated or not self._mesh.trust.experts_may_sleep(self._agenda.now)):
             kept = m.unpack(r.offers[zone] if shown == UNKNOWN else shown + above)
             offers = m.pack([one for one in m.unpack(r.offers[zone]).items() if one[0] in kept])
         if offers != shown or always:

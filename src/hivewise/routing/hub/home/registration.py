@@ -38,9 +38,9 @@ class ZoneCutOffs:
 
 class Registration:
     __slots__ = (
-        "acked", "alias_key", "as_sent", "check_at", "cut_offs", "homes", "incarnation", "link",
-        "lost_at", "name", "offers", "refreshed", "shown", "stamps", "unchecked", "version",
-        "waiting",
+        "acked", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
+        "incarnation", "link", "lost_at", "name", "offers", "refreshed", "shown", "stamps",
+        "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -58,6 +58,8 @@ class Registration:
         """Those that its offers were last held to."""
         self.shown: dict[int, Offers] = {}
         """What keepers are told: the offers above their cut-offs, in each zone that had any."""
+        self.changed_at = -inf
+        """When it last published in a zone where it is an expert."""
         self.refreshed: dict[int, int] = {}
         """The version at each zone's last refresh."""
         self.waiting: set[int] = set()
