@@ -38,3 +38,19 @@ all the agent's phones. Among thousands of boxes one is always slow, and nearly 
 In a join of 160,000 phones, probes and their acknowledgements went from 17,000 to 160,000 a second, and the
 network never recovered. The flag is now set only for phones that know one of that keeper's zones. It was
 not measured apart from [the changes to cut-offs](cut-offs.md).
+
+## Ticks
+
+Each beacon cost a whole tick of the phone, about 140 µs. A tick that has only to see that a beacon came now judges
+the contact and sets its timer again. A rare asker's whole ticks fell from about 15 to 8.
+
+## A home that dies while its phone is idle
+
+A view waits until the phone next sends, so that it wakes no radio. An idle expert therefore sent its next question
+to a dead home for up to 28 s: about 3% of questions after 6% of the boxes died.
+
+| Option | Verdict |
+| --- | --- |
+| Tell every phone at once | Each death of a box would wake a million radios. Not built. |
+| Probe before the first question | It adds a round trip to nearly every question in the city. Not built. |
+| **The phone names its other homes, and is woken only for those** | Chosen, at one phone a tick for each hub, since each then moves. Not measured apart at scale. |

@@ -78,3 +78,28 @@ times the demand gave the same runs.
 - The first seconds of a sudden surge are lost, since phones send for 400 ms before they know.
 - Boxes that thaw after 15 s read old pings for another 10 s. The labels need that many pings.
 - Slow phones that lose all boxes recruit far more than 15 volunteers, which answer almost nothing.
+
+## When the calm city became cheaper
+
+The triggers slow every device until the boxes are half busy when calm. Cutting the calm costs therefore slowed
+devices from 24 to 30 times, and the network no longer came back from the surge. Hubs' queues stayed 7 s long for
+25 s after the last question of the surge. Seconds until it was back, one run each:
+
+| Rules | Surge | All frozen, 15 s | Half lost |
+| --- | ---: | ---: | ---: |
+| Before | never | 37 | 39 |
+| A hub that answers a ping as busy is resumed with twice a dial, not six times | never | 34 | 39 |
+| That, and a full handshake waits for the ping's turn | never | 37 | 40 |
+| The first, and knocks that have waited 2.5 s go unanswered | never | 36 | 39 |
+| **The first, and a node whose input is over 1 s old resends nothing** | 31 | 33 | 39 |
+
+Pings were half of the packets, so we blamed them first. But a hub dropped its phones' acknowledgements as
+stale and resent to them all, and each resend drew another acknowledgement.
+
+## A pause of two seconds
+
+A test on real processes failed about one run in seven, in three ways, which the simulator then showed.
+
+- A hub can be absent for a moment after a pause of 2 s, and a phone left it at once. It now waits 3 s.
+- Twenty questions that the hub had swallowed throttled the next twenty, 3 s later. A lull of 2 s now clears the throttle.
+- A phone with stale word that its homes were apart asked both, and gave the second's `no_route` over a keeper's refusal.
