@@ -195,11 +195,14 @@ class Struck(Part):
         killed = next(
             e.devices for e in self.world.events if e.action == "kill" and len(e.devices) == 1
         )
-        box = next(n for n in self.nodes.values() if n.kind == "fog" and n.name in self.running)
+        boxes = {name for name, node in self.nodes.items() if node.kind == "fog"}
+        while not (up := boxes & self.running):  # its only other box may be the late one
+            await asyncio.sleep(0.5)
+        box = self.nodes[min(up)]
         authority = Authority(self.site.authority)
         authority.retire(*killed)
         (box.credentials / "revoked.pem").write_bytes(authority.revocations())
-        await _reload(box)
+        await self._reload_when_up(box.name)
 
     async def _remap(self) -> None:
         """The new roads are in zones of their own, which moves the others along the ring."""
@@ -243,7 +246,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.audit.spread", description=__doc__)
     commands = parser.add_subparsers(required=True)
     planning = commands.add_parser("plan", help=f"add faults and writes to a world of {SECONDS} s")
-    planning.add_argument("--hosts", required=True, help="two or more; the first gets three boxes")
+    planning.add_argument("--hosts", required=True, help="two or more; the first needs two boxes")
     planning.add_argument("--first-port", type=int, default=20_000)
     planning.add_argument("--writes", type=int, default=2000, help="trips a second")
     planning.add_argument("--seed", type=int, default=1)
