@@ -37,7 +37,7 @@ node waited for a processor, for diagnosis only.
 trips, the public listener, and what an observer can infer from timing. The audit sees only the
 visits that a path shows, and can resolve an alias only where its phone offers something.
 
-## 0.5.0 on one machine
+## Earlier builds of 0.5.0, on one machine
 
 Three drills of 480 to 720 s ran at 300 questions a second: seeds 93101 and 93102 on `5f64660`, the
 second on mobile links, and seed 93104 on `4f0fcbe`.
@@ -72,25 +72,44 @@ stamps on packets are not faked, so only clocks that are behind are tried.
 
 ## 0.5.0 on ten machines
 
-One run of `bench.audit.spread` had 1,000 processes, 20 boxes, 20,000 questions and 2,000 trips a second
-for 220 s, and two power cuts. It was on `55ccb5b`, before the last changes to routing, with seed 92001.
-**It was not repeated on the final code, or with 120 boxes.**
+`bench.audit.spread` ran on `9cbeadc`, six small changes to routing before the release. Each run had 1,000 processes
+on ten virtual machines of 8 cores, at 20,000 questions and 2,000 trips a second for 430 s. From outside the lab came
+three power cuts, one of them with empty disks, a freeze of a machine for 6 s, and a partition of one for 14 s.
+The machines were about 80% busy.
 
-| In 4,304,134 questions | |
-| --- | --- |
-| Late or missing replies, loops, false tags, lost trips | 0 |
-| Missing labels, of 378,934 unlabelled answers | 0, and 96 with no grace |
-| Good share | 94.3%; 14% in the worst 5 s, after all nodes had loaded a new map within 5 s |
-| Good answers with a needless label | 89% |
-| Starts that took over 5 s | 48: 17 phones wiped during a cut, and 31 as their machines came back |
+| One run each | 20 boxes, seed 27111 | 120 boxes, seed 27112 |
+| --- | ---: | ---: |
+| Questions | 8,432,468 | 8,452,388 |
+| Late or missing replies, loops, hidden asks, false tags, leaks, lost trips | 0 | 0 |
+| Missing labels, of unlabelled answers | 0 of 1,053,910 | 0 of 936,996 |
+| The same with no 10 s of grace | 358 | 255 |
+| Good share, and in the worst 5 s | 96.7% and 7% | 95.0% and 6% |
+| From second 90 to 180, between faults | 99.5% | 99.9% |
+| Good answers with a needless label | 86% | 87% |
+| Wait: p50, p99, longest | 77, 368, 390 ms | 82, 369, 385 ms |
+| Starts that took over 5 s, and the longest | 1, 5.2 s | 41, 9.2 s |
 
-The two scorers agreed on every count. Faults came so close together that only 9% of the questions got
-an unlabelled answer, so the run is a weaker test of labels than its size suggests.
+The two scorers agreed on every count. A rehearsal with 120 boxes on `727246f` found nothing either, and was 95.3% good.
 
-`lab check` called privacy broken, with 118 small steps. The three that we traced were renewals of a
-device's usual spread, which move tens of contexts at once, and were blamed on a trip that came close by.
-Blaming no version on a later trip took a smaller run's alarms from 46 to 4. Three of those
-are renewals within milliseconds of a trip, and the fourth follows from one of them.
+**Why it is not better.** Two thirds of the misses are in the last 52 s. There a hundred nodes on each machine
+parse the new map at once, amid cuts and freezes, and for 12 to 20 s most questions fail. Bursts of starts do the same on a
+smaller scale. About half of all misses are `busy`. In the rehearsal 99% of those in such a dip were refused by the asker itself,
+in about 1 ms, and went on for seconds after timeouts had ended. The records do not tell its throttle from its share. A cut,
+a freeze or a power cut alone costs 2 to 14% for about 4 s. Between faults with 20 boxes, 0.3% are `disputed` and 0.16% `busy`.
+
+**What it does not show.**
+
+- Only an eighth of the answers had no label. A cut leaves most of them unlabelled, but an abrupt restart of a
+  tenth of the boxes labels all for 130 s. An earlier audit had its faults in one stretch, and judged 379,000 unlabelled answers.
+  So now they come in three acts, and most of the unlabelled answers are given amid faults.
+- With 20 boxes, the box to be retired was killed but stayed on the list, through a slip in the audit that is now mended.
+- In both runs one machine was off when the map came, and came back with the old one.
+- The good shares cannot be set beside earlier ones (94.3 and 89.7%), since those runs had no calm between faults.
+- `lab check` warned of 2,819 and 2,678 late offers. The three that we traced were added trips that equal an earlier one, and so
+  count once. The run with 20 boxes had 4,870 of those.
+
+Two drills of 600 s on the same commit, seeds 27221 and 27222, the second on mobile links, kept all their checks in
+360,000 questions. They were 98.3 and 99.4% good, and included a late box, retirements, controls and a new map.
 
 ## Earlier releases
 
