@@ -111,7 +111,10 @@ class Throttle:
         if refused or self._asked > 2 * self._served + _ALWAYS_SENT:
             self._overloaded_at = now
             return True
-        return sent and now < self._overloaded_at + _OVERLOAD_S
+        return sent and self.was_overloaded(now)
+
+    def was_overloaded(self, now: float) -> bool:
+        return now < self._overloaded_at + _OVERLOAD_S
 
     @property
     def is_modest(self) -> bool:

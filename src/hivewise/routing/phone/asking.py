@@ -190,7 +190,8 @@ class Asking:
         links, throttle = [home.link for home in self._homes.all], self._throttle
         silent = not question.ways and not all(link.usable for link in links)
         if throttle.is_modest and (silent or reply.reason == "no_route"):
-            return False  # hubs may have died instead, which does not last
+            # Hubs may have died instead, which does not last.
+            return throttle.was_overloaded(self._agenda.now)
         refused = reply.reason == "busy" or any(link.is_paced for link in links)
         return throttle.is_overload(self._agenda.now, refused, sent=bool(question.ways))
 
