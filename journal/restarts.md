@@ -50,6 +50,8 @@ passes over an offer if the same device's equal one has been reported since.
 | A missing label, by a box that was only asked as an expert | The box had lately been on another side, and had no answer. On a path that looks like a relay, whose past counts. | Such an answer is labelled, unless that box gave it. |
 | A volunteer visited twice | An asker with another map tried a second side, and named the volunteer by an alias that no hub knew. | It tries a second side only from a fog box to a fog box. |
 | A stable period 89.7% near the best | A volunteer that had been cut off was not asked by way of a third hub, since that hub might know a rival in its seat. | The ask names it, and that hub checks the name. |
+| Missing labels after two boxes were cut off in turn | A relieved agent turned out to be on another side, and was made an agent again without the changes that it had missed. Its reports had the latest version, and replaced the newer offer. | It begins again, like any new agent. |
+| One expert was lost to a keeper for good, after half the boxes died | The queries came by the only hub between the two, and the ask could not go back that way. | The keeper dials a shortcut. |
 | A path named a hub that never had the query | A phone that asked a second side kept the first side's interim reply. | An interim reply ends with its way. |
 
 ## Needless resends

@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask, AskReply
+from hivewise.routing.messages import Ask, AskReply, Summary, unpack
 from hivewise.routing.params import FULL_MESH, GRACE_S, PRESENT_S, REFRESH_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named
@@ -141,3 +141,43 @@ def test_an_answer_is_labelled_if_a_box_with_broken_contact_was_asked_in_vain(se
     asked = story.ask(keeper, ROAD)
     assert asked.path[:2] == [keeper, box] and asked.node == "ann"
     assert asked.degraded
+
+
+def test_a_relieved_agent_that_turns_out_to_be_on_another_side_is_sent_what_it_missed(seed):
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("ann", {ROAD: 0.5}, dialable=False)
+    story.settle()
+    story.models["ann"].publish({ROAD: 0.9})
+    homes, said = story.devices["ann"].router.homes, listen(story)
+    first, second, third = sorted(homes.all, key=lambda home: not home.is_agent)[:3]
+
+    def move_twice(router):
+        homes._agents.appoint([second.link.name], [], GRACE_S, False)
+        router.published([ROAD])
+        homes._agents.appoint([third.link.name], [first], GRACE_S, False)
+
+    story.network.call(story.devices["ann"], move_twice)
+    story.run(0.001)
+    sent = [one for _, to, one in said if to == first.link.name and isinstance(one, Summary)]
+    assert {ROAD: 900} in [unpack(offers) for one in sent for _, _, offers in one.zones]
+
+
+@pytest.mark.long
+def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_queries(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(FULL_MESH + 2))
+    keeper, *fellows = kept_by = keepers_once_settled(story)
+    near = {*story.status(keeper).neighbours}
+    expert = next(name for name in named(story, "f") if name not in {*near, *kept_by})
+    corner, *others = sorted(near.intersection(story.status(expert).neighbours) - {*fellows})
+    story.kill(*others, *fellows[1:])
+    story.sever(fellows[:1], [corner, keeper])
+    story.publish(expert, {ROAD: 0.9})
+    story.run(2 * GRACE_S)
+    for _ in range(3):
+        story.run(2)
+        for link in story.devices[corner].router.links.all.values():
+            link.fault = 0.5 * (link.name != keeper)
+        asked = story.ask(corner, ROAD)
+    assert asked.path == [corner, keeper, expert]

@@ -99,7 +99,8 @@ class Agents:
             for home in homes:
                 if home.is_agent and not home.link.usable:
                     self._hurry_s = min(2 * self._hurry_s, PROBE_S - PATIENCE_S)
-                home.relieved = bool(home.sent) and home not in apart
+                # One that was relieved earlier has missed changes, and must begin again.
+                home.relieved |= bool(home.sent) and home not in apart
             wanted.append(max(usable, key=self._fitness))
         if new := [home for home in dict.fromkeys(wanted) if not home.is_agent]:
             summary.homes, summary.moved_at = names, -inf

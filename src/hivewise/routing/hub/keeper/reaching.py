@@ -123,6 +123,8 @@ class Reaching:
                 if len(between) + first <= call.hops_left and self._unvisited(between, call):
                     route = Route(link, home)
                     break
+        if route is None and first:
+            self._want_another_way(expert, call)
         if route is None or len(between) + first > call.hops_left:
             return None
         for seat in between:
@@ -141,6 +143,13 @@ class Reaching:
                 call.strangers += (name,)
         call.hops_left -= len(between) + first
         return route
+
+    def _want_another_way(self, expert: Expert, call: Call) -> None:
+        """With one corner dead, queries that come by the other can never reach that home."""
+        for home in self.homes(expert)[:1]:
+            steps = self._paths.first_steps(home)
+            if steps and all(link.public(call.zone) in call.visited for link in steps):
+                self._mesh.linking.want_shortcut(home)
 
     def _unvisited(self, seats: list[int], call: Call) -> bool:
         for seat in seats:
