@@ -61,3 +61,30 @@ quick resend also finds a dead hub, but that helps only other queries on the lin
 a link between boxes, with no recent loss, waits 90 ms more. A cold question among 200 hubs fell from 20.1 to
 17.7 packets. Phones' resends are nearly as often needless, and stay: their links do lose packets, and a later
 resend would leave no time for the answer.
+
+## What the sweeps gave
+
+Routing was changing meanwhile, so each row is another build. A failure that breaks no promise is a good
+share under 97% at the end, a start not ready in 5 s, or a warning.
+
+| Schedules | Seeds | Broke a promise | Other failures |
+| ---: | --- | --- | ---: |
+| 3,951 | Fresh, up to 60 boxes | None | 1 |
+| 1,681 | Fresh | A poor stable period | 1 |
+| 1,892 | Fresh | None | 0 |
+| 1,184 | Fresh | Two missing labels | 0 |
+| 5,008 | From 20000 | Two second visits, and a poor stable period | 3 |
+| 5,002 | From 20000 | A missing label | 4 |
+| 3,408 | From 21600, with all those fixed | None | 2 |
+
+The last row's seeds had twice been used to find faults, so it is no fresh sample. The rows before it broke a
+promise in 7 of 18,718, and other seeds may well find more.
+
+## Left as it is
+
+- **22157.** All four boxes are wiped. An idle expert seems to notice only at its next keep-alive, and the end is 92% good.
+- **23559, 82639.** Over a hundred boxes are wiped together at a twentieth of the speed, and some devices take
+  over 5 s to be ready.
+- **101687.** Wiped phones reach only a seed that was wiped with them, until 0.1 s before they must be ready.
+- **20912, 22679.** About half of over a hundred slow boxes die, and the end was 96% good. Several misses got no
+  reply, probably from phones whose first question since then met a dead home. Later builds may pass these by luck.
