@@ -30,7 +30,6 @@ from bench.rivals.worlds import RAMP_S, SHAPES, make_world
 from bench.targets_text import details, summary
 from hivewise.lab.check import check_run
 from hivewise.lab.run.cluster.part import Part
-from hivewise.lab.run.cluster.usage import cpu_s
 from hivewise.lab.run.gather import gather
 from hivewise.lab.run.options import Options
 from hivewise.lab.run.plan import read_plan, write_plan
@@ -136,8 +135,6 @@ def play(number: int, args: argparse.Namespace) -> None:
             options=Options(settle_s=args.settle_s, **setup.options),
         )
         asyncio.run(part.run())
-        used_s = sum(cpu_s(pid) or 0.0 for pid in setup.pids)
-        (folder / "records" / "centre-cpu-s").write_text(str(used_s))
         shelf.meet(f"played-{number}", folder)  # others may still need this part of a centre
 
 
@@ -157,8 +154,6 @@ def judge(number: int, args: argparse.Namespace) -> None:
     if case.scenario in SHAPES:
         good, answerable = (report["per_second"][n][RAMP_S:] for n in ("good", "answerable"))
         title += f" from second {RAMP_S}: {sum(good) / sum(answerable):.3%};"
-    if used_s := sum(float(path.read_text()) for path in folder.rglob("centre-cpu-s")):
-        title += f" the centre's cores {used_s / args.seconds:.1f};"
     print(f"{title} {summary(report)}\n    {details(report, run)}", flush=True)
 
 
