@@ -73,7 +73,8 @@ The answer in hand now goes ahead as an interim reply once the expert has missed
 | Before | 99.00% | 99.12% | 56 |
 | After | 99.26% | 99.46% | 25 |
 
-About a quarter of the misses come in the first 16 s, after nine phones in ten have left at once.
+About a quarter of the misses come in the first 16 s, after nine phones in ten have left at once. On seed 9102 the final code is
+99.49% near the best, still just under 0.4.0.
 
 A *slow* expert did like harm. The runner-up was asked at the first resend, which follows the link's round
 trip, and so came too late. It is now asked at once if that resend would leave under 0.12 s. Beside an expert

@@ -164,3 +164,41 @@ designs only roughly. *Others* is the cores that everything else used meanwhile.
 
 Except for `textbook`, every failure is on a full machine, so the limits follow the cores that were left.
 NATS carried 50,000 q/s at 93.6% on 17 cores, and should go well beyond that on a quiet machine.
+
+## On ten machines
+
+`bench.spread` at `9715159`, one run each. The ramps shared one set of ten 8-core machines, and the losses another.
+Good shares are from second 10. Cores leave out NATS's centre.
+
+| Design | World | q/s | Good | p50 / p99 ms | Cores | Most misses |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| `hivewise` | `ramp`, seed 9301 | 80,000 | 99.20% | 77 / 208 | 31.9 | `busy` at the phone |
+| | | 100,000 | 96.41% | 83 / 249 | 35.2 | `busy` |
+| | | 120,000 | 90.02% | 89 / 300 | 38.0 | `busy` at the phone |
+| `nats` | | 40,000 | 99.28% | 72 / 205 | 13.6 | A runner-up's answer |
+| `kademlia` | | 40,000 | 99.10% | 67 / 216 | 21.5 | The same |
+| `nats-unbounded` | | 100,000 | 99.42% | 98 / 299 | 23.4 | Timeouts |
+| | | 120,000 | 98.92% | 112 / 338 | 26.5 | Timeouts |
+| `kademlia-unbounded` | | 80,000 | 99.85% | 78 / 255 | 32.5 | Timeouts |
+| | | 120,000 | 99.26% | 93 / 325 | 38.3 | Timeouts |
+| `hivewise` | `boxes-lost`, seed 9404 | 20,000 | 92.60% | 79 / 368 | 18.8 | `busy`, timeouts |
+| `kademlia` | | 20,000 | 89.06% | 79 / 368 | 14.8 | Poor answers, timeouts |
+| `nats` | | 20,000 | 99.77% | 71 / 201 | 9.9 | A runner-up's answer |
+| `nats` | `centre-lost` | 20,000 | 0.20% | 368 / 370 | 8.1 | Timeouts |
+
+What changed to give the rivals a fair try:
+
+- NATS has a server and two shards of the directory on each machine. A device picks its server by a hash, so most
+  cross the network, as Hivewise's phones do. A link's delay now adds to the real one. One server alone
+  (`nats-one`) was only rehearsed.
+- A phone of the DHT that loses its gateway dials four boxes at once, and no longer waits out each dead one.
+- **We expected processors to limit both, and they did not.** A few weak experts did. Adding up one ask a second for
+  each context predicts losses of 0.7, 1.3, 2.5 and 3.4% at 40,000, 50,000, 80,000 and 120,000. A comparison on that
+  alone would flatter Hivewise, so both were also run with no regard for capacity, and then they win.
+
+Left open:
+
+- 0.4.0 was 97.4 and 99.45% good at 120,000 on other such machines, so Hivewise has probably got worse there. Boxes
+  refused 9,950 queries and apps got 133,064 `busy`, which points at the phones' shares and throttle.
+- `kademlia-unbounded` was not run above 120,000, so its limit is not known.
+- Why `kademlia` goes on giving poor answers after the loss was not traced. It may be a fault of ours.

@@ -108,3 +108,29 @@ Single runs at 20,000 questions a second. Play began 40 s after the start, when 
 
 `no-fog` and `two-fog` were first played on a 32-core virtual machine whose host kept its processors waiting for
 219 and 1,763 s in all. They were 98.0 and 58.2% good. On ten machines the same seed gave 99.5 and 99.6%.
+
+## 0.5.0, near its last commit
+
+`bench.spread` at `9715159`, one run each, with no promise broken by Hivewise. The source then changed by 17 lines,
+in how a phone throttles, picks its agent and is asked, so the high rates and `weak-hubs` may have moved. The
+[rivals' runs](rivals.md#on-ten-machines) are of the same day.
+
+| World | Seed | s | Good | Worst 5 s | p50 | p99 | Cores | And |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| `rush-hour` | 7403 | 40 | 99.997% | 99.987% | 68 | 179 | 19.0 | 24 misses, none disputed |
+| `rush-hour` | 9401 | 40 | 99.999% | 99.995% | 66 | 175 | 19.4 | |
+| `rush-hour` | 9402 | 40 | 99.999% | 99.991% | 67 | 177 | 19.0 | |
+| `no-fog`, 2,000 | 9403 | 30 | 99.93% | 99.85% | 162 | 296 | 7.4 | |
+| `two-fog`, 2,000 | 9403 | 30 | 99.73% | 99.62% | 126 | 316 | 6.4 | |
+| `weak-hubs` | 9405 | 30 | 86.66% | 42.1% | 89 | 286 | 32.1 | Cut short, so not comparable with the runs above. Play began 28 s after the start. |
+
+Taking turns on one 32-core machine, `rush-hour` on seed 7403, in the order run:
+
+| Commit | s | Good | p99 | Cores |
+| --- | ---: | --- | --- | --- |
+| `8ed3a56` | 20 | 1.23, 1.46, 14.16% | 376, 376, 375 | 28.6, 27.8, 28.8 |
+| `0d72b6c` | 20 | 99.991, 99.993, 99.999% | 175, 166, 166 | 14.7, 14.7, 14.6 |
+| `1b72971` | 30 | 99.9979, 99.9991, 99.9986% | 174, 165, 165 | 14.7, 13.5, 13.4 |
+| `79356a8` | 30 | 99.9991, 99.9990, 99.9984% | 165, 165, 165 | 14.6, 13.9, 15.0 |
+
+`8ed3a56` broke the promise of quality in two runs, and was late once. Each version was judged by its own checker.
