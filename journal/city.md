@@ -53,9 +53,11 @@ All are `storm-after-calm` with 500 running phones to a box and a question from 
 | 4 | 256,000 | 16 | 6,400 | 67 | 99.89% | 99.76% | 1 | 91.0% | 16 s | 358 |
 | 5 | 512,000 | 32 | 50,000 | 67 | 99.93% | 99.77% | 2 | 83.5% | 22 s | 404 |
 | 6 | 2,000,000 | 125 | 50,000 | 53 | 99.90% | 99.75% | 8 | 60.6% | 22 s | 371 |
+| 7 | 2,000,000 | 125 | 50,000 | 67 | 99.96% | 99.84% | 8 | 92.3% | 12 s | 330 |
 
-No try that played had a loop, a missing reply or a missing label. Tries 3 to 6 had 86, 3, 47 and 465 late replies, all in
-stalls. In try 5 the machines' processes were killed, and in the others their power was cut. Tries 1 to 6 carried the meter.
+No try that played had a loop, a missing reply or a missing label. Tries 3 to 7 had 86, 3, 47, 465 and 87 late replies, all in
+stalls. In try 5 the machines' processes were killed, and in the others their power was cut. Each had a new world and newer code. Try 7 is
+`79356a8`. It alone ran without the meter, which accounts for some of its saving in cores.
 
 | Try | What it showed | What changed before the next |
 | ---: | --- | --- |
@@ -63,9 +65,26 @@ stalls. In try 5 the machines' processes were killed, and in the others their po
 | 3 | Half of all packets ran between hubs, mostly for offers. With an eighth of the boxes gone, phones pinged the dead ones 112,000 times a second. | Fewer homes and less advice, cut-offs shared among an agent's phones, only the experts of an owed keeper stay awake, huge pages, and a faster interpreter. |
 | 4 | The machines were two thirds idle. | The whole map. |
 | 5 | The whole map with a quarter of the phones makes 74% of them experts. After the loss all hubs labelled. | Refreshes by checksum, and resting phones call in groups. |
-| 6 | Joining had all hubs label. In a live trace no keeper was owed for 100 s, and then for 6 s so many that their filter was full. From 3 s after the loss, when hubs are found absent, 250,000 views and 17,000 full handshakes a second put the slower machines' boxes 180 ms behind. | |
+| 6 | Joining had all hubs label. In a live trace no keeper was owed for 100 s, and then for 6 s so many that their filter was full. From 3 s after the loss, when hubs are found absent, 250,000 views and 17,000 full handshakes a second put the slower machines' boxes 180 ms behind. | An agent's window stays open among thousands of keepers, and a refresh is cheaper. A phone is not told of lost boxes that are nothing to it, and one with a home left waits before it replaces another. |
+| 7 | The first phones, who are all experts, still had every hub label for some seconds and 244 of them for two minutes. That was over before play. After the loss all hubs labelled, and two thirds still did at the end. We did not trace why. | |
 
 The router's changes landed in groups between tries. Their own entries have each one's gain by itself.
+
+## The aims
+
+| Measure | 0.4.0 | Try 7 | Aim |
+| --- | --- | --- | --- |
+| Busy cores in the storm | About 1,050, extrapolated | 330 of 1,000, and 50 for the machines' network | 260 of 512: **missed** |
+| Good share: calm, storm | 99.90, 99.82% for a tenth | 99.96, 99.84% | 99.9, 99.7% |
+| 99th percentile wait: calm, storm | 283 ms for a tenth | 285, 296 ms | 300 ms |
+| The worst 5 s after the loss | Collapse | 92.3% | 90% |
+| Over 98% again after | | 12 s | 10 s: **missed** |
+| The phones join in | | 243 s, started over 240 | 300 s |
+| Phones treated as experts | 76 to 89% | 56% at the end | 48%: **missed** |
+| The best-linked box over the median | 8 to 37 times | 2.8 times | 5 times |
+| Asks that go straight to the expert | | 57% | 80%: **missed** |
+
+The whole city was not tried on 512 cores. [Packets](packets.md) has the cost of a join and of a question.
 
 ## The lab's own share
 
