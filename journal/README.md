@@ -70,7 +70,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [hub](hub.md) | One hub on one core | |
 | **The lab** | | |
 | [cluster](cluster.md) | A thousand processes on one machine | |
-| [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins; in part, by runner and city |
+| [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins and its estimate for the city; in part, by runner |
 | [runner](runner.md) | One runner, and judging a city | |
 | [machines](machines.md) | Judging a run on several machines | |
 | [checker](checker.md) | Whose reach counts, and how a trace is recognised | |
