@@ -61,6 +61,7 @@ def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):
     assert not know(city, others, road)
     city.run_until(lambda: know(city, others, road) == others, within_s=OVERDUE_S / 2)
     assert not city.devices["ann"].router.homes.delivered
+    assert not city.status("ann").settled
 
 
 @pytest.mark.long
