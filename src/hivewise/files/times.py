@@ -1,4 +1,8 @@
-"""Reads a date and time as people write them, onto the city's clock."""
+"""Reads a date and time as people write them, onto the city's clock.
+
+Every time that comes in as text is read here. Libraries differ: one rounds what another cuts off,
+and one finds a date in any long number.
+"""
 
 import re
 from datetime import date, datetime, timedelta, tzinfo
@@ -7,6 +11,9 @@ from typing import Final
 _ISO: Final = re.compile(
     r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d(?::\d\d(?:\.\d+)?(?:Z|[-+]\d\d:\d\d)?)?"
     r"|\d{8}T\d{4}(?:\d\d(?:[.,]\d+)?)?(?:Z|[-+]\d\d(?:\d\d)?)?"
+)
+_DAY_OR_HOUR: Final = re.compile(
+    r"(?P<date>\d{4}-\d\d-\d\d|\d{8})(?:[T ](?P<hour>\d\d))?(?P<offset>Z|[-+]\d\d:\d\d)?"
 )
 _WRITTEN: Final = re.compile(
     r"(?P<date>.+?),?(?P<gap>T|\s+)(?P<hour>\d{1,2}):(?P<rest>\d\d(?::\d\d(?:[.,]\d+)?)?)"
@@ -26,12 +33,8 @@ def city_time(text: str, zone: tzinfo) -> datetime:
     The machine's own zone plays no part. Raises ValueError, naming the cause.
     """
     try:
-        time = datetime.fromisoformat(text) if _ISO.fullmatch(text) else _written(text, zone)
-        if (offset := time.utcoffset()) is None:
-            return time
-        if offset.seconds % 900 or not -12 <= offset.total_seconds() / 3600 <= 14:
-            raise ValueError("no clock has that offset from UTC, and a range is not one time")
-        return time.astimezone(zone).replace(tzinfo=None, fold=0)
+        time = _moment(text, zone)
+        return time.astimezone(zone).replace(tzinfo=None, fold=0) if time.tzinfo else time
     except (ValueError, OverflowError) as error:
         raise ValueError(
             f"time {text[:60]!r}: {error}; {_EXAMPLE}" if text else "no time"
@@ -39,18 +42,35 @@ def city_time(text: str, zone: tzinfo) -> datetime:
 
 
 def period_edge(edge: date | str | None, *, ends: bool) -> datetime | None:
-    """The moment at which a period begins, or just before which it ends. A date is included."""
+    """The moment at which a period begins, or just before which it ends. A date is included.
+
+    It keeps its offset, if it has one. Raises ValueError, naming the cause.
+    """
     if edge is None or isinstance(edge, datetime):
         return edge
     text = str(edge).strip()
     try:
-        whole_day = len(text) <= len("2027-01-04")
-        return datetime.fromisoformat(text) + timedelta(days=ends and whole_day)
-    except (ValueError, OverflowError):
-        raise ValueError(f"write {text[:60]!r} like 2027-01-04 or 2027-01-04T08:10") from None
+        if not (whole := _DAY_OR_HOUR.fullmatch(text)):
+            return _moment(text, None)
+        day, hour = date.fromisoformat(whole["date"]), whole["hour"]
+        start = _moment(f"{day}T{hour or '00'}:00:00{whole['offset'] or ''}", None)
+        return start + timedelta(days=ends and not hour)
+    except (ValueError, OverflowError) as error:
+        raise ValueError(
+            f"{text[:60]!r}: {error}; write it like 2027-01-04 or 2027-01-04T08:10"
+        ) from None
 
 
-def _written(text: str, zone: tzinfo) -> datetime:
+def _moment(text: str, zone: tzinfo | None) -> datetime:
+    """Decimals beyond the sixth are dropped. Stored trips are known again by that very time."""
+    time = datetime.fromisoformat(text) if _ISO.fullmatch(text) else _written(text, zone)
+    offset = time.utcoffset()
+    if offset and (offset.seconds % 900 or not -12 <= offset.total_seconds() / 3600 <= 14):
+        raise ValueError("no clock has that offset from UTC, and a range is not one time")
+    return time
+
+
+def _written(text: str, zone: tzinfo | None) -> datetime:
     text = text.upper().replace("\N{MINUS SIGN}", "-")
     if len(text) > 60 or not (written := _WRITTEN.fullmatch(text)):
         raise ValueError("not a date and a time of day")
@@ -66,7 +86,7 @@ def _written(text: str, zone: tzinfo) -> datetime:
     return time
 
 
-def _may_be_a_range(written: re.Match[str], time: datetime, zone: tzinfo) -> bool:
+def _may_be_a_range(written: re.Match[str], time: datetime, zone: tzinfo | None) -> bool:
     """08:00-09:00 is an hour in the morning to a person, and 08:00 in Alaska to ISO 8601."""
     offset = time.utcoffset() or timedelta()
     if len(written["rest"]) > 2 or offset == time.replace(tzinfo=zone).utcoffset():
