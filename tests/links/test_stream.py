@@ -161,3 +161,13 @@ def test_casts_sent_twice_still_fit_their_packets():
     cast_together(pair, notes)
     pair.run(2)
     assert sorted(pair.bob.heard, key=lambda note: note.number) == notes
+
+
+@pytest.mark.source
+def test_doubled_casts_go_on_when_their_count_wraps():
+    pair = Pair(links="none")
+    pair.link("ann")._copies_sent = pair.link("bob")._newest_copy = 2**32 - 3
+    for number in range(6):
+        pair.use("ann", lambda link, note=Note(number): link.cast(note, twice=True))  # noqa: B008
+        pair.run(0.1)
+    assert [note.number for note in pair.bob.heard] == list(range(6))

@@ -14,6 +14,9 @@ STALE_S: Final = 1.0
 _STALL_S: Final = 0.4
 _SLICE: Final = 3
 MAX_CHORES: Final = 256
+_MOST_ROUNDS: Final = 16
+"""Of timers that set timers for the present moment. A longer chain is taken for a loop."""
+_STEP_S: Final = 0.001
 
 Timer: TypeAlias = list[Any]
 """[when, tie-break, action]: a list, since the heap compares those fastest."""
@@ -126,6 +129,7 @@ class Agenda:
         return min(first, self._young_due)
 
     def run(self, now: float) -> None:
+        """Always returns: a chain of timers that does not move forward is moved by a step."""
         self.now = now
         timers = self._timers
         if self._young_due <= now:
@@ -133,13 +137,22 @@ class Agenda:
                 if timer[2] is not None:
                     heappush(timers, timer)
             self._young, self._young_due = [], inf
+        before_run = before_round = self._count
+        rounds = 0
         while timers and timers[0][0] <= now:
             timer = heappop(timers)
             action = timer[2]
-            if action is not None:
-                if now > timer[0] + _STALL_S:
-                    self.stalled_at = now
-                action()
+            if action is None:
+                continue
+            if timer[1] > before_round:
+                rounds, before_round = rounds + 1, self._count
+            if rounds > _MOST_ROUNDS and timer[1] > before_run:
+                timer[0] = now + _STEP_S
+                heappush(timers, timer)
+                continue
+            if now > timer[0] + _STALL_S:
+                self.stalled_at = now
+            action()
 
     def __len__(self) -> int:
         return len(self._timers) + len(self._young)

@@ -108,7 +108,7 @@ class Casts(Stream):
 
     def _is_first_copy(self, count: int) -> bool:
         """One that is too far behind to tell counts as lost."""
-        behind = self._newest_copy - count
+        behind = (self._newest_copy - count + 0x8000_0000 & 0xFFFF_FFFF) - 0x8000_0000  # it wraps
         if behind < 0:
             kept = self._copies_seen << min(-behind, _COPY_WINDOW) & (1 << _COPY_WINDOW) - 1
             self._newest_copy, self._copies_seen = count, kept | 1

@@ -22,6 +22,8 @@ SUSPECT_TRIES: Final = 3
 _SLOW_RESEND_S: Final = 0.75
 _LONGEST_RESEND_S: Final = 1.5
 _SAMPLE_S: Final = 5.0
+_LEAST_RTT_S: Final = 0.001
+"""Stamps are whole milliseconds, so a quicker round trip reads as none. Timers are set by it."""
 _UNHEEDED_S: Final = 2.0
 """A peer that acknowledges nothing for this long is suspect until it does, even if it is heard."""
 DEAD_S: Final = 8.0
@@ -104,7 +106,8 @@ class Link(Casts):
     def measured(self, rtt_s: float) -> None:
         """A stall must not spoil the estimate, so it rises a step at a time and falls at once."""
         usual_s = min(self.rtt_s, 2 * rtt_s + 0.002)
-        self.rtt_s = usual_s + (min(rtt_s, 1.5 * usual_s + 0.01) - usual_s) * 0.2
+        step_s = (min(rtt_s, 1.5 * usual_s + 0.01) - usual_s) * 0.2
+        self.rtt_s = max(usual_s + step_s, _LEAST_RTT_S)
 
     def receive(self, payload: bytes) -> None:
         endpoint = self._endpoint
@@ -248,7 +251,8 @@ class Link(Casts):
         if not self._flight:
             return
         if not self._acked:
-            self.rtt_s = min(rtt_s, max(self.rtt_s, 0.1))  # it may be known to be slow
+            most_s = max(self.rtt_s, 0.1)  # it may be known to be slow
+            self.rtt_s = max(min(rtt_s, most_s), _LEAST_RTT_S)
         elif awake:
             self.measured(rtt_s)
         self._tries = 1
