@@ -1,40 +1,144 @@
 """The client for apps without asyncio. Its event loop runs on a thread of its own."""
 
 import asyncio
+import os
+import sys
 import threading
-from collections.abc import Callable, Coroutine
-from contextlib import AbstractAsyncContextManager, AsyncExitStack
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from concurrent.futures import Future
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack
+from functools import partial
 from pathlib import Path
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, Final, ParamSpec, Self, TypeVar
 
-from hivewise.api.errors import Unavailable
+from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.client import Client
+from hivewise.node.threads import in_thread
+
+GRACE_S: Final = 1.0
+"""After a close, for other threads' calls to return by themselves."""
+_CLOSED: Final = "this client is closed"
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
+
+
+class _Loop(asyncio.SelectorEventLoop):
+    def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
+        """The default pool, which looks up names, stops when the main thread returns."""
+        if executor is None:
+            return in_thread(func, *args)
+        return super().run_in_executor(executor, func, *args)
+
+
+class _Runner:
+    """A loop on its own thread. Every call that it accepts ends, however the loop does."""
+
+    def __init__(self) -> None:
+        self.closing = AsyncExitStack()
+        self._loop = _Loop()
+        self._lock = threading.RLock()  # a signal's handler may close the client
+        self._open = True
+        self._calls: set[Future[Any]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._thread = threading.Thread(target=self._run, name="hivewise", daemon=True)
+        self._thread.start()
+
+    def wait(self, work: Callable[[], Awaitable[Result]]) -> Result:
+        if (call := self._start(work, last=False)) is None:
+            raise Unavailable(_CLOSED)
+        return call.result()
+
+    def close(self) -> None:
+        if (call := self._start(self._finish, last=True)) is not None:
+            self._thread.join()
+            call.result()
+
+    def _start(self, work: Callable[[], Awaitable[Result]], last: bool) -> Future[Result] | None:
+        if threading.current_thread() is self._thread:
+            raise BadRequest("a BlockingClient cannot be called from its own thread")
+        call: Future[Result] = Future()
+        if sys.is_finalizing():  # which has stopped the thread
+            return None
+        with self._lock:
+            if not self._open:
+                return None
+            self._open = not last
+            self._calls.add(call)
+            self._loop.call_soon_threadsafe(self._begin, work, call)
+        return call
+
+    def _begin(self, work: Callable[[], Awaitable[Result]], call: Future[Result]) -> None:
+        async def run() -> None:
+            try:
+                call.set_result(await work())
+            except Exception as error:
+                call.set_exception(error)
+            except asyncio.CancelledError:
+                call.set_exception(Unavailable(_CLOSED))
+            self._calls.discard(call)
+
+        self._tasks.add(task := self._loop.create_task(run()))
+        task.add_done_callback(self._tasks.discard)
+
+    async def _finish(self) -> None:
+        try:
+            await self.closing.aclose()
+        finally:
+            if others := asyncio.all_tasks() - {asyncio.current_task()}:
+                await asyncio.wait(others, timeout=GRACE_S)
+            self._loop.stop()
+
+    def _run(self) -> None:
+        loop = self._loop
+        with ExitStack() as ending:
+            ending.callback(loop.close)
+            ending.callback(self._refuse_the_rest)
+            loop.run_forever()
+            for task in (tasks := asyncio.all_tasks(loop)):
+                task.cancel()
+            if tasks:
+                loop.run_until_complete(asyncio.wait(tasks, timeout=GRACE_S))
+            loop.run_until_complete(loop.shutdown_asyncgens())
+
+    def _refuse_the_rest(self) -> None:
+        """It takes no lock, as the thread that waits for this one may hold it."""
+        self._open = False
+        for call in list(self._calls):
+            if not call.done():
+                call.set_exception(Unavailable(_CLOSED))
 
 
 def _blocking(
     method: Callable[Concatenate[Client, Arguments], Coroutine[Any, Any, Result]],
 ) -> Callable[Concatenate["BlockingClient", Arguments], Result]:
     def call(self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs) -> Result:
-        return self._wait(method(self._client, *args, **named))
+        ready = {name: _gathered(value) for name, value in named.items()}
+        work = partial(method, self._client, *map(_gathered, args), **ready)
+        return self._runner().wait(work)
 
     call.__name__, call.__doc__ = method.__name__, method.__doc__
     return call
 
 
+def _gathered(value: Any) -> Any:
+    """An iterable may be slow, or tied to its thread, so the caller's thread goes through it."""
+    if isinstance(value, Iterable) and not isinstance(value, str | bytes | Mapping):
+        return list(value)
+    return value
+
+
 class BlockingClient:
-    """Has the calls of `Client`, and may be used from many threads at once."""
+    """Has the calls of `Client`, and may be used from many threads at once, and after a fork."""
 
     def __init__(self, client: AbstractAsyncContextManager[Client]) -> None:
         """Takes `Client(url, token)`, `Client.from_config(path)` or `embed(path)`."""
-        self._closing = AsyncExitStack()
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="hivewise", daemon=True)
-        self._thread.start()
+        runner = _Runner()
+        self._runners = {os.getpid(): runner}
+        """A fork copies no thread, so a child starts its own. An embedded node stays behind."""
+        self._closed = False
         try:
-            self._client = self._wait(self._closing.enter_async_context(client))
+            self._client = runner.wait(partial(runner.closing.enter_async_context, client))
         except BaseException:
             self.close()
             raise
@@ -43,6 +147,10 @@ class BlockingClient:
     def from_config(cls, path: str | Path) -> Self:
         return cls(Client.from_config(path))
 
+    @property
+    def url(self) -> str:
+        return self._client.url
+
     def __enter__(self) -> Self:
         return self
 
@@ -50,25 +158,22 @@ class BlockingClient:
         self.close()
 
     def close(self) -> None:
-        if self._loop.is_closed():
-            return
-        try:
-            self._wait(self._finish())
-        finally:
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
+        """Other threads' calls return a refusal, or raise `Unavailable`."""
+        self._closed = True
+        if (runner := self._runners.get(os.getpid())) is not None:
+            runner.close()
 
-    async def _finish(self) -> None:
-        await self._closing.aclose()
-        if others := asyncio.all_tasks() - {asyncio.current_task()}:
-            await asyncio.wait(others, timeout=1)  # so that other threads' calls return
-
-    def _wait(self, work: Coroutine[Any, Any, Result]) -> Result:
-        if self._loop.is_closed():
-            work.close()
-            raise Unavailable("this client is closed")
-        return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+    def _runner(self) -> _Runner:
+        pid = os.getpid()
+        if pid not in self._runners:
+            if self._closed:
+                raise Unavailable(_CLOSED)
+            new = _Runner()
+            new.closing.push_async_callback(self._client.close)
+            if self._runners.setdefault(pid, new) is not new:  # another thread was first
+                new.closing.pop_all()
+                new.close()
+        return self._runners[pid]
 
     ask = _blocking(Client.ask)
     trip = _blocking(Client.trip)

@@ -3,17 +3,17 @@
 import asyncio
 import datetime as dt
 import math
-import ssl
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import os
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import Any, Self, TypeVar
-from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 
-from hivewise.api.asker import Asker
 from hivewise.api.device import (
     Controls,
     Erased,
@@ -24,8 +24,9 @@ from hivewise.api.device import (
     Switches,
     Withheld,
 )
-from hivewise.api.encoding import FOLDER_HEADER, Failure, encode
+from hivewise.api.encoding import FOLDER_HEADER, Failure, encode_request, encode_rows
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
+from hivewise.api.line import Line
 from hivewise.api.notices import Notice
 from hivewise.api.questions import (
     DEADLINE_MS,
@@ -39,6 +40,8 @@ from hivewise.api.questions import (
     time_of_day,
 )
 from hivewise.api.replies import Reply, Trip
+from hivewise.api.stream import HELD_HEADER
+from hivewise.api.target import Target
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 from hivewise.model.context import WEATHERS, Weather
@@ -48,6 +51,7 @@ from hivewise.node.folder import Folder
 from hivewise.routing.interface import Event
 
 Result = TypeVar("Result")
+_CALL_S = 120
 _WHOLE_STORE_S = 1800
 """The wait for a call that may go through millions of observations."""
 _ERRORS: dict[int, type[HivewiseError]] = {
@@ -60,7 +64,10 @@ _ERRORS: dict[int, type[HivewiseError]] = {
 
 
 class Client:
-    """Talks to one node. It connects on first use, and again whenever the node has been away."""
+    """Talks to one node. It connects on first use, and again whenever the node has been away.
+
+    Each event loop that uses it, in any thread or forked process, gets connections of its own.
+    """
 
     def __init__(
         self, url: str, token: str, *, trust: str | Path | None = None, margin_s: float = MARGIN_S
@@ -69,31 +76,39 @@ class Client:
 
         The client gives up `margin_s` before each deadline. Raise it if your event loop lags.
         """
-        parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise BadRequest(f"{url!r} is not a URL like http://127.0.0.1:7401")
-        if not (token.isascii() and token.isprintable()):
-            raise BadRequest("the token must be one line of ASCII")
-        self.url = url.rstrip("/")
-        self._token = token
-        self._tls = ssl.create_default_context(cafile=trust) if parts.scheme == "https" else None
+        self._target = Target(url, token, trust)
         self._margin_s = margin_s
-        self._asker = Asker(self.url, token, self._tls, margin_s)
-        self._session: aiohttp.ClientSession | None = None
-        self._folder: Folder | None = None
+        self._lines: dict[tuple[int, asyncio.AbstractEventLoop], Line] = {}
+        """By process and loop. A child keeps its parent's untouched: they share their sockets."""
 
     @classmethod
     def from_config(cls, path: str | Path) -> Self:
-        """For the node that runs from this config file."""
+        """For the node that runs from this config file, wherever it listens after a restart."""
         folder = Folder(load_config(path).data)
         try:
-            client = cls(folder.url(), folder.token())
+            url, token = folder.url(), folder.read_token()
         except FileNotFoundError:
-            raise Unavailable(f"start the node first: hivewise node --config {path}") from None
+            token = None
         except OSError as error:
             raise NotAllowed(f"cannot read the node's token in {folder.path}: {error}") from None
-        client._folder = folder
+        if token is None:
+            raise Unavailable(f"start the node first: hivewise node --config {path}")
+        client = cls(url, token)
+        client._target.look_up = partial(_follow, client._target, folder)
         return client
+
+    @property
+    def url(self) -> str:
+        return self._target.url
+
+    def _line(self) -> Line:
+        key = os.getpid(), asyncio.get_running_loop()
+        if (line := self._lines.get(key)) is None:
+            for pid, loop in list(self._lines):
+                if pid == key[0] and loop.is_closed():
+                    self._lines.pop((pid, loop), None)
+            line = self._lines[key] = Line(self._target, self._margin_s)
+        return line
 
     async def __aenter__(self) -> Self:
         return self
@@ -103,14 +118,15 @@ class Client:
 
     async def connect(self) -> None:
         """Optional. It spares the first question the wait, and raises if there is no node."""
-        await self._asker.connect()
+        await self._line().asker.connect()
 
     async def close(self) -> None:
         """Questions that are still pending are refused."""
-        self._asker.close()
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        for (pid, loop), line in list(self._lines.items()):
+            if pid == os.getpid() and loop is asyncio.get_running_loop():
+                await line.close()
+            elif pid == os.getpid() and loop.is_running():
+                asyncio.run_coroutine_threadsafe(line.close(), loop)
 
     async def ask(
         self,
@@ -139,10 +155,12 @@ class Client:
             hop_limit=hop_limit,
             explain=explain,
         )
+        if future.done():  # refused at once: an app that asks in a loop must still let others run
+            await asyncio.sleep(0)
         reply = await future
         if reply.reason == "invalid":
             raise BadRequest(reply.detail)
-        if reply.reason == "unavailable" and (failure := self._asker.failure) is not None:
+        if reply.reason == "unavailable" and (failure := self._line().asker.failure) is not None:
             if isinstance(failure, NotAllowed):
                 raise NotAllowed(*failure.args)
             reply.detail = str(failure)
@@ -173,7 +191,7 @@ class Client:
         if date is not None and type(date) is not dt.date:
             raise BadRequest(f"date must be a datetime.date, not {date!r}")
         hour = time_of_day(time).hour
-        self._asker.submit(
+        self._line().asker.submit(
             segment, hour, weather, date, deadline_ms, int(hop_limit), bool(explain), due, done
         )
 
@@ -198,11 +216,37 @@ class Client:
         wait_s = inside(deadline_ms, self._margin_s)
         ids = list(map(segment_id, segments))
         route = Route(ids, time, weather, date, math.ceil(wait_s * 1000), hop_limit, [*also_at])
-        return await self._call("POST", "trip", Trip, route, wait_s)
+        data, target = encode_request(route), self._target
+        began = sent = monotonic()
+
+        async def from_afar() -> AsyncIterator[bytes]:
+            """Written once there is a connection, when it is known how much time is left."""
+            nonlocal sent
+            sent = monotonic()
+            away_s = sent - began if target.may_be_far else target.round_trip_s()
+            left_s = inside((began + wait_s - sent) * 1000, away_s)
+            left_ms = max(math.ceil(left_s * 1000), 1)
+            yield encode_request(msgspec.structs.replace(route, deadline_ms=left_ms))
+
+        def timed(response: aiohttp.ClientResponse) -> None:
+            with suppress(KeyError, ValueError):
+                held_s = float(response.headers[HELD_HEADER])
+                target.saw_round_trip(monotonic() - sent - held_s)
+
+        body = from_afar() if target.may_be_far or target.round_trip_s() else data
+        try:
+            return await self._send("POST", "trip", Trip, body, wait_s, timed)
+        except Unavailable:
+            # It may be farther away than was thought, which a reply that is missed cannot show.
+            if target.look_up is None:
+                target.seems_local = False
+                self._line().asker.measure()
+            raise
 
     async def observe(self, observations: Iterable[Observation | Mapping[str, Any]]) -> Stored:
         """Returns once all are on the disk. Give each an `id`, and a retry is harmless."""
-        return await self._call("POST", "observations", Stored, list(observations))
+        rows = observations[:] if isinstance(observations, list) else observations
+        return await self._send("POST", "observations", Stored, await encode_rows(rows), _CALL_S)
 
     async def status(self) -> Status:
         return await self._call("GET", "status", Status, timeout_s=5)
@@ -298,37 +342,48 @@ class Client:
         path: str,
         returns: type[Result],
         body: Any = None,
-        timeout_s: float = 120,
+        timeout_s: float = _CALL_S,
     ) -> Result:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                headers={
-                    "Authorization": f"Bearer {self._token}",
-                    "Content-Type": "application/json",
-                }
-            )
-        url, headers = f"{self.url}/v1/{path}", {}
+        data = None if body is None else encode_request(body)
+        return await self._send(method, path, returns, data, timeout_s)
+
+    async def _send(
+        self,
+        method: str,
+        path: str,
+        returns: type[Result],
+        data: bytes | AsyncIterator[bytes] | None,
+        timeout_s: float,
+        on_head: Callable[[aiohttp.ClientResponse], None] = lambda _: None,
+    ) -> Result:
+        line, tls = self._line(), self._target.tls or True
+        session = line.session
         try:
-            data = None if body is None else encode(body)
-        except (TypeError, ValueError) as error:
-            raise BadRequest(str(error)) from None
-        try:
-            if self._folder is not None:
-                headers[FOLDER_HEADER] = self._folder.identity()
-            async with (
-                asyncio.timeout(timeout_s),
-                self._session.request(
-                    method, url, data=data, headers=headers, ssl=self._tls or True
-                ) as response,
-            ):
-                content = await response.read()
+            async with asyncio.timeout(timeout_s), line.places[method, path]:
+                if session.closed:
+                    raise Unavailable("this client was closed")
+                url, headers = self._target.locate()
+                async with session.request(
+                    method, f"{url}/v1/{path}", data=data, headers=headers, ssl=tls
+                ) as response:
+                    on_head(response)
+                    content = await response.read()
             if response.status == 200:  # not strict, since a long id comes as a string
                 return msgspec.json.decode(content, type=returns, strict=False)
             failure = msgspec.json.decode(content, type=Failure)
         except TimeoutError:
             raise Unavailable(f"the node at {self.url} did not reply in time") from None
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            await asyncio.sleep(0)  # it may have failed at once, and the app may retry in a loop
             raise Unavailable(f"cannot reach a node at {self.url}: {error}") from None
         if response.status == 409:
             raise Conflict(failure.error, failure.conflicts)
         raise _ERRORS.get(response.status, Unavailable)(failure.error)
+
+
+def _follow(target: Target, folder: Folder) -> dict[str, str]:
+    """A file that cannot be read just now leaves what was last read."""
+    with suppress(OSError, Unavailable):
+        target.url = folder.url()
+        target.token = folder.read_token() or target.token
+    return {FOLDER_HEADER: folder.identity()}

@@ -29,7 +29,7 @@ async def test_a_paused_dead_or_restarted_node_gives_each_question_one_reply(tow
     shed = []
     for _ in range(MAX_UNHEARD + 1):
         client.submit(1, "08:10", "rain", shed.append)
-    assert [reply.reason for reply in shed] == ["busy"]  # at once, and with nothing sent
+    assert [reply.reason for reply in shed] == ["unavailable"]  # at once, and with nothing sent
 
     process.send_signal(signal.SIGCONT)
     await answered(client)

@@ -7,19 +7,20 @@ from collections.abc import Callable
 from email.parser import BytesHeaderParser
 from math import inf
 from random import Random
-from ssl import SSLContext
 from typing import Any, Final
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
 
 from hivewise.api import endings, stream
+from hivewise.api.encoding import Failure
 from hivewise.api.errors import HivewiseError, NotAllowed, Unavailable
 from hivewise.api.frames import Frames
 from hivewise.api.lag import BEHIND_S, Lag
 from hivewise.api.outcomes import last_quarter, unless_early
 from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
+from hivewise.api.target import NEAR_S, Target
 from hivewise.api.throttle import SLOW_S, Throttle
 from hivewise.model.context import Weather
 
@@ -43,6 +44,8 @@ class _Connection(Frames):
         super().__init__(_DECODER.decode)
         self.head: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
         self.shares_clock = False
+        self.is_near = False
+        """On this machine: once a round trip has been short, longer ones are lag."""
         self._on_replies = on_replies
         self._on_lost = on_lost
         self._head_so_far = b""
@@ -63,28 +66,42 @@ class _Connection(Frames):
             self.head.set_result(b"")
         self._on_lost()
 
-    async def upgrade(self, host: str, token: str) -> None:
+    async def upgrade(self, url: SplitResult, headers: dict[str, str]) -> float | None:
+        """Returns the round trip, unless this process was held up meanwhile."""
+        host, path = url.netloc, quote(url.path, safe="/%:@!$&'()*+,;=") + stream.PATH
+        headers = headers | {"Host": host, "Connection": "Upgrade", "Upgrade": stream.UPGRADE}
+        lines = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
         asked = time.monotonic()
-        self.transport.write(
-            f"GET {stream.PATH} HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n"
-            f"Connection: Upgrade\r\nUpgrade: {stream.UPGRADE}\r\n\r\n".encode()
-        )
-        status, _, headers = (await self.head).partition(b"\r\n")
+        self.transport.write(f"GET {path} HTTP/1.1\r\n{lines}\r\n".encode())
+        now, stalled = asked, False
+        while not self.head.done():
+            await asyncio.wait([self.head], timeout=NEAR_S)
+            before, now = now, time.monotonic()
+            stalled = stalled or now - before > 3 * NEAR_S
+        status, _, rest = self.head.result().partition(b"\r\n")
         if b" 401 " in status:
             raise NotAllowed(f"the node at {host} does not accept this token")
         if b" 101 " not in status or self.transport.is_closing():
-            raise Unavailable(f"no Hivewise node replied at {host}")
-        clock = float(BytesHeaderParser().parsebytes(headers).get(stream.CLOCK_HEADER, inf))
-        self.shares_clock = asked <= clock <= time.monotonic()
+            raise Unavailable(_refusal(rest) or f"no Hivewise node replied at {host}")
+        said = BytesHeaderParser().parsebytes(rest)
+        self.shares_clock = asked <= float(said.get(stream.CLOCK_HEADER, inf)) <= now
+        return None if stalled else now - asked - float(said.get(stream.HELD_HEADER, 0.0))
+
+
+def _refusal(response: bytes) -> str:
+    try:
+        return msgspec.json.decode(response.partition(b"\r\n\r\n")[2], type=Failure).error
+    except msgspec.DecodeError:
+        return ""
 
 
 class Asker:
-    def __init__(self, url: str, token: str, tls: SSLContext | None, margin_s: float) -> None:
+    """For the loop on which it is made."""
+
+    def __init__(self, target: Target, margin_s: float) -> None:
         self.failure: HivewiseError | None = None
         """Why the latest attempt to connect failed."""
-        self._url = urlsplit(url)
-        self._token = token
-        self._tls = tls
+        self._target = target
         self._margin_s = margin_s
         self._random = Random()
         self._connection: _Connection | None = None
@@ -94,9 +111,9 @@ class Asker:
         self._pending: dict[int, endings.Ending] = {}
         self._throttle = Throttle()
         self._nodes_lag = Lag(lone_s=inf)  # the node has left its freezes out already
-        self._loop: Any = None
-        self._endings = endings.Endings()
-        """That of the loop on which it was last asked."""
+        self._loop: Any = asyncio.get_running_loop()
+        self._endings = endings.of_this_loop()
+        self._in_callback = False
         self._heard_at = -inf
         self._owed_at = inf
         """When the node must next have spoken, given what was asked since it last did."""
@@ -121,12 +138,14 @@ class Asker:
         if self._connection is not None and now > self._owed_at + CONNECT_S:
             self._connection.transport.abort()  # the far machine may be gone for good
             self._give_up()
-        if self._connection is None:
-            self._loop, self._endings = asyncio.get_running_loop(), endings.of_this_loop()
         ends = self._endings.when(now, due, deadline_ms, self._margin_s)
         reason = self._reason_to_refuse(now, ends)
         if reason is not None:
-            done(Reply(query_id, "refusal", [], reason))
+            refusal = Reply(query_id, "refusal", [], reason)
+            if self._in_callback:  # one that asks again at each reply would never return
+                self._loop.call_soon(self._call_back, done, refusal)
+            else:
+                self._call_back(done, refusal)
             return
         if not self._unsent:
             self._loop.call_soon(self._flush)
@@ -146,6 +165,11 @@ class Asker:
         if self._connection is None:
             raise self.failure or Unavailable("the node closed the connection")
 
+    def measure(self) -> None:
+        """Opens the stream if there is none, which shows how long a round trip takes."""
+        if self._connection is None:
+            self._start_connecting()
+
     def close(self) -> None:
         if self._connecting is not None:
             self._connecting.cancel()
@@ -162,7 +186,7 @@ class Asker:
         if now > self._owed_at:
             self._unheard += 1
             if self._unheard > MAX_UNHEARD:
-                return "busy"
+                return "unavailable"
         return None if len(self._pending) < MAX_PENDING and self._throttle.admits(now) else "busy"
 
     def _flush(self) -> None:
@@ -174,8 +198,12 @@ class Asker:
         asks, self._unsent = self._unsent, []
         now = time.monotonic()
         sent = now if self._connection.shares_clock else None
+        is_near = self._connection.is_near
+        away_s = 0.0 if is_near else self._target.round_trip_s()
         for ask in asks:  # time spent here shortens the deadline, but is no lag of the node's
             ask.left_s -= now - (ask.sent or now)
+            if not is_near and (ending := self._pending.get(ask.id)) is not None:
+                ask.left_s, ending.sent = inside(ask.left_s * 1000, away_s), now
             ask.sent = sent
         self._connection.send(asks)
         self._endings.catch_up(now)
@@ -186,31 +214,38 @@ class Asker:
         return self._connecting
 
     async def _connect(self) -> None:
-        url = self._url
+        target = self._target
         connection = _Connection(self._replied, lambda: self._lost(connection))
         try:
+            address, headers = target.locate()
+            url = urlsplit(address)
             async with asyncio.timeout(CONNECT_S):
-                port = url.port or (443 if self._tls else 80)
+                port = url.port or (443 if target.tls else 80)
                 await asyncio.get_running_loop().create_connection(
-                    lambda: connection, url.hostname or "", port, ssl=self._tls
+                    lambda: connection, url.hostname or "", port, ssl=target.tls
                 )
                 try:
-                    await connection.upgrade(url.netloc, self._token)
+                    round_trip_s = await connection.upgrade(url, headers)
                 except BaseException:
                     connection.transport.abort()
                     raise
-        except (OSError, ValueError) as error:
-            cause = str(error) or "it is silent"
-            self.failure = Unavailable(f"cannot reach a node at {url.geturl()}: {cause}")
         except HivewiseError as error:
             self.failure = error
+        except (OSError, ValueError, RuntimeError) as error:
+            cause = str(error) or "it is silent"
+            self.failure = Unavailable(f"cannot reach a node at {target.url}: {cause}")
         else:
             self.failure, self._connection = None, connection
-            self._loop, self._endings = asyncio.get_running_loop(), endings.of_this_loop()
+            if round_trip_s is not None:
+                self._saw_round_trip(connection, round_trip_s)
         if self._connection is None:
             self._reconnect_at = time.monotonic() + RECONNECT_S
             self._give_up()
         self._flush()
+
+    def _saw_round_trip(self, connection: _Connection, seconds: float) -> None:
+        self._target.saw_round_trip(seconds)
+        connection.is_near = seconds < NEAR_S and self._target.seems_local
 
     def _lost(self, connection: _Connection) -> None:
         if connection is self._connection:
@@ -245,13 +280,25 @@ class Asker:
             return
         pending.pending = False
         self._throttle.replied(now, now - pending.asked > SLOW_S or reply.reason == "timeout")
-        done = pending.done
+        if (routed := reply.routed) is not None:
+            reply.id, reply.routed = routed[0], None
+            if (connection := self._connection) is not None and not connection.is_near:
+                self._saw_round_trip(connection, now - pending.sent - routed[1])
+        quarter = last_quarter(pending.due, pending.deadline_ms)
+        self._call_back(pending.done, unless_early(reply, now, quarter))
+
+    def _call_back(self, done: Callable[[Reply], None], reply: Reply) -> None:
+        """One app callback must not cost the others their replies, whatever it raises."""
+        was_in, self._in_callback = self._in_callback, True
         try:
-            done(unless_early(reply, now, last_quarter(pending.due, pending.deadline_ms)))
-        except Exception as error:  # one app callback must not cost the others their replies
-            asyncio.get_running_loop().call_exception_handler(
-                {"message": "a reply callback failed", "exception": error}
-            )
+            done(reply)
+        except (KeyboardInterrupt, SystemExit):
+            raise
+        except BaseException as error:
+            about = {"message": "a reply callback failed", "exception": error}
+            self._loop.call_exception_handler(about)
+        finally:
+            self._in_callback = was_in
 
     def _expire(self, query_id: int) -> None:
         """A node that has spoken since it was asked is up, and only lost the race with us."""

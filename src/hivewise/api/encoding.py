@@ -1,20 +1,24 @@
 """JSON that every language reads exactly, from the values that Python apps really have."""
 
+import asyncio
 import datetime as dt
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from functools import lru_cache
+from itertools import islice
 from typing import Any, Final
 
 import msgspec
 
+from hivewise.api.errors import BadRequest
 from hivewise.files.numbers import MAX_EXACT
 from hivewise.model.citymap import CityMap
 
 FOLDER_HEADER: Final = "Hivewise-Data"
 """The data folder that the caller means, since a copy of one has the same URL and token."""
 
+_ROWS_A_TURN: Final = 500
 _MAY_BE_LONG: Final = re.compile(rb"[:,\[]-?(?:\d{17}|9\d{15})")
 _STRING_OR_LONG: Final = re.compile(rb'"(?:[^"\\]++|\\.)*+"|(?<=[:,\[])-?\d{16,}+(?![.eE])')
 
@@ -49,6 +53,24 @@ def encode(value: object) -> bytes:
     """An integer that JavaScript would round is written as a string."""
     text = _ENCODER.encode(value)
     return _STRING_OR_LONG.sub(_quoted, text) if _MAY_BE_LONG.search(text) else text
+
+
+async def encode_rows(rows: Iterable[object]) -> bytes:
+    """An array of any length. Everything else on the loop runs between two pieces of it."""
+    pieces: list[bytes] = []
+    rest = iter(rows)
+    while some := list(islice(rest, _ROWS_A_TURN)):
+        if pieces:
+            await asyncio.sleep(0)
+        pieces.append(encode_request(some)[1:-1])
+    return b"[%b]" % b",".join(pieces)
+
+
+def encode_request(value: object) -> bytes:
+    try:
+        return encode(value)
+    except (TypeError, ValueError) as error:
+        raise BadRequest(str(error)) from None
 
 
 def _quoted(match: re.Match[bytes]) -> bytes:

@@ -33,6 +33,7 @@ class Ending:
     ) -> None:
         self.query_id = query_id
         self.asked = asked
+        self.sent = asked
         self.due = due
         self.deadline_ms = deadline_ms
         self.done = done
@@ -86,13 +87,15 @@ class Endings:
             self._allow_for(now, late_s)
         # After a long block, replies may be waiting unread. With time to spare, look once more.
         again = now + MARGIN_S + LONGEST_S if late_s > LONGEST_S else inf
-        while (first := self._first()) is not None and heap[0][0] <= now + _TICK_S:
-            heappop(heap)
-            if again + LOOK_S < first.due + first.deadline_ms / 1000:
-                heappush(heap, (now + LOOK_S, first.query_id, first))
-            else:
-                first.give_up(first.query_id)
-        self._arm()
+        try:
+            while (first := self._first()) is not None and heap[0][0] <= now + _TICK_S:
+                heappop(heap)
+                if again + LOOK_S < first.due + first.deadline_ms / 1000:
+                    heappush(heap, (now + LOOK_S, first.query_id, first))
+                else:
+                    first.give_up(first.query_id)
+        finally:  # an app may catch a KeyboardInterrupt, and run its loop again
+            self._arm()
 
     def _allow_for(self, now: float, late_s: float) -> None:
         if self._lag.saw(now, late_s) and WORST_WAITS * late_s > MARGIN_S:

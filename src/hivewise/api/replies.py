@@ -84,6 +84,8 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     consensus: Consensus | None = None
     best_confidence: float | None = None
     stops: Stops | None = None
+    routed: tuple[int, float] | None = None
+    """For the client's own use, as `stream.py` says. An app never sees it set."""
 
     @property
     def worth_a_retry(self) -> bool:

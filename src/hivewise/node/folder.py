@@ -3,10 +3,13 @@
 import os
 import re
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO, Final
+from typing import Final
 
 from hivewise.api.errors import Unavailable
+from hivewise.node.forks import keep_from_children
 
 _URL: Final = re.compile(rb"https?://[!-~]+:\d+")
 
@@ -17,18 +20,22 @@ class Folder:
         self.api_url = path / "api-url"
         """Written at each start, since the config may leave the port to the system."""
 
-    def lock(self) -> BinaryIO:
-        """Held until the file is closed, or the process ends in any way."""
+    @contextmanager
+    def lock(self) -> Iterator[None]:
+        """Held until the block is left, or the process ends in any way."""
         import fcntl  # here, since a client uses this module on systems that have none
 
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        file = (self.path / "lock").open("ab")
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            file.close()
-            raise Unavailable(f"another node is using the data folder {self.path}") from None
-        return file
+        with (self.path / "lock").open("ab") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise Unavailable(f"another node is using the data folder {self.path}") from None
+            keep_from_children(file)
+            try:
+                yield
+            finally:
+                fcntl.flock(file, fcntl.LOCK_UN)  # a new child may not yet have let go of it
 
     def identity(self) -> str:
         """Tells this folder from a copy of it, which has the same token and URL."""
@@ -42,22 +49,27 @@ class Folder:
             raise Unavailable(f"{self.api_url} is damaged; restart the node, which writes it anew")
         return url.decode()
 
-    def token(self, name: str = "token") -> str:
-        """Made on first use. `token` allows everything; `ask-token` allows only questions.
-
-        A damaged one is not replaced unasked, since apps elsewhere may hold a copy of it.
-        """
+    def read_token(self, name: str = "token") -> str | None:
+        """A damaged one is not replaced unasked, since apps elsewhere may hold a copy of it."""
         path = self.path / name
-        if path.exists() and (token := path.read_bytes().strip().decode("latin-1")):
-            if not (token.isascii() and token.isprintable()):
-                raise Unavailable(
-                    f"{path} is damaged: a token is one line of ASCII. Restore it, or remove it"
-                    " and start the node to get a new one"
-                )
+        try:
+            token = path.read_bytes().strip().decode("latin-1")
+        except FileNotFoundError:
+            return None
+        if not (token.isascii() and token.isprintable()):
+            raise Unavailable(
+                f"{path} is damaged: a token is one line of ASCII. Restore it, or remove it"
+                " and start the node to get a new one"
+            )
+        return token or None
+
+    def token(self, name: str = "token") -> str:
+        """Made at a node's start. `token` allows everything; `ask-token` allows only questions."""
+        if token := self.read_token(name):
             return token
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         token = secrets.token_hex(24)
-        replace(path, f"{token}\n")
+        replace(self.path / name, f"{token}\n")
         return token
 
 

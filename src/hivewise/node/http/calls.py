@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncIterator, Awaitable, Callable
 from datetime import tzinfo
-from typing import Annotated, Any, Final, NamedTuple, TypeAlias
+from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
 from msgspec.structs import asdict
@@ -35,8 +35,11 @@ from hivewise.node.http import bodies
 MAX_OBSERVATIONS: Final = 100_000
 MAX_AREAS: Final = 100
 
-Body: TypeAlias = AsyncIterator[bytes]
-"""For a call that reads its body as it comes."""
+
+class Upload(NamedTuple):
+    observations: list[Observation]
+    unknown: list[int]
+    """Their segments that are not on the map."""
 
 
 class _Tidy(Observation, frozen=True, forbid_unknown_fields=True):
@@ -90,25 +93,25 @@ async def trip(device: Device, route: Route, arrived: float, by_rider: bool = Fa
     return await device.desk.trip(route, arrived, by_rider)
 
 
-async def observe(device: Device, body: Body) -> Stored:
+async def observe(device: Device, upload: Upload) -> Stored:
     """Store observations: all of them, durably, or none."""
-    city = device.city
-    try:
-        observations, unknown = await _read_observations(body, city, device.zone)
-    except ValueError as error:
-        kind = type(error) if isinstance(error, BadRequest) else BadRequest
-        raise kind(f"{error}; nothing was stored") from None
-    receipt = await device.observe(observations)
+    receipt = await device.observe(upload.observations)
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
-    return Stored(receipt.stored, receipt.duplicates, unknown)
+    return Stored(receipt.stored, receipt.duplicates, upload.unknown)
 
 
-async def _read_observations(
-    body: Body, city: CityMap, zone: tzinfo
-) -> tuple[list[Observation], list[int]]:
-    """Also returns their segments that are not on the map."""
+async def read_upload(body: AsyncIterator[bytes], device: Device) -> Upload:
+    """As the body comes."""
+    try:
+        return await _read_observations(body, device.city, device.zone)
+    except ValueError as error:
+        kind = type(error) if isinstance(error, BadRequest) else BadRequest
+        raise kind(f"{error}; nothing was stored") from None
+
+
+async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tzinfo) -> Upload:
     observations: list[Observation] = []
     unknown, sent_as_numbers = set(), set()
     async for items in bodies.objects(body, _DECODE_TIDY):
@@ -130,7 +133,7 @@ async def _read_observations(
     # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
     if unknown and all(o.segment in unknown for o in observations):
         raise ValueError(f"observation 0: {not_on_map(observations[0].segment, city)}")
-    return observations, sorted(unknown)
+    return Upload(observations, sorted(unknown))
 
 
 async def init(device: Device, _: None) -> Status:
@@ -172,6 +175,8 @@ async def erase(device: Device, erasure: WrittenErasure) -> Erased:
     except ValueError as error:
         raise BadRequest(str(error)) from None
     fields: dict[str, Any] = asdict(erasure) | {"since": since, "until": until}
+    if erasure.ids is not None:
+        fields["ids"] = [id.strip() for id in erasure.ids]  # as they were when stored
     return await device.erase_trips(Erasure(**fields))
 
 
@@ -200,7 +205,7 @@ CALLS: Final = (
         "POST",
         "/v1/observations",
         observe,
-        Body,
+        Upload,
         Stored,
         documented_as=list[Observation],
         max_body_bytes=32 << 20,

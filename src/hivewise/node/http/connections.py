@@ -12,6 +12,8 @@ from contextlib import suppress
 from itertools import islice
 from typing import Final, TypeAlias, cast
 
+from hivewise.node.forks import keep_from_children
+
 STRANGER_S: Final = 10.0
 """How long a connection may go without showing a token."""
 IDLE_S: Final = 75.0
@@ -46,6 +48,7 @@ class Connection(asyncio.Protocol):
         self._listener, self._socket = listener, sock
         self._opening: asyncio.Task[None] | None = None
         self._transport: asyncio.Transport | None = None
+        keep_from_children(sock)
         listener.loop.add_reader(sock.fileno(), self._heard)
 
     def _heard(self) -> None:
@@ -73,6 +76,17 @@ class Connection(asyncio.Protocol):
     def end_call(self) -> None:
         if self.pool is self._listener.busy:
             self._listener.move(self, self._listener.idle)
+
+    def has_hung_up(self) -> bool:
+        """Asks the system, which knows before the loop has read that far. Not for TLS."""
+        if self._transport is None or self._transport.is_closing():
+            return True
+        try:
+            return not self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return False
+        except OSError:
+            return True
 
     def abort(self) -> None:
         self._listener.move(self, None)
@@ -118,6 +132,7 @@ class Listener:
         family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         self.socket = socket.create_server(address, family=family, backlog=1024)
         self.socket.setblocking(False)
+        keep_from_children(self.socket)
         self.tls = tls
         """For the connections to come. Replace it to change the certificate."""
         self.strangers: _Pool = OrderedDict()
@@ -132,6 +147,7 @@ class Listener:
         self.loop = asyncio.get_running_loop()
         self._unopened: deque[Connection] = deque()
         self._sweep: asyncio.TimerHandle | None = None
+        self._sweep_at = 0.0
         self._listen()
 
     def close(self) -> None:
@@ -150,7 +166,11 @@ class Listener:
         if pool is not None:
             pool[connection] = time.monotonic()
             if self._sweep is None:
-                self._sweep = self.loop.call_later(STRANGER_S / 2, self._close_overdue)
+                self._sweep_in(STRANGER_S / 2)
+
+    def _sweep_in(self, wait_s: float) -> None:
+        self._sweep_at = self.loop.time() + wait_s  # not every loop's handles tell their time
+        self._sweep = self.loop.call_later(wait_s, self._close_overdue)
 
     def open_in_turn(self, connection: Connection) -> None:
         """A TLS handshake takes a millisecond or two, so they go one at a time."""
@@ -199,8 +219,7 @@ class Listener:
             next(iter(pool)).abort()
 
     def _close_overdue(self) -> None:
-        assert self._sweep is not None
-        now, late_s, self._sweep = time.monotonic(), self.loop.time() - self._sweep.when(), None
+        now, late_s, self._sweep = time.monotonic(), self.loop.time() - self._sweep_at, None
         # After a freeze, a connection that looks idle may hold a call that is not yet read.
         most = 0 if late_s > _FROZEN_S else _PER_TURN
         overdue = [
@@ -212,8 +231,7 @@ class Listener:
         for connection in overdue:
             connection.abort()
         if self.strangers or self.idle:
-            wait_s = 0 if overdue else STRANGER_S / 2
-            self._sweep = self.loop.call_later(wait_s, self._close_overdue)
+            self._sweep_in(0 if overdue else STRANGER_S / 2)
 
 
 def prepare_for_many_connections() -> None:

@@ -22,8 +22,9 @@ _QUALITIES: Final = ("vouched", "degraded", "unknown", "failed")
 
 
 class _Metrics(Collector):
-    def __init__(self, device: Device) -> None:
+    def __init__(self, device: Device, for_owner: bool) -> None:
         self._device = device
+        self._for_owner = for_owner
 
     def collect(self) -> Iterator[Metric]:
         device = self._device
@@ -41,7 +42,6 @@ class _Metrics(Collector):
             ("neighbours", "Linked peers.", len(status.neighbours)),
             ("other_maps", "Neighbours whose map differs.", gauges.pop("other_maps", 0)),
             ("lag_seconds", "Input's wait for the processor.", device.driver.agenda.lag_s),
-            ("observations", "Observations on the disk.", status.observations),
             ("contexts", "Contexts that this device publishes.", status.contexts),
             (
                 "certificate_expiry_timestamp_seconds",
@@ -50,6 +50,11 @@ class _Metrics(Collector):
             ),
         ):
             yield GaugeMetricFamily(f"hivewise_{name}", meaning, value)
+        # A phone's count goes up as each leg ends, which would show its trip and time its legs.
+        if self._for_owner or status.kind != "phone":
+            yield GaugeMetricFamily(
+                "hivewise_observations", "Observations on the disk.", status.observations
+            )
         for name, value in gauges.items():
             yield GaugeMetricFamily(
                 f"hivewise_routing_{re.sub(r'[^a-z0-9]', '_', name)}", f"Routing's {name}.", value
@@ -101,7 +106,7 @@ def _events(name: str, meaning: str, counts: dict[str, int]) -> Metric:
     return family
 
 
-def render(device: Device) -> bytes:
+def render(device: Device, for_owner: bool) -> bytes:
     registry = CollectorRegistry()
-    registry.register(_Metrics(device))
+    registry.register(_Metrics(device, for_owner))
     return generate_latest(registry)

@@ -35,6 +35,7 @@ def document() -> bytes:
     (failure, *schemas), components = msgspec.json.schema_components(
         types, ref_template="#/components/schemas/{name}"
     )
+    del components["Reply"]["properties"]["routed"]
     _widen_ids(components)
     components["Reply"]["properties"]["reason"]["description"] = " ".join(
         f"`{reason}`: {meaning}{' (worth a retry)' * (reason in WORTH_A_RETRY)}."

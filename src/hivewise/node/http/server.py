@@ -3,6 +3,7 @@
 import asyncio
 import codecs
 import hmac
+import json
 import logging
 import ssl
 import time
@@ -26,9 +27,10 @@ from hivewise.node.config import ConfigError, PublicApi, join_address, split_add
 from hivewise.node.device import Device
 from hivewise.node.folder import Folder
 from hivewise.node.http import bodies, metrics, openapi
-from hivewise.node.http.calls import CALLS, Body, Call
+from hivewise.node.http.calls import CALLS, Call, Upload, read_upload
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
+from hivewise.node.http.proxies import is_proxied
 from hivewise.node.runtime.ask_stream import AskStream
 from hivewise.node.store.database import StoreError, StoreUnwritable
 from hivewise.pki.certs import CertificateError
@@ -123,10 +125,9 @@ class Server:
 
     def _check_token(self, request: web.Request, *, public: bool) -> bool:
         """Returns whether the caller is the device's owner, on this machine."""
-        # A proxy on this machine would make any caller look local.
-        proxied = "Forwarded" in request.headers or "X-Forwarded-For" in request.headers
-        if not public and (self._token is None or proxied):
-            raise NotAllowed("this call is refused from any other machine")
+        proxied = self._token is None or is_proxied(request)
+        if proxied and not public:
+            raise NotAllowed("this call is refused from any other machine, and through a proxy")
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         matches = partial(hmac.compare_digest, token.strip())
         if scheme.lower() == "bearer" and token.isascii():
@@ -143,18 +144,28 @@ class Server:
     def _handler(self, call: Call) -> Handler:
         async def handle(request: web.Request) -> web.StreamResponse:
             device = self._device
-            with self._admitted(request, public=call.public):
-                asking: tuple[object, ...] = ()
+            with self._admitted(request, public=call.public) as connection:
                 if call.public:
-                    asking = arrival(request.transport), self._check_token(request, public=True)
+                    return await self._answer(call, request)
                 async with self._uploads if _is_upload(call, request) else nullcontext():
-                    argument = await _argument(call, request, device.city)
-                    result = await call.handle(device, argument, *asking)
+                    argument = await _argument(call, request, device)
+                    # Its app may since have made a later call, which this one would undo.
+                    # Nothing waits between this look and the device's queue.
+                    if connection.has_hung_up():
+                        raise Unavailable("the caller has gone")
+                    result = await call.handle(device, argument)
             if isinstance(result, msgspec.Raw):
                 return await _send_in_pieces(request, memoryview(result))
             return _json(result)
 
         return handle
+
+    async def _answer(self, call: Call, request: web.Request) -> web.StreamResponse:
+        arrived, by_rider = arrival(request.transport), self._check_token(request, public=True)
+        argument = await _argument(call, request, self._device)
+        response = _json(await call.handle(self._device, argument, arrived, by_rider))
+        response.headers[stream.HELD_HEADER] = _held(arrived)
+        return response
 
     async def _stream(self, request: web.Request) -> web.StreamResponse:
         with self._admitted(request, public=True) as connection:
@@ -171,6 +182,7 @@ class Server:
         transport.write(
             f"HTTP/1.1 101 Switching Protocols\r\n"
             f"Connection: Upgrade\r\nUpgrade: {stream.UPGRADE}\r\n"
+            f"{stream.HELD_HEADER}: {_held(arrival(transport))}\r\n"
             f"{stream.CLOCK_HEADER}: {time.monotonic()}\r\n\r\n".encode()
         )
         self._streams.add(asks)
@@ -195,8 +207,11 @@ class Server:
 
     async def _metrics(self, request: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        for_owner = False
+        with suppress(NotAllowed):
+            for_owner = self._check_token(request, public=True)
         with self._admitted(request, public=True) if self._token is None else nullcontext():
-            return web.Response(body=metrics.render(self._device), headers=headers)
+            return web.Response(body=metrics.render(self._device, for_owner), headers=headers)
 
     async def _openapi(self, _: web.Request) -> web.Response:
         return web.Response(body=openapi.document(), content_type="application/json")
@@ -220,23 +235,43 @@ def _is_upload(call: Call, request: web.Request) -> bool:
     return size is None or size > bodies.PIECE_BYTES
 
 
-async def _argument(call: Call, request: web.Request, city: CityMap) -> object:
+def _held(arrived: float) -> str:
+    return f"{time.monotonic() - arrived:.4f}"
+
+
+async def _argument(call: Call, request: web.Request, device: Device) -> object:
+    if call.method != "GET" and request.query_string:
+        raise BadRequest(
+            f"{call.method} {call.path} takes nothing in the query string, but got"
+            f" {request.query_string[:60]!r}; put it in the JSON body"
+        )
     if call.takes is None:
         return None
-    if call.takes is Body:
-        return bodies.pieces(request, call.max_body_bytes)
+    if call.takes is Upload:
+        return await read_upload(bodies.pieces(request, call.max_body_bytes), device)
     try:
         if call.method == "GET":
             return _from_query(request, call.takes)
         body = b"".join([piece async for piece in bodies.pieces(request, call.max_body_bytes)])
         body = body.removeprefix(codecs.BOM_UTF8)
+        if not call.public:
+            json.loads(body, object_pairs_hook=_check_keys)
         if "segments" in getattr(call.takes, "__struct_fields__", ()):
-            body = _with_numbered_segments(body, city)
+            body = _with_numbered_segments(body, device.city)
         return msgspec.json.decode(body, type=call.takes)
     except BadRequest:
         raise
     except (ValueError, RecursionError) as error:
         raise BadRequest(str(error)) from None
+
+
+def _check_keys(pairs: list[tuple[str, object]]) -> None:
+    """A decoder keeps the last of two, so half of a filter or a control would be dropped."""
+    seen = set()
+    for key, _ in pairs:
+        if key in seen:
+            raise ValueError(f"{key[:40]!r} is given twice")
+        seen.add(key)
 
 
 def _from_query(request: web.Request, kind: Any) -> object:

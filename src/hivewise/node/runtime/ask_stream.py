@@ -29,8 +29,22 @@ class _Replies(Output):
         self._driver = driver
         self._unsent: list[object] = []
         self._due = False
+        self._asked: dict[int, tuple[int, float]] = {}
+        """By the query's id: the client's id for it, and when it came."""
+        self.open_tags: set[int] = set()
+
+    def expect(self, query_id: int, tag: int, now: float) -> None:
+        self._asked[query_id] = tag, now
+        self.open_tags.add(tag)
 
     def __call__(self, reply: Reply) -> None:
+        query_id: int = reply.id
+        tag, came = self._asked.pop(query_id)
+        self.open_tags.remove(tag)
+        reply.id, reply.routed = tag, (query_id, _monotonic() - came)
+        self.add(reply)
+
+    def add(self, reply: Reply) -> None:
         self._unsent.append(reply)
         self.flush_soon()
 
@@ -96,26 +110,28 @@ class AskStream(Frames):
             driver.end()
 
     def _ask(self, ask: tuple[Any, ...], now: float) -> None:
-        query_id: int
+        tag: int
         hour: int
         hop_limit: int
         left_s: float
-        query_id, segment, hour, weather, date, left_s, hop_limit, explain, sent = ask
+        tag, segment, hour, weather, date, left_s, hop_limit, explain, sent = ask
         desk = self._desk
         # The client's stamp may be false, so it affects only its own question, and not the lag.
         waited_s: float = 0.0 if sent is None else now - float(sent)
         try:
-            if query_id < 0 or query_id >> 63 or desk.is_pending(query_id):
-                raise BadRequest("id must be a fresh random number below 2**63")
+            if tag < 0 or tag >> 63 or tag in self._replies.open_tags:
+                raise BadRequest("id must be below 2**63, and not in use on this stream")
             if not (0 <= hour < 24 and 0 <= hop_limit <= MAX_HOP_LIMIT):
                 raise BadRequest(f"hour must be from 0 to 23, and hop_limit to {MAX_HOP_LIMIT}")
             if not isfinite(left_s - waited_s):
                 raise BadRequest("left_s and sent must be finite")
             context = desk.context(segment, hour, weather, date)
         except ValueError as error:
-            self._replies(invalid(query_id, error))
+            self._replies.add(invalid(tag, error))
             return
         left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
+        query_id = desk.new_id()
+        self._replies.expect(query_id, tag, now)
         desk.ask(
             query_id, context, left_s, hop_limit, explain, self._replies, waited_s, self._by_rider
         )

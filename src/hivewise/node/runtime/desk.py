@@ -70,10 +70,18 @@ class _Asked:
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
             reply = reply_to(self._query_id, outcome)
-            if outcome.reason is not None and self._desk.is_shut_out(reply):
-                reply.reason = "not_admitted"
+            if not self._desk.admitted():
+                _shut_out(reply)
             self._desk.ended(self.began, reply)
             done(reply)
+
+
+def _shut_out(reply: Reply) -> None:
+    """Whatever routing made of its solitude, a device that is refused cannot know what is best."""
+    reply.reason, reply.vouched_by = "not_admitted", None
+    if reply.outcome == "answer":
+        reply.degraded = True
+        reply.best_confidence = reply.best_confidence or reply.confidence
 
 
 class Desk:
@@ -187,12 +195,9 @@ class Desk:
             oldest(Outcome([self._name], reason="timeout"))
         return forgotten
 
-    def is_pending(self, query_id: int) -> bool:
-        return query_id in self._pending
-
-    def is_shut_out(self, reply: Reply) -> bool:
-        """Whether what routing took for a passing fault is the network refusing this device."""
-        return len(reply.path) <= 1 and reply.worth_a_retry and not self.admitted()
+    def new_id(self) -> int:
+        """Other nodes tell queries apart by it, so it is never left to an app."""
+        return self._random.getrandbits(_ID_BITS)
 
     def ended(self, began: float, reply: Reply) -> None:
         self._pending.pop(reply.id, None)
@@ -226,7 +231,7 @@ class Desk:
     ) -> dict[Context, Reply]:
         """In one turn, so that queries bound for one neighbour share packets."""
         done = asyncio.Event()
-        ids = {context: self._random.getrandbits(_ID_BITS) for context in contexts}
+        ids = {context: self.new_id() for context in contexts}
         replies: dict[Context, Reply] = {}
 
         def collect(context: Context, reply: Reply) -> None:

@@ -24,4 +24,5 @@ def better_of(outcome: Outcome, withheld: Outcome) -> Outcome:
     if reason in (None, "unknown"):
         vouched_by = outcome.vouched_by or own.node
         return Outcome(outcome.path, own, steps=outcome.steps, vouched_by=vouched_by)
-    return Outcome(outcome.path, own, reason, steps=outcome.steps)
+    best = max(outcome.best_confidence or 0.0, confidence)
+    return Outcome(outcome.path, own, reason, steps=outcome.steps, best_confidence=best)

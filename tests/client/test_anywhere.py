@@ -1,0 +1,281 @@
+"""A client's calls end, and are about the right road, in any thread, process or event loop."""
+
+import asyncio
+import signal
+import socket
+import sys
+import textwrap
+import threading
+import time
+
+import msgspec
+import pytest
+
+from hivewise import BadRequest, BlockingClient, Client, Unavailable
+from hivewise.api.asker import MAX_UNHEARD
+from hivewise.api.line import CALLS_OF_A_KIND
+from tests.client.test_desk import GOOD, frame, open_stream, replies
+from tests.client.town import answered, eventually, trips
+
+PRELUDE = "import asyncio, os, signal, sys, threading, time, hivewise\nconfig = sys.argv[1]\n"
+
+
+async def app(source, config):
+    """What a program printed. It is ended if it hangs."""
+    program = PRELUDE + "signal.alarm(60)\n" + textwrap.dedent(source)
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", program, config, stdout=-1, stderr=-1
+    )
+    said, errors = await process.communicate()
+    assert process.returncode == 0 and b"Traceback" not in errors, errors.decode()
+    return said.decode().split()
+
+
+@pytest.fixture
+def silent():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        yield f"http://127.0.0.1:{server.getsockname()[1]}"
+
+
+async def test_apps_that_choose_the_same_id_each_get_their_own_road(town, box):
+    node, client = box
+    await client.observe(trips(2, seconds=200))
+    phone_node, phone = await town.start("phone", seeds=(node.peer,))
+    await answered(phone, 1), await answered(phone, 2)
+    streams, got = [await open_stream(phone_node) for _ in range(2)], []
+    for segment, (_, writer) in enumerate(streams, 1):
+        writer.write(frame(msgspec.structs.replace(GOOD, segment=segment)))
+    for reader, _ in streams:
+        got += await replies(reader, 1)
+    reader, writer = streams[0]
+    writer.write(frame(msgspec.structs.replace(GOOD, segment=2)))
+    got += await replies(reader, 1)
+    assert [r.seconds for r in got] == pytest.approx([60, 200, 200], rel=0.2)
+    assert {r.id for r in got} == {GOOD.id} and len({r.routed[0] for r in got}) == 3
+    for _, writer in streams:
+        writer.close()
+
+
+async def test_a_reply_has_the_id_under_which_the_network_knew_it(box, monkeypatch):
+    node, client = box
+    router, ids = node.device.desk.router, []
+
+    class Listening:
+        def ask(self, query_id, *rest):
+            ids.append(query_id)
+            router.ask(query_id, *rest)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(node.device.desk, "router", Listening())
+        reply = await client.ask(1, "08:10", "rain", deadline_ms=5000)
+    assert ([reply.id], reply.routed) == (ids, None)
+
+
+async def test_clients_work_in_a_forked_child_and_go_on_working_in_the_parent(town, box):
+    await answered(box[1])
+    source = """
+        blocking = hivewise.BlockingClient.from_config(config)
+        plain = hivewise.Client.from_config(config)
+        def use():
+            question = 1, "08:10", "rain"
+            print(blocking.ask(*question, deadline_ms=5000).outcome, blocking.status().node)
+            print(asyncio.run(plain.ask(*question, deadline_ms=5000)).outcome, flush=True)
+        use()
+        for closes in (True, False):
+            if not (child := os.fork()):
+                signal.alarm(20)
+                use()
+                sys.exit(blocking.close() if closes else None)
+            assert os.waitpid(child, 0)[1] == 0
+            use()
+    """
+    assert await app(source, town.folder / "box/node.toml") == ["answer", "box", "answer"] * 5
+
+
+async def test_a_client_serves_one_loop_after_another_and_several_at_once(box):
+    _, client = box
+    await answered(client)
+
+    async def use():
+        reply = await client.ask(1, "08:10", "rain", deadline_ms=5000)
+        return reply.outcome, (await client.status()).node
+
+    def on_new_loops():
+        return [asyncio.run(asyncio.wait_for(use(), 20)) for _ in range(3)]
+
+    said = await asyncio.gather(*(asyncio.to_thread(on_new_loops) for _ in range(3)))
+    assert said == [[("answer", "box")] * 3] * 3
+    assert await use() == ("answer", "box")
+
+
+async def test_a_refusal_at_once_still_lets_the_loop_run(silent):
+    async with Client(silent, "token") as client:
+        await client.ask(1, "08:10", "rain", deadline_ms=20)
+        for _ in range(MAX_UNHEARD):
+            client.submit(1, "08:10", "rain", lambda _: None)
+        asyncio.get_running_loop().call_soon((turned := asyncio.Event()).set)
+        assert (await client.ask(1, "08:10", "rain")).reason == "unavailable"
+        assert turned.is_set()
+
+
+async def test_a_callback_may_ask_again_at_each_refusal(silent):
+    got, done = [], asyncio.Event()
+
+    def again(reply=None):
+        got.append(reply)
+        if len(got) == 3000:
+            return done.set()
+        client.submit(1, "08:10", "rain", again, due=time.monotonic() - 1)
+
+    async with Client(silent, "token") as client:
+        again()
+        await asyncio.wait_for(done.wait(), 20)
+
+
+async def test_a_callback_that_is_cancelled_costs_no_other_question_its_reply(silent):
+    failures = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, about: failures.append(about))
+
+    def cancelled(_):
+        raise asyncio.CancelledError
+
+    async with Client(silent, "token") as client:
+        client.submit(1, "08:10", "rain", cancelled, deadline_ms=100)
+        reply = await asyncio.wait_for(client.ask(1, "08:10", "rain"), 20)
+    assert (reply.reason, len(failures)) == ("unavailable", 1)
+
+
+def test_closing_a_blocking_client_ends_every_other_threads_call(silent):
+    client, ended = BlockingClient(Client(silent, "token")), []
+
+    def until_closed(call):
+        try:
+            while True:
+                call()
+        except Unavailable:
+            ended.append(call)
+
+    calls = [lambda: client.wait_until_ready(600), client.shared]
+    calls += [lambda: client.ask(1, "08:10", "rain", deadline_ms=5)] * 6
+    threads = [threading.Thread(target=until_closed, args=[c], daemon=True) for c in calls]
+    for thread in threads:
+        thread.start()
+    time.sleep(0.1)
+    client.close()
+    for thread in threads:
+        thread.join(3)
+    assert len(ended) == len(calls)
+
+
+async def test_a_blocking_client_goes_through_a_generator_on_the_callers_thread(box):
+    node, _ = box
+
+    def work():
+        def rows():
+            threads.append(threading.current_thread())
+            yield from trips(2)
+
+        threads = []
+        with BlockingClient(Client(node.api, node.token)) as client:
+            assert client.observe(rows()).stored == 6
+        assert threads == [threading.current_thread()]
+
+    await asyncio.to_thread(work)
+
+
+async def test_the_loop_runs_while_many_observations_are_written(box):
+    _, client = box
+    turns, seen = [0], set()
+
+    async def count():
+        while True:
+            turns[0] += 1
+            await asyncio.sleep(0)
+
+    def rows():
+        for _ in range(5000):
+            seen.add(turns[0])
+            yield trips(1, count=1)[0]
+        yield object()
+
+    counting = asyncio.create_task(count())
+    with pytest.raises(BadRequest, match="cannot send"):
+        await client.observe(rows())
+    counting.cancel()
+    assert len(seen) >= 5
+
+
+async def test_calls_that_wait_for_the_store_hold_up_no_trip(box):
+    node, client = box
+    await answered(client)
+    busy = asyncio.ensure_future(node.device.archive.call((free := threading.Event()).wait))
+    try:
+        rows = [trips(2, count=1)] * (CALLS_OF_A_KIND + 20)
+        waiting = asyncio.gather(*map(client.observe, rows))
+        await asyncio.sleep(0.1)
+        trip = await client.trip([1], "08:10", "rain", deadline_ms=5000)
+    finally:
+        free.set()
+    await busy, await waiting
+    assert trip.legs[0].source == "answer"
+
+
+async def test_a_client_follows_its_node_to_a_new_port_and_token(town):
+    config = town.configure("box")
+    process, client = await town.spawn(config)
+    await client.observe(trips(1))
+    await answered(client)
+    process.send_signal(signal.SIGKILL)
+    process.wait()
+    (config.parent / "data/token").unlink()
+    with pytest.raises(Unavailable, match="start the node"):
+        Client.from_config(config)
+    assert not (config.parent / "data/token").exists()
+    with socket.create_server(("127.0.0.1", int(client.url.rpartition(":")[2]))):
+        await town.spawn(config)
+        assert (await client.status()).observations == 6
+        await answered(client)
+
+
+async def test_an_app_that_has_forked_can_embed_its_node_again_on_the_same_ports(town):
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        address = f"127.0.0.1:{spare.getsockname()[1]}"
+    source = """
+        import multiprocessing
+        with hivewise.BlockingClient(hivewise.embed(config)) as node:
+            pool = multiprocessing.get_context("fork").Pool(1)
+            pool.apply(abs, [1])
+        with pool, hivewise.BlockingClient(hivewise.embed(config)) as node:
+            print(node.status().node)
+    """
+    assert await app(source, town.configure("box", api=address)) == ["box"]
+
+
+async def test_a_client_looks_up_names_after_the_main_thread_has_returned(town, box):
+    source = f"""
+        def work():
+            threading.main_thread().join()
+            print(node.status().node, node.ask(2, "08:10", "rain", deadline_ms=5000).path[0])
+        url = {box[0].api.replace("127.0.0.1", "localhost")!r}
+        node = hivewise.BlockingClient(hivewise.Client(url, {box[0].token!r}))
+        threading.Thread(target=work).start()
+    """
+    assert await app(source, "") == ["box", "box"]
+
+
+async def test_a_question_goes_to_the_path_of_the_clients_url(town):
+    lines = []
+
+    async def serve(reader, writer):
+        lines.append(await reader.readline())
+        writer.close()
+
+    async def heard():
+        return lines
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as proxy:
+        client = await town.client(
+            f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}/north/", "token"
+        )
+        await client.ask(1, "08:10", "rain")
+        assert await eventually(heard) == [b"GET /north/v1/stream HTTP/1.1\r\n"]
