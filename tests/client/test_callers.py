@@ -60,6 +60,14 @@ async def test_an_erase_that_could_be_misread_is_refused(box, query, body, cause
     assert (await client.status()).observations == 6
 
 
+async def test_a_time_is_read_alike_whatever_else_is_in_the_call(box):
+    _, client = box
+    trip = TRIP | {"id": "a", "time": "2026-12-01T08:00:00.123456789"}
+    await client.observe([trip])
+    stored = await client.observe([trip, TRIP | {"id": "b", "segment": "3"}])
+    assert (stored.stored, stored.duplicates) == (1, 1)
+
+
 async def test_an_id_erases_its_trip_as_it_was_sent(box):
     _, client = box
     await client.observe([TRIP | {"id": " a\n"}])

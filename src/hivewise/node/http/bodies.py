@@ -79,7 +79,7 @@ async def objects(
 ) -> AsyncIterator[list[Any]]:
     """The objects of a JSON array, as they arrive. Raises ValueError at the first fault.
 
-    `usual` decodes many at once, as an array. Where it raises ValueError they come as dicts.
+    `usual` decodes many at once, as an array. Where it raises ValueError they come one by one.
     """
     array, text = _Array(usual), codecs.getincrementaldecoder("utf-8-sig")()
     async for piece in body:

@@ -42,17 +42,6 @@ class Upload(NamedTuple):
     """Their segments that are not on the map."""
 
 
-class _Tidy(Observation, frozen=True, forbid_unknown_fields=True):
-    """One that is sent just as it is stored, as an import's are, is read several times faster."""
-
-    def __post_init__(self) -> None:
-        Observation.__post_init__(self)
-        if self.id is not None and self.id != self.id.strip():
-            raise ValueError("the id has spaces round it")
-        if self.time.tzinfo is not None:
-            raise ValueError("the time is not yet on the city's clock")
-
-
 class WrittenErasure(Erasure, frozen=True, forbid_unknown_fields=True):
     """Observations that match every filter given. With no filter, `everything` must be true.
 
@@ -63,7 +52,7 @@ class WrittenErasure(Erasure, frozen=True, forbid_unknown_fields=True):
     until: str | None = None  # type: ignore[assignment]
 
 
-_DECODE_TIDY: Final = msgspec.json.Decoder(list[_Tidy]).decode
+_DECODE_ROWS: Final = msgspec.json.Decoder(list[dict[str, Any]]).decode
 
 
 class Call(NamedTuple):
@@ -114,12 +103,12 @@ async def read_upload(body: AsyncIterator[bytes], device: Device) -> Upload:
 async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tzinfo) -> Upload:
     observations: list[Observation] = []
     unknown, sent_as_numbers = set(), set()
-    async for items in bodies.objects(body, _DECODE_TIDY):
+    async for items in bodies.objects(body, _DECODE_ROWS):
         if len(observations) + len(items) > MAX_OBSERVATIONS:
             raise ValueError(f"send at most {MAX_OBSERVATIONS:,} observations in one call")
         for item in items:
             try:
-                o = item if type(item) is _Tidy else parse_observation(item, zone)
+                o = parse_observation(item, zone)
                 if (road := city.segments.get(o.segment)) is None:
                     unknown.add(o.segment)
                 else:
@@ -127,7 +116,7 @@ async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tz
             except ValueError as error:
                 raise ValueError(f"observation {len(observations)}: {error}") from None
             observations.append(o)
-            if abs(o.segment) > MAX_EXACT and (o is item or o.segment in item.values()):
+            if abs(o.segment) > MAX_EXACT and o.segment in item.values():
                 sent_as_numbers.add(o.segment)
     check_not_rounded(list(sent_as_numbers), city)
     # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
