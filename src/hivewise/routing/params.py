@@ -75,6 +75,8 @@ SWEEP_S: Final = 3.0
 """A hub with no supermajority pings every missing hub this often. Shorter costs it more packets."""
 RETRY_S: Final = 0.6
 """The least that a hub waits before it repeats what another has not acknowledged."""
+SOONEST_S: Final = 0.001
+"""A timer that sets itself again waits at least this long, or it could spin the node for good."""
 SPREAD_S: Final = 3.0
 """Allowed for all hubs to see that a zone has a new keeper."""
 

@@ -14,7 +14,7 @@ from hivewise.routing.interface import Host, Outcome
 from hivewise.routing.messages import Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, FULL, choose, load_of
-from hivewise.routing.params import GRID, LEASE_S
+from hivewise.routing.params import GRID, LEASE_S, SOONEST_S
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.pressure import Throttle
 from hivewise.routing.ring import holds, layout_of
@@ -52,7 +52,8 @@ class Question(Call):
         if link is not None and now < self.deadline and (
             now < link.turn_at or (self.in_a_crowd and link.heard_at <= self.sent_at)
         ):  # fmt: skip
-            self.timer = self.agenda.at(min(now + link.rtt_s, self.deadline), self.on_timer)
+            when = min(now + max(link.rtt_s, SOONEST_S), self.deadline)
+            self.timer = self.agenda.at(when, self.on_timer)
         else:
             super().on_timer()
 

@@ -17,7 +17,7 @@ from hivewise.routing.interface import Event, Host
 from hivewise.routing.labels import AskerTrust
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import ACTIVE_S, BREAK_S, PROBE_S, SEARCH_S, TRUST_S
+from hivewise.routing.params import ACTIVE_S, BREAK_S, PROBE_S, SEARCH_S, SOONEST_S, TRUST_S
 from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home, home_of
 from hivewise.routing.phone.placement import Placement
@@ -315,7 +315,9 @@ class Homes:
             self._host.remember(m.encode(memory))
 
     def _set_timer(self) -> None:
-        self._due = min(self._tend_at, max(self.watch.beacon_due, self._agenda.now + STEP_S))
+        now = self._agenda.now
+        due = min(self._tend_at, max(self.watch.beacon_due, now + STEP_S))
+        self._due = due if due > now else now + SOONEST_S
         self._timer = self._agenda.at(self._due, self._on_timer)
 
     def _on_timer(self) -> None:
