@@ -115,7 +115,7 @@ class Consulting:
         source: Holding | None = None
         if row is None:
             return self._reply(query, answer, None, have, None)
-        best = max(row.fallen_cut_off(self._agenda.now), have)
+        best = max(row.may_hide(self._agenda.now), have)
         alone = not query.may_ask and not query.visited  # its own app asks this node alone
         for minus, _, holding in row.entries:
             expert, offered = holding.expert, -minus

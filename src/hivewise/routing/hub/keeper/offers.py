@@ -138,6 +138,19 @@ class Row:
     def remembered(self, now: float) -> int:
         return max(-self.entries[0][0] if self.entries else 0, self.fallen_cut_off(now))
 
+    def may_hide(self, now: float) -> int:
+        """The best offer that a cut-off may be holding back, whatever the experts now answer.
+
+        Any keeper may have set one as high as the last firm offer, and it stands though those
+        devices have since restarted with less.
+        """
+        devices: set[str] = set()
+        for minus, _, holding in self.entries:
+            devices.add(holding.expert.name)
+            if len(devices) == _FIRM:
+                return max(-minus, self.fallen_cut_off(now))
+        return self.fallen_cut_off(now)
+
     def cut_off(self) -> int:
         """The highest that this keeper or another may have handed out."""
         full = len(self.entries) >= EXPERTS
