@@ -265,7 +265,7 @@ class Deputies:
     ) -> None:  # fmt: skip
         expert = holding.expert
         name = public_name(expert.name, expert.alias_key, zone)
-        spared = expert.failing or self._agenda.now < expert.busy_until
+        spared = expert.is_shunned(self._agenda.now) or self._agenda.now < expert.busy_until
         for link in links:
             if (post := self.all.get(link) or self._fellows.get(link)) is not None:
                 asked_ms, told_ms = post.clock_ms(holding.asked_at), post.clock_ms(holding.told_at)

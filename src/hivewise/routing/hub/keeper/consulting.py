@@ -181,6 +181,12 @@ class Consulting:
         waited = holding.answered_at >= query.began_at
         return self._agenda.now - holding.asked_at < (LEASE_S if waited else self._lease_s)
 
+    def _shuns(self, expert: Expert) -> bool:
+        """Whether it has just missed an ask, and has not been heard since."""
+        if expert.failing and (link := self._reaching.link_to(expert)) is not None:
+            expert.failing = link.heard_at <= expert.failed_at
+        return expert.is_shunned(self._agenda.now)
+
     def _ask(self, query: Consultation, holding: Holding, offered: int, first: bool = False) -> int:
         """Has the query wait for an ask of this expert, and returns the ask's tries.
 
@@ -189,15 +195,14 @@ class Consulting:
         if not query.may_ask:
             return 0
         leases, zone, expert = self._leases, query.zone, holding.expert
-        if expert.failing and (link := self._reaching.link_to(expert)) is not None:
-            expert.failing = link.heard_at <= expert.failed_at
+        shunned = self._shuns(expert)
         fetch = leases.pending(holding, query.target, query)
         if fetch is None:
             fetch = leases.fetch(holding, query.target, zone, query)
             if fetch is not None and fetch.carried and query.steps is not None:
                 chose = public_name(expert.name, expert.alias_key, zone)
                 query.note(self._answering.public(zone), chose, offered / 1000, "is the best left")
-        if fetch is None or expert.failing:
+        if fetch is None or shunned:
             return 0
         if fetch.starter is query and not fetch.carried:
             if query.hops_left < 3:
@@ -327,7 +332,7 @@ class Consulting:
                 held = holding.answers[context]
             elif not asking or wanted <= 0:
                 continue
-            elif query.may_ask and not expert.failing and now >= expert.busy_until:
+            elif query.may_ask and not self._shuns(expert) and now >= expert.busy_until:
                 held, fetch = None, leases.pending(holding, context)
                 if fetch is None and not self._agenda.behind:
                     fetch = leases.fetch(holding, context, query.zone, query, opinion=True)

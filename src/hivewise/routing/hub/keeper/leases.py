@@ -107,10 +107,11 @@ class Leases:
     ) -> Fetch | None:  # fmt: skip
         """None if there is no way to the expert. With a `call`, the query goes along if it may."""
         expert, reaching = holding.expert, self._reaching
-        if expert.failing and expert in self._by_expert:
+        shunned = expert.is_shunned(self._agenda.now)
+        if shunned and expert in self._by_expert:
             return None
         taken = None
-        if call is not None and not opinion and not expert.failing:
+        if call is not None and not opinion and not shunned:
             taken = reaching.take_along(expert, call, 0, first=True)
         route = taken or reaching.route(expert, 0)
         if route is None:

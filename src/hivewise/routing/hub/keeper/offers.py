@@ -19,6 +19,9 @@ often lost together, but more phones must stay in touch."""
 _FIRM: Final = 3
 """Of those, so many must be known to every keeper. With all six, each expert that left would let
 every offer in until its successor had been reported for half a minute."""
+_SHUNNED_S: Final = 5.0
+"""No query waits for an expert so soon after it missed an ask. Longer leaves one that is back
+unheard for longer; shorter has more queries wait for one that is dead."""
 _ENOUGH: Final = 5
 """A cut-off stays while so many are left above it. Newcomers make up for most that leave, and each
 phone that is woken instead must dial its homes."""
@@ -56,6 +59,9 @@ class Expert:
         self.failed_at = self.busy_until = -inf
         """Until when it is spared being asked for opinions."""
         self.holdings: dict[int, Holding] = {}
+
+    def is_shunned(self, now: float) -> bool:
+        return self.failing and now < self.failed_at + _SHUNNED_S
 
 
 class Holding:
