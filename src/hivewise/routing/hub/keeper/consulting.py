@@ -80,10 +80,18 @@ class Consulting:
         query.may_ask = query.hops_left > 0
         query.shortfall = "expert_lost" if query.may_ask else "hop_limit"
         if context not in self._rows and query.may_ask and query.known is None:
-            for slot in _stand_ins(context & 255):
-                if context & ~255 | slot in self._rows:
-                    query.target = context & ~255 | slot
-                    break
+            self._look_nearby(query)
+
+    def _look_nearby(self, query: Consultation) -> bool:
+        """Turns to the next nearest slot with an expert to ask. Returns whether there is one."""
+        road, slots = query.context & ~255, _stand_ins(query.context & 255)
+        tried = 0 if query.target == query.context else slots.index(query.target & 255) + 1
+        for slot in slots[tried:]:
+            row = self._rows.get(road | slot)
+            if row is not None and any(holding.expert.present for _, _, holding in row.entries):
+                query.target = road | slot
+                return True
+        return False
 
     def take_over(self, query: Consultation, referral: Referral) -> bool:
         """Returns whether this hub is the way to any of those experts."""
@@ -110,6 +118,13 @@ class Consulting:
 
     def consult(self, query: Consultation, last: bool = False) -> Reply | None:
         """None while it must wait for an expert. With `last`, there is no more time for that."""
+        while True:
+            reply = self._consult_row(query, last)
+            in_vain = reply is not None and query.target != query.context and reply.nearby is None
+            if last or not (in_vain and query.may_ask and self._look_nearby(query)):
+                return reply
+
+    def _consult_row(self, query: Consultation, last: bool) -> Reply | None:
         row = self._row(query)
         answer, have, hope = query.known, thousandths(query.known), 0
         source: Holding | None = None
@@ -178,6 +193,9 @@ class Consulting:
             return False
         if holding.asked_for == query.id:  # it is no repeat, however long the radio took to wake
             return True
+        return self._is_leased(holding, query)
+
+    def _is_leased(self, holding: Holding, query: Consultation) -> bool:
         waited = holding.answered_at >= query.began_at
         return self._agenda.now - holding.asked_at < (LEASE_S if waited else self._lease_s)
 
@@ -290,16 +308,21 @@ class Consulting:
             return None
         if row.verdict is None or answers != row.weighed:
             row.weighed, row.verdict = answers, weigh([one.estimate for one in answers])
-        lead = row.verdict[1]
-        holding = sources[lead]
-        if holding is not None and holding.expert.name != self._name and lead:
-            if self._fresh(holding, query):
-                return self._reply(query, answers[lead], holding, best, row)
-            if not last and self._ask(query, holding, thousandths(answers[lead])) > 0:
+        pooled, lead, _ = row.verdict
+        for place in range(lead, len(answers)) if lead else ():
+            other, holding = answers[place], sources[place]
+            if place > lead and not pooled.low_s <= other.estimate.seconds <= pooled.high_s:
+                continue
+            if holding is None or holding.expert.name == self._name or self._fresh(holding, query):
+                return self._reply(query, other, holding, best, row)
+            if not last and self._ask(query, holding, thousandths(other)) > 0:
                 return None
-            if self._agenda.now >= holding.asked_at + LEASE_S:  # too old to be an answer
+            if self._is_leased(holding, query):
+                return self._reply(query, other, holding, best, row)
+            if not holding.expert.failing:  # it is only slow, and what it said is too old to give
                 return Reply(0, 0, None, "disputed")
-        return self._reply(query, answers[lead], sources[lead], best, row)
+        # If those who outvote it are all lost, it is the best that can be had, and is labelled.
+        return self._reply(query, answer, source, best, row)
 
     def _opinions(
         self, query: Consultation, row: Row, answering: Expert | None, answers: list[Answer],
