@@ -286,7 +286,7 @@ def outcome(reply: Reply, name: str, public: str) -> Outcome:
     if pooled is not None and not isfinite(pooled.seconds + pooled.low_s + pooled.high_s):
         pooled = None
     if reason is not None:
-        best = reply.best / 1000 or None
+        best = max(reply.best / 1000, answer.estimate.confidence)
         return Outcome(path, answer, reason, reply.age_ms, None, steps, None, pooled, best)
     voucher = name if reply.keeper == public else reply.keeper
     return Outcome(path, answer, None, reply.age_ms, None, steps, voucher, pooled)

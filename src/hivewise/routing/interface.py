@@ -88,7 +88,7 @@ class Outcome(msgspec.Struct, gc=False):
     vouched_by: str | None = None
     consensus: Consensus | None = None
     best_confidence: float | None = None
-    """Beside a degraded answer: the highest offer that its keeper remembers, if one was reached."""
+    """Beside a degraded answer: the highest offer that its keeper or its asker knows of."""
     nearby_disputed: bool = False
 
 

@@ -406,12 +406,12 @@ class Consulting:
             return Reply(0, 0, None, judge(0, best, sure, False, "catching_up"), nearby=nearby)
         reason = judge(thousandths(answer), best, sure, disputed, query.shortfall)
         if answer is None:
-            return Reply(0, 0, None, reason)
+            return Reply(0, 0, None, reason, best=best)
         if query.steps is not None:
             said = f"replies: {reason or 'vouched for'}"
             query.note(self._answering.public(query.zone), "", answer.estimate.confidence, said)
         consensus = (verdict or weigh([answer.estimate]))[0]
-        return Reply(0, 0, answer, reason, age_ms, keeper, consensus, best if reason else 0)
+        return Reply(0, 0, answer, reason, age_ms, keeper, consensus, best)
 
     def _renew(self, query: Consultation, holding: Holding | None) -> int:
         """Keeps a lease that is in use from running out. Returns the answer's `age_ms`."""

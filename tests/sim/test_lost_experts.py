@@ -1,0 +1,88 @@
+"""An expert that misses an ask is asked again in time, and meanwhile hides nobody else."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import ACTIVE_S, GRACE_S
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed, keepers
+
+pytestmark = any_seed
+ROAD = Story.context(7)
+
+
+def outvoted(seed, boxes=1, **settings):
+    """`ann` and `bob` agree against `bike`, the most confident."""
+    story = Story(Peer, seed=seed, links="none")
+    story.boxes([f"f{n}" for n in range(boxes)], **settings)
+    for name, confidence, seconds in ("bike", 0.9, 120), ("ann", 0.7, 60), ("bob", 0.6, 61):
+        story.phone(name, {ROAD: confidence}, seconds=seconds, dialable=False)
+    story.settle()
+    story.run(ACTIVE_S + GRACE_S)
+    return story
+
+
+def said(asked):
+    return asked.node, asked.outcome.reason
+
+
+@pytest.mark.parametrize("boxes", [1, 12])
+def test_experts_that_missed_an_ask_are_asked_for_their_opinions_again(seed, boxes):
+    story = outvoted(seed, boxes)
+    keeper = keepers(story, ROAD)[0]
+    for name in ("ann", "bob") if boxes > 1 else ():  # so that it can reach them only by a home
+        story.sever([name], [keeper])
+    story.run(2 * ACTIVE_S if boxes > 1 else 0)
+    story.pause("ann", "bob")
+    story.load(keepers(story, ROAD), [ROAD], 20, 1)
+    story.run(1.5)
+    story.resume("ann", "bob")
+    story.run(GRACE_S)
+    assert {said(story.ask(hub, ROAD)) for hub in keepers(story, ROAD)} == {("ann", "disputed")}
+
+
+@pytest.mark.parametrize(("dead", "left"), [(["ann"], "bob"), (["ann", "bob"], "bike")])
+def test_a_road_is_answered_when_those_who_outvoted_its_best_expert_have_died(seed, dead, left):
+    story = outvoted(seed)
+    assert said(story.ask("f0", ROAD)) == ("ann", "disputed")
+    story.kill(*dead)
+    story.run(1)
+    story.load(["f0"], [ROAD], 4, 1)
+    assert {said(one) for one in story.load(["f0"], [ROAD], 4, 3)} == {(left, "disputed")}
+
+
+def test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease(seed):
+    story = outvoted(seed, lease_s=0.1)
+    assert said(story.ask("f0", ROAD)) == ("ann", "disputed")
+    story.pause("ann", "bob")
+    asked = story.load(["f0"], [ROAD], 20, 2)
+    assert {one.node for one in asked} >= {"ann", "bike"}
+    assert max(one.outcome.age_ms for one in asked if one.node != "bike") <= 100
+
+
+@pytest.mark.parametrize("how", ["leave", "kill"])
+def test_a_lost_expert_hides_no_other_s_nearby_answer(seed, how):
+    story = Story(Peer, seed=seed, links="none")
+    story.fog("f0")
+    story.phone("ann", {Story.context(7, hour=9): 0.8}, dialable=False)
+    story.phone("bob", {Story.context(7, hour=11): 0.8}, dialable=False, seconds=90)
+    story.settle()
+    assert story.ask("f0", ROAD).outcome.nearby[1].estimate.seconds == 60
+    getattr(story, how)("ann")
+    story.run(2)
+    story.load(["f0"], [ROAD], 4, 1)
+    for one in story.load(["f0"], [ROAD], 4, 3):
+        assert one.outcome.reason == "unknown" and one.outcome.nearby[1].estimate.seconds == 90
+
+
+def test_an_answer_that_its_asker_labels_has_the_best_confidence(seed):
+    story = Story(Peer, seed=seed, links="none")
+    story.fog("f0", {ROAD: 0.8})
+    story.phone("ann", {ROAD: 0.3}, dialable=False)
+    story.settle()
+    heal = story.partition("ann")
+    alone = story.load(["ann"], [ROAD], 1, GRACE_S)[-1].outcome
+    assert alone.answer and alone.reason and alone.best_confidence == 0.3
+    heal()
+    back = story.load(["ann"], [ROAD], 1, GRACE_S)[-1].outcome
+    assert (back.reason, back.best_confidence) == ("catching_up", 0.8)
