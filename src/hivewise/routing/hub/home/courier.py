@@ -21,6 +21,8 @@ from hivewise.routing.pressure import RoundTrip
 from hivewise.routing.ring import seats_in
 
 _BATCH_BYTES: Final = 8000
+_REPORT_LIMIT: Final = 1 << 16
+"""Of one expert's offers in a batch, in bytes. A box may have more than a message can hold."""
 _PACKET_BYTES: Final = 950
 """A batch grows for another keeper's sake only up to this, which leaves room for the stops."""
 _REPORT_BYTES: Final = 100
@@ -49,6 +51,17 @@ class _Post:
         """With none, it is only the expert's homes or its loss."""
         self.unchanged = True
         """Whether the keeper should have it all, so that checksums will do."""
+
+    def split(self, r: Registration) -> "_Post | None":
+        """Keeps as many zones as one batch should carry. Returns a post of the others, if any."""
+        size, rest = 0, _Post(self.due_at)
+        for zone in () if self.unchanged else self.zones:
+            if size > _REPORT_LIMIT:
+                rest.zones.add(zone)
+            size += len(r.shown[zone])
+        self.zones -= rest.zones
+        rest.unchanged = False
+        return rest if rest.zones else None
 
 
 class _Batch:
@@ -269,6 +282,8 @@ class Courier:
                 break
             outbox.flight[r] = outbox.due.pop(r)
             post.unchanged &= r.lost_at == inf
+            if (rest := post.split(r)) is not None:
+                outbox.due[r] = rest
             size += batch.added_bytes(r, post)
             batch.add(r, post)
         return size
