@@ -101,7 +101,8 @@ class Links:
     def _lacks(self, link: Neighbour) -> list[bytes]:
         if link.hello is None:
             return []
-        return self._host.wire.revocations.missing(link.hello.revocations, link.member is not None)
+        takes_calls = link.session.role != "phone"  # it must have them all before it steps up
+        return self._host.wire.revocations.missing(link.hello.revocations, takes_calls)
 
     def _hello(self) -> Hello:
         host, settings = self._host, self._host.settings
