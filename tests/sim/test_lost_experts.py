@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.params import ACTIVE_S, GRACE_S
+from hivewise.routing.params import ACTIVE_S, GRACE_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers
 
@@ -86,3 +86,6 @@ def test_an_answer_that_its_asker_labels_has_the_best_confidence(seed):
     heal()
     back = story.load(["ann"], [ROAD], 1, GRACE_S)[-1].outcome
     assert (back.reason, back.best_confidence) == ("catching_up", 0.8)
+    assert story.status("ann").gauges["labelling"]
+    assert story.load(["ann"], [ROAD], 1, TRUST_S)[-1].vouched
+    assert not story.status("ann").gauges["labelling"]

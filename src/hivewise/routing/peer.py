@@ -316,6 +316,7 @@ class Peer:
             hub.report(gauges, counters)
         else:
             gauges["keep_alive_seconds"] = homes.watch.nat.period_s
+            gauges["labelling"] = int(homes.labelling)
             gauges["expert"] = int(bool(self.summary.expert_in))
         if self.deputy is not None and self.deputy.on_duty:
             gauges["deputy"] = 1

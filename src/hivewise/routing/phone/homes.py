@@ -147,6 +147,12 @@ class Homes:
         return self._split_at < inf
 
     @property
+    def labelling(self) -> bool:
+        """Whether it is asking, and would label an answer from any of its homes."""
+        trusted = [home.link.trusted for home in self.all]
+        return self.watch.active and bool(trusted) and not any(trusted)
+
+    @property
     def hopeful(self) -> bool:
         """Whether it has only just begun to look for a home."""
         return self._agenda.now < self.search.alone_at + PATIENCE_S
