@@ -12,6 +12,7 @@ from hivewise.pki.authority import Authority
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.known_hubs import KnownHubs
+from hivewise.routing.labels import is_quorum
 from tests.secure.harness import Device, boxes, ca
 
 
@@ -164,3 +165,42 @@ def test_retire_says_when_labels_would_not_end_and_its_remedy_works(tmp_path, mo
     assert "retired  c" in ca("hubs ca") and "warning" not in ca(remedy)
     assert json.loads(ca("hubs ca --json"))["seats"] == [{"seat": 3, "state": "hub", "name": "d"}]
     assert "no hub is left" in ca("retire ca d")
+
+
+def grown(authority):
+    (first,) = boxes(authority, "a")
+    Device(authority, "phone", role="phone")
+    boxes(authority, "b c d")
+    return first
+
+
+def test_a_box_stops_counting_on_old_lists_by_time_alone(authority):
+    first, days, changes = grown(authority), 30, []
+    credentials = first.credentials(revoked=authority.revocations())
+    clock = lambda: time.time() + days * DAY_S  # noqa: E731
+    held = KnownHubs(credentials, clock=clock)
+    held.on_change = lambda: changes.append(held.current.in_use)
+    held.age()
+    assert held.current.in_use == [0b1, 0b11, 0b111, 0b1111] and not changes
+    days = 32
+    held.age()
+    held.age()
+    assert changes == [[0b1111]] and held.current.signed == credentials.hubs.signed
+    assert KnownHubs(credentials, clock=clock).current.in_use == [0b1111]
+    assert later(authority, 32).hubs().in_use == [0b1111] and not later(authority, 32).warnings()
+
+
+def test_a_network_that_has_grown_says_which_hubs_it_needs_and_its_remedy_works(
+    authority, monkeypatch
+):
+    monkeypatch.chdir(authority.folder.parent)
+    held = held_by(grown(authority))
+    warning = ca("hubs ca")
+    assert "a phone may know only a, so" in warning
+    assert "warning" not in ca(warning.split("`")[1].replace("hivewise ca", "").replace("CA", "ca"))
+    assert held.accept(authority.hubs().signed) and held.current.in_use == [0b1111]
+
+
+@pytest.mark.xfail(strict=True, reason="no hub can tell that every phone knows the later boxes")
+def test_a_network_that_has_just_grown_can_do_without_its_first_box(authority):
+    assert is_quorum(0b1110, held_by(grown(authority)).current.in_use)

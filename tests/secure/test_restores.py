@@ -1,5 +1,6 @@
 """No restore, wrong clock or damaged file undoes a revocation, or drops a box from the list."""
 
+import filecmp
 import shutil
 import time
 from pathlib import Path
@@ -205,3 +206,77 @@ def test_a_command_that_lacks_what_it_needs_says_so(authority, box, monkeypatch,
     monkeypatch.chdir(authority.folder.parent)
     Path("phones.pem").write_bytes(authority.revocations("phone"))
     assert cause in ca(line, status=1)
+
+
+def rekey(authority, name, role):
+    authority.revoke(name, keep_seat=True)
+    return Device(authority, name, role=role)
+
+
+def test_revoking_a_name_whose_later_key_may_be_lost_fails(authority, box):
+    Device(authority, "van", role="phone")
+    restored = backup(authority)
+    van = rekey(authority, "van", "phone")
+    restored.recover(bulletin(authority))
+    with pytest.raises(CertificateError, match=r"may lack a later one.*--key"):
+        restored.revoke("van")
+    assert knowing(box, restored.revoke(keys=[van.request])).fault(identity(van)) is Fault.REVOKED
+    authority.revoke("van")
+    authority.revoke("van")  # a whole ledger knows that there is nothing more to do
+
+
+def test_recovery_names_the_devices_that_the_copy_may_have_revoked_in_vain(authority, box):
+    for name in ("van", "bus"):
+        Device(authority, name, role="phone")
+    restored = backup(authority)
+    rekey(authority, "van", "phone")
+    restored.revoke("van", "bus")
+    assert restored.recover(bulletin(authority), bulletin(restored)) == ["van"]
+
+
+def test_a_box_with_a_new_key_keeps_its_seat_until_that_key_is_revoked(authority, box):
+    boxes(authority, "second")
+    restored = backup(authority)
+    second = rekey(authority, "second", "fog")
+    restored.recover(bulletin(authority))
+    assert restored.hubs().names == {0: "box", 1: "second"}
+    restored.revoke(keys=[second.request])
+    assert restored.hubs().names == {0: "box"}
+
+
+@pytest.mark.parametrize("role", ["phone", "relay"])
+def test_a_role_that_was_raised_since_the_backup_is_not_lowered(authority, box, role):
+    Device(authority, "van", role=role)
+    restored = backup(authority)
+    authority.renew("van", role="fog")
+    restored.recover(bulletin(authority))
+    with pytest.raises(CertificateError, match="--role"):
+        restored.renew("van")
+    restored.renew("van", role="fog")
+    assert restored.hubs().names == {0: "box", 1: "van"}
+
+
+@pytest.mark.parametrize("delete", [False, True])
+def test_a_restore_of_only_the_files_that_differ_is_noticed(authority, box, delete):
+    copy = backup(authority).folder
+    Device(authority, "van", role="phone")
+    for file in authority.folder.iterdir():
+        if delete and not (copy / file.name).exists():
+            file.unlink()
+    for file in copy.iterdir():
+        there = authority.folder / file.name
+        if not there.exists() or not filecmp.cmp(file, there, shallow=False):
+            shutil.copy2(file, there)
+    assert "ca recover" in authority.warnings()[0]
+
+
+@pytest.mark.parametrize("step", ["new_stamp", "remove_stamp", "write_over"])
+def test_a_command_that_is_killed_leaves_no_copy(authority, box, monkeypatch, step):
+    Device(authority, "van", role="phone")
+    real = getattr(ledger, step)
+    with monkeypatch.context() as killed, pytest.raises(ZeroDivisionError):
+        killed.setattr(ledger, step, lambda *given, **named: (real(*given, **named), 1 / 0))
+        authority.revoke("van")
+    assert authority.warnings() == []
+    authority.renew("box")
+    assert len(list(authority.folder.glob("stamp-*"))) == 1

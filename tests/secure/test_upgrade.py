@@ -1,19 +1,34 @@
-"""Authorities and credentials that 0.3.0 and 0.4.0 made, with keys that guard nothing."""
+"""Authorities and credentials that earlier releases made, with keys that guard nothing."""
 
+import os
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from hivewise.links.wire import DIAL_TIMEOUT_S
 from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.certs import Credentials
 from hivewise.pki.known_hubs import KnownHubs
+from hivewise.pki.ledger import create_ledger
+from hivewise.pki.stamps import looks_original, stamp_of
+from tests.secure.harness import Device
+
+
+def moved(release, folder):
+    """The authority sees that it is a copy, as any that has been moved does."""
+    shutil.copytree(Path(__file__).parent / f"made_by_{release}", folder)
+    assert "ca recover" in Authority(folder / "ca").warnings()[0]
+    Authority(folder / "ca").recover()
+    return folder
 
 
 @pytest.fixture
 def old(tmp_path):
-    return shutil.copytree(Path(__file__).parent / "made_by_0_3_0", tmp_path / "old")
+    return moved("0_3_0", tmp_path / "old")
 
 
 def start(network, folder):
@@ -53,7 +68,7 @@ def test_boxes_of_0_3_0_are_listed_as_they_get_their_role(old):
 @pytest.fixture
 def newer(tmp_path):
     """Enrolled in this order: relay, box-a, gone (fog), box-b, phone, lost. Two are revoked."""
-    return shutil.copytree(Path(__file__).parent / "made_by_0_4_0", tmp_path / "newer")
+    return moved("0_4_0", tmp_path / "newer")
 
 
 def test_the_first_list_has_the_unrevoked_boxes_of_0_4_0(newer):
@@ -78,3 +93,65 @@ def test_credentials_of_0_4_0_link_as_they_are_unless_revoked(network, newer):
         node.wire.dial(box.address)
     network.run(DIAL_TIMEOUT_S)
     assert [each.name for each in box.sessions] == ["phone"]
+
+
+def test_an_authority_and_credentials_of_0_5_0_open_whole(network, tmp_path):
+    folder = moved("0_5_0", tmp_path / "made")
+    authority = Authority(folder / "ca")
+    rows = [(each.name, revoked) for each, revoked in authority.issued()]
+    assert rows == [("box-a", False), ("box-b", False), ("phone", False), ("lost", True)]
+    assert authority.hubs().number == Credentials.load(folder / "box-b").hubs.number
+    assert authority.hubs().names == {0: "box-a", 1: "box-b"} and not authority.warnings()
+    (folder / "box-a/revoked.pem").write_bytes(authority.revoke())
+    box, *callers = (start(network, folder / name) for name in ("box-a", "phone", "lost"))
+    for node in callers:
+        node.wire.dial(box.address)
+    network.run(DIAL_TIMEOUT_S)
+    assert [each.name for each in box.sessions] == ["phone"]
+
+
+def test_a_ledger_of_0_5_0_in_its_place_is_no_copy_but_its_backup_then_is(tmp_path):
+    folder = shutil.copytree(Path(__file__).parent / "made_by_0_5_0/ca", tmp_path / "ca")
+    with closing(sqlite3.connect(folder / "issued.db")) as db, db:
+        stamp = stamp_of(folder / "revoked.pem")
+        db.execute("UPDATE state SET value = ? WHERE key = 'stamp'", (stamp,))
+    before = (folder / "issued.db").read_bytes()
+    Device(Authority(folder), "later", role="phone")
+    assert Authority(folder).warnings() == []
+    (folder / "issued.db").write_bytes(before)
+    assert "ca recover" in Authority(folder).warnings()[0]
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy])
+def test_the_backup_from_before_the_upgrade_replaces_no_list(newer, tmp_path, copy):
+    in_use = Authority(newer / "ca").list_hubs(["box-c"])
+    made = Path(__file__).parent / "made_by_0_4_0/ca"
+    restored = Authority(shutil.copytree(made, tmp_path / "restored", copy_function=copy))
+    signed = Bulletin.read(restored.revoke("phone"), restored.roots)
+    assert "ca recover" in restored.warnings()[0] and signed.hubs.number < in_use.number
+    restored.recover(Bulletin.read(Authority(newer / "ca").revocations(), restored.roots))
+    assert restored.hubs().names == in_use.names
+
+
+def test_a_ledger_of_the_first_format_in_its_place_is_no_copy(tmp_path):
+    authority = Authority.create(tmp_path / "ca")
+    for file in [authority.folder / "issued.db", *authority.folder.glob("stamp-*")]:
+        file.unlink()
+    create_ledger(authority.folder)
+    created_at = (authority.folder / "authority.pem").stat().st_ctime
+    files = authority.folder / "issued.db", authority.folder / "authority.pem"
+    assert looks_original(*files, created_at) and not looks_original(*files, created_at - 10)
+    os.utime(files[0], (created_at - 10, created_at - 10))
+    assert not looks_original(*files, created_at)
+
+
+def test_boxes_of_0_3_0_make_one_first_list_until_it_is_published(old):
+    authority = Authority(old / "ca")
+    for name in ("third", "fourth"):
+        Device(authority, name, role="phone")
+    authority.revoke()
+    for name in ("box", "phone", "third"):
+        authority.renew(name, role="fog")
+    assert Bulletin.read(authority.revoke(), authority.roots).hubs.in_use == [0b111]
+    authority.renew("fourth", role="fog")
+    assert authority.hubs().in_use == [0b111, 0b1111]

@@ -14,6 +14,7 @@ from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.batches import OFF_S, Plan, plan_new_map, plan_restart
 from hivewise.cli.local import find_config
 from hivewise.files.maps import read_map
+from hivewise.files.numbers import DecimalMark
 from hivewise.files.table import FileError
 from hivewise.model.aliases import ALIAS_MARK, alias
 from hivewise.node.config import load_config
@@ -43,6 +44,9 @@ AuthorityFolder = Annotated[Path, typer.Argument(help="The authority's folder.")
 Name = Annotated[str, typer.Argument(help="The device's name: up to 64 bytes, with no spaces.")]
 _ROLE_HELP: Final = "fog for a fog box; relay for a phone that may serve as a hub."
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+MapDecimal = Annotated[
+    DecimalMark | None, typer.Option(help="The map's decimal mark, if its numbers leave doubt.")
+]
 Days = Annotated[int, typer.Option(min=1, max=ca.MAX_DAYS, help="How long it stays valid.")]
 
 
@@ -151,15 +155,20 @@ def revoke(
     keep_seat: Annotated[
         bool, typer.Option("--keep-seat", help="For a box that you will enrol with a new key.")
     ] = False,
+    no_successor: Annotated[
+        bool,
+        typer.Option(
+            "--no-successor", help="Forget the authority that was made to replace this one."
+        ),
+    ] = False,
 ) -> None:
     """Revoke devices, and retire those that are hubs."""
     names, key = names or [], key or []
     with _authority(authority) as signer:
         if not names and not key:
             raise BadRequest("name a device, or give its --key")
-        signer.revoke(
-            *names, keys=[file.read_bytes() for file in key], ban=ban, keep_seat=keep_seat
-        )
+        keys = [file.read_bytes() for file in key]
+        signer.revoke(*names, keys=keys, ban=ban, keep_seat=keep_seat, no_successor=no_successor)
     typer.echo(f"Revoked {' '.join(map(str, [*names, *key]))}.")
     _say_how_to_spread(authority)
 
@@ -208,15 +217,16 @@ def batches(
     down: Annotated[
         list[str] | None, typer.Option(help="A listed box that is not running. Repeat for each.")
     ] = None,
+    map_decimal: MapDecimal = None,
     as_json: AsJson = False,
 ) -> None:
     """Work out which hubs may restart, or load a new map, together: a line for each batch."""
     with _authority(authority) as signer:
-        city, listed = read_map(map), signer.hubs()
+        city, listed = read_map(map, map_decimal), signer.hubs()
         if new_map is None:
             plan = plan_restart(city, listed, down or ())
         else:
-            plan = plan_new_map(city, read_map(new_map), listed, down or ())
+            plan = plan_new_map(city, read_map(new_map, map_decimal), listed, down or ())
     if as_json:
         return typer.echo(json.dumps(plan._asdict(), indent=2))
     for batch in plan.batches:
@@ -247,9 +257,20 @@ def _advice(plan: Plan) -> str:
 
 
 @app.command()
-def publish(authority: AuthorityFolder) -> None:
+def publish(
+    authority: AuthorityFolder,
+    phones_know: Annotated[
+        bool,
+        typer.Option(
+            "--phones-know",
+            help="Every phone has been online since the list of hubs last changed.",
+        ),
+    ] = False,
+) -> None:
     """Sign revoked.pem anew, without expired certificates and old lists of hubs."""
     with _authority(authority) as signer:
+        if phones_know:
+            signer.forget_earlier_lists()
         signer.revoke()
     typer.echo(f"Wrote {authority / REVOKED_FILE}.")
 
@@ -269,8 +290,14 @@ def recover(
     with _authority(authority) as signer:
         if bool(sources) == nothing_lost:
             raise BadRequest("give either a hub's data folder or --nothing-lost")
-        signer.recover(*(read_bulletin(each, signer.roots) for each in sources or ()))
+        in_vain = signer.recover(*(read_bulletin(each, signer.roots) for each in sources or ()))
         typer.echo(f"Recovered. Hubs on the list: {len(signer.hubs().names)}.")
+    for name in in_vain:
+        typer.echo(
+            f"warning: {name} may still be in: the key that this copy revoked had been revoked "
+            "before. If it has a later one, revoke that with --key, or the name with --ban",
+            err=True,
+        )
     _say_how_to_spread(authority)
 
 
@@ -311,12 +338,13 @@ def resolve(
     map: Annotated[
         Path | None, typer.Option(help="The city's map. By default that of this machine's node.")
     ] = None,
+    map_decimal: MapDecimal = None,
 ) -> None:
     """Print the device behind each alias, even if it has since been renewed or revoked."""
     wanted = [ALIAS_MARK + each.removeprefix(ALIAS_MARK).lower() for each in aliases]
     found: dict[str, str] = {}
     with _errors_reported():
-        keys, zones = dict(ca.Authority(authority).alias_keys()), _zones(map, segment)
+        keys, zones = dict(ca.Authority(authority).alias_keys()), _zones(map, map_decimal, segment)
         if len(keys) * len(zones) > _MAX_GUESSES and segment is None:
             raise BadRequest("this city is too large to try every zone; give --segment")
     unknown = set(wanted)
@@ -337,13 +365,14 @@ def resolve(
         raise typer.Exit(1)
 
 
-def _zones(map: Path | None, segment: int | None) -> list[int]:
+def _zones(map: Path | None, decimal: DecimalMark | None, segment: int | None) -> list[int]:
     if map is None:
         try:
-            map = load_config(find_config()).map
+            config = load_config(find_config())
         except Unavailable:
             raise BadRequest("an alias depends on the zone, so give the city's --map") from None
-    city = read_map(map)
+        map, decimal = config.map, decimal or config.map_decimal
+    city = read_map(map, decimal)
     if segment is None:
         return city.zones
     if segment not in city.zone_of:

@@ -8,8 +8,8 @@ certificate = Authority(folder).enrol(request)  # on the operator's machine or b
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
@@ -107,13 +107,12 @@ class Authority:
         clock: Callable[[], float] = time.time,
         replaces: "Authority | None" = None,
     ) -> Self:
-        """One that `replaces` another starts from its list of hubs, so that no box changes seat."""
+        """One that `replaces` another starts from its list of hubs, so that no box changes seat.
+        Whatever that one has revoked, or revokes from now on, is revoked here too."""
         refuse_existing(folder, SIGNING_KEY_FILE, AUTHORITY_FILE, REVOKED_FILE, LEDGER_FILE)
-        inherited = None
         if replaces is not None:
-            with replaces._open() as ledger:
-                ledger.refuse_if_restored("hand its list of hubs on")
-                inherited = ledger.hubs
+            with replaces._open() as old:
+                old.refuse_if_restored("hand its list of hubs on")
         pem = new_key()
         key = load_key(pem)
         # Certificates refer to their authority by name, so its successor needs another.
@@ -129,9 +128,14 @@ class Authority:
         write_new(folder / AUTHORITY_FILE, certificate.public_bytes(_PEM))
         create_ledger(folder)
         authority = cls(folder, clock)
-        with authority._open() as ledger:
-            if inherited is not None:
-                ledger.inherit(inherited)
+        with nullcontext() if replaces is None else replaces._open() as replaced:
+            with authority._open(new=True) as ledger:
+                if replaced is not None:
+                    ledger.inherit(replaced.hubs)
+                    ledger.bar(replaced.marks())
+            if replaces is not None and replaced is not None:
+                way = os.path.relpath(folder.resolve(), replaces.folder.resolve())
+                replaced.successor = name, way
         return authority
 
     def enrol(
@@ -179,11 +183,16 @@ class Authority:
             held = ledger.role_of(name)
             certificate = self._issue(ledger, name, key, days, role or held)
             if role not in (None, held):
-                Seating(ledger).admit(name, role)
+                Seating(ledger).promote(name, role)
             return certificate
 
     def revoke(
-        self, *names: str, keys: Iterable[bytes] = (), ban: bool = False, keep_seat: bool = False
+        self,
+        *names: str,
+        keys: Iterable[bytes] = (),
+        ban: bool = False,
+        keep_seat: bool = False,
+        no_successor: bool = False,
     ) -> bytes:
         """Shut these devices out, and retire those that are hubs. Returns `revocations()`.
 
@@ -191,16 +200,42 @@ class Authority:
         neither to hand, `ban` shuts out the names themselves, for good and whatever their keys.
         `keep_seat` is for a box that is about to be enrolled again, with a new key.
         With no device at all it only signs anew, without what has expired.
+
+        An authority that is replacing this one revokes them too. With `no_successor` it is
+        forgotten instead, for when it was given up or is on another machine.
         """
-        found = [_read_key(pem) for pem in keys]
+        found = [(name, public_bytes(key)) for name, key in map(_read_key, keys)]
         with self._open() as ledger:
-            for name in names:
-                ledger.revoke_name(check_name(name), ban=ban)
-            holders = [ledger.revoke_key(public_bytes(key), name) for name, key in found]
-            ledger.sign_anew()
-            if not keep_seat and not ledger.restored:  # `recover` will retire them
-                Seating(ledger).retire_revoked([*names, *filter(None, holders)])
+            if no_successor:
+                ledger.successor = None
+            if not names and not found:
+                ledger.sign_anew()
+                if not ledger.restored:
+                    Seating(ledger).publish()
+            else:
+                for name in names:
+                    ledger.revoke_name(check_name(name), ban=ban)
+                with self._open_successor(ledger) as heir:
+                    # Nodes forget this authority's revocations once they stop trusting it.
+                    if heir is not None:
+                        found += [
+                            (n, key) for n in names for key in ledger.keys_of(n) + heir.keys_of(n)
+                        ]
+                    _revoke_keys(ledger, names, found, keep_seat)
+                    if heir is not None:
+                        heir.bar(ledger.marks())
+                        _revoke_keys(
+                            heir,
+                            names,
+                            [each for each in found if heir.knows_key(each[1])],
+                            keep_seat,
+                        )
         return self.revocations()
+
+    def forget_earlier_lists(self) -> None:
+        """For when every phone has been online since the list of hubs last changed."""
+        with self._open() as ledger:
+            Seating(ledger).forget_earlier()
 
     def revocations(self, role: Role = "fog") -> bytes:
         """What a device of this role keeps as `revoked.pem`: see `bulletin`."""
@@ -209,7 +244,7 @@ class Authority:
 
     def hubs(self) -> HubList:
         with self._open() as ledger:
-            return HubList(ledger.hubs, ledger.signed_hubs)
+            return HubList(ledger.hubs, ledger.signed_hubs).aged(ledger.now)
 
     def list_hubs(self, names: Iterable[str]) -> HubList:
         """Seat many boxes at once, before they are enrolled. Each is then handed the whole list."""
@@ -223,11 +258,21 @@ class Authority:
             Seating(ledger).retire(names, switched_off)
         return self.hubs()
 
-    def recover(self, *bulletins: Bulletin) -> None:
-        """After a restore: take up what hubs hold. With nothing, the folder was only moved."""
+    def recover(self, *bulletins: Bulletin) -> list[str]:
+        """After a restore: take up what hubs hold. With nothing, the folder was only moved.
+
+        Returns the names that the copy has revoked, but that may have a key which it never knew.
+        """
         with self._open() as ledger:
+            in_vain = ledger.revoked_in_vain(bulletins)
             ledger.recover(bulletins)
             Seating(ledger).take_up([each.hubs for each in bulletins])
+            if bulletins and (successor := self._successor(ledger)) is not None:
+                with successor._open() as heir:
+                    heir.bar(marks := ledger.marks())
+                    heir.revoke_marked(marks)
+                    heir.sign_anew()
+        return in_vain
 
     def warnings(self) -> list[str]:
         """What the operator has yet to do."""
@@ -295,11 +340,49 @@ class Authority:
         return pem
 
     @contextmanager
-    def _open(self) -> Iterator[Ledger]:
-        with open_ledger(self.folder, self._signer, self._clock) as ledger:
+    def _open(self, *, new: bool = False) -> Iterator[Ledger]:
+        if not _holds(self.folder, self.identity.name):
+            raise CertificateError(
+                f"{self.folder} no longer holds {self.identity.name}; open it again"
+            )
+        with open_ledger(self.folder, self._signer, self._clock, new=new) as ledger:
             if ledger.upgraded:
                 Seating(ledger).start()
             yield ledger
+
+    def _successor(self, ledger: Ledger) -> "Authority | None":
+        """None too if it is no longer where it was made."""
+        if (found := ledger.successor) is None or not _holds(self.folder / found[1], found[0]):
+            return None
+        return Authority(self.folder / found[1], self._clock)
+
+    def _open_successor(self, ledger: Ledger) -> AbstractContextManager[Ledger | None]:
+        if (named := ledger.successor) is None:
+            return nullcontext()
+        if (successor := self._successor(ledger)) is None:
+            raise CertificateError(
+                f"nothing was revoked: {named[0]} is replacing this authority and must revoke too, "
+                f"but it is not in {(self.folder / named[1]).resolve()}. If it has moved, revoke "
+                "there from now on as well. Either way, go on here with --no-successor"
+            )
+        return successor._open()
+
+
+def _holds(folder: Path, name: str) -> bool:
+    try:
+        return read_identities((folder / AUTHORITY_FILE).read_bytes())[0].name == name
+    except FileNotFoundError:
+        return False
+
+
+def _revoke_keys(
+    ledger: Ledger, names: Sequence[str], keys: list[tuple[str, bytes]], keep_seat: bool
+) -> None:
+    """And retires their holders, with the `names` that are revoked already."""
+    holders = [ledger.revoke_key(key, name) for name, key in keys]
+    ledger.sign_anew()
+    if not keep_seat:
+        Seating(ledger).retire_revoked([*names, *filter(None, holders)])
 
 
 def _read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:

@@ -12,6 +12,8 @@ import msgspec
 from msgspec import Meta
 
 MAX_SEATS: Final = 8192
+IN_USE_S: Final = 31 * 86_400
+"""How long a node may go on with a list that has been replaced."""
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -66,6 +68,11 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
         seats = [None if entry and 0 < entry.removed <= oldest else entry for entry in self.seats]
         return Contents(self.number, max(self.oldest, oldest), tuple(seats))
 
+    def oldest_at(self, unix_s: float) -> int:
+        """What `oldest` has become by then. A number is no earlier than the time of its signing."""
+        changes = (at for e in self.seats if e for at in (e.added, *e.gaps, e.removed))
+        return max([self.oldest, *(at for at in changes if at <= unix_s - IN_USE_S)])
+
 
 class HubList:
     """A list, ready for look-ups. A set of hubs is an integer, with one bit for each seat."""
@@ -89,6 +96,13 @@ class HubList:
         self.members = members
         self.in_use = [hubs for hubs in dict.fromkeys(versions) if hubs]
         """The members of each list that a node may still hold, this one included."""
+
+    def aged(self, unix_s: float) -> "HubList":
+        """Without the lists that have gone out of use since it was signed."""
+        oldest = self.contents.oldest_at(unix_s)
+        if oldest == self.contents.oldest:
+            return self
+        return HubList(self.contents.forgetting(oldest), self.signed)
 
 
 NO_HUBS: Final = HubList(Contents())

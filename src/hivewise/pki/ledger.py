@@ -1,13 +1,13 @@
 """The authority's record of all that it has signed, from which `revoked.pem` is written.
 
-A ledger that comes back from a backup lacks what was signed since. It shows itself, because
-`revoked.pem` is then no longer the very file that the ledger last wrote.
+A ledger that comes back from a backup lacks what was signed since. `stamps.py` says how it shows.
 """
 
+import os
 import sqlite3
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Final
@@ -16,8 +16,9 @@ import msgspec
 
 from hivewise.pki.bulletin import Bulletin, Signer, unpack_hubs
 from hivewise.pki.disk import write_over
-from hivewise.pki.hublist import Contents
+from hivewise.pki.hublist import Contents, HubList
 from hivewise.pki.identity import (
+    AUTHORITY_FILE,
     BACKDATE_S,
     DAY_S,
     REVOKED_FILE,
@@ -29,6 +30,7 @@ from hivewise.pki.identity import (
     read_identities,
 )
 from hivewise.pki.roles import ROLES, Role
+from hivewise.pki.stamps import looks_original, new_stamp, remove_stamp, stamp_of
 
 LEDGER_FILE: Final = "issued.db"
 
@@ -48,13 +50,17 @@ _TO_FORMAT_2: Final = (
     "CREATE TABLE revoked (mark TEXT, of_hubs, until, revoked_at, UNIQUE (mark, of_hubs, until))",
     "CREATE TABLE lists (number INTEGER PRIMARY KEY, signed_at REAL NOT NULL)",
     "CREATE TABLE state (key TEXT PRIMARY KEY, value)",
-    "PRAGMA user_version = 2",
 )
+_FORMAT: Final = 3
+"""It has the tables of 2, but an older release would change them and leave the stamp as it was."""
 _IN_FORCE: Final = "name = ? AND revoked_at IS NULL"
 _RESTORED: Final = (
     "this authority's folder is a copy, so it may lack boxes and revocations. Give it a hub's "
     "data folder, or a copy, with `hivewise ca recover CA DATA`; if the authority was only "
     "moved, run `hivewise ca recover CA --nothing-lost`"
+)
+_IF_LOST: Final = (
+    "give its request or certificate with --key, or shut out the name itself with --ban"
 )
 
 
@@ -65,7 +71,9 @@ def create_ledger(folder: Path) -> None:
 
 
 @contextmanager
-def open_ledger(folder: Path, signer: Signer, clock: Callable[[], float]) -> Iterator["Ledger"]:
+def open_ledger(
+    folder: Path, signer: Signer, clock: Callable[[], float], *, new: bool = False
+) -> Iterator["Ledger"]:
     """One transaction, which holds off all other users of the folder."""
     path = (folder / LEDGER_FILE).absolute()
     try:
@@ -73,9 +81,12 @@ def open_ledger(folder: Path, signer: Signer, clock: Callable[[], float]) -> Ite
             # A commit deletes the journal, and only EXTRA syncs the folder after that.
             db.execute("PRAGMA synchronous = EXTRA")
             with db:
-                ledger = Ledger(db, folder, signer, clock)
+                ledger = Ledger(db, folder, signer, clock, new)
                 yield ledger
                 unwritten = ledger.unwritten
+                replaced = ledger.restamp() if db.total_changes else None
+            if replaced:
+                remove_stamp(folder, replaced)
             # The ledger commits first. After a crash here, the next command writes the file.
             if unwritten:
                 with db:
@@ -86,18 +97,39 @@ def open_ledger(folder: Path, signer: Signer, clock: Callable[[], float]) -> Ite
 
 class Ledger:
     def __init__(
-        self, db: sqlite3.Connection, folder: Path, signer: Signer, clock: Callable[[], float]
+        self,
+        db: sqlite3.Connection,
+        folder: Path,
+        signer: Signer,
+        clock: Callable[[], float],
+        new: bool = False,
     ) -> None:
         self._db, self._file, self._signer = db, folder / REVOKED_FILE, signer
+        self._folder = folder
         db.execute("BEGIN IMMEDIATE")
         self.now = clock()
         version = self._one("PRAGMA user_version")
         self.upgraded = version == 1
         if self.upgraded:
+            created_at = signer.authority.valid_from + BACKDATE_S
+            files = folder / LEDGER_FILE, folder / AUTHORITY_FILE
+            self.restored = not (new or looks_original(*files, created_at))
             self._upgrade()
-        elif version != 2:
-            raise CertificateError(f"{folder / LEDGER_FILE} has format {version}, not 1 or 2")
-        self.restored = self._get("stamp") != self._stamp()
+        elif version == 2:
+            self.restored = self._get("stamp") != stamp_of(self._file)
+        elif version == _FORMAT:
+            stamp_file = self._get("stamp_file")
+            self.restored = not stamp_file or self._get("stamp") != stamp_of(folder / stamp_file)
+        else:
+            raise CertificateError(
+                f"{folder / LEDGER_FILE} has format {version}, not 1 to {_FORMAT}"
+            )
+        if version != _FORMAT:
+            db.execute(f"PRAGMA user_version = {_FORMAT}")
+            self._set(stamp_file="")
+        # A copy's file may be newer than its ledger, and so what the operator recovers from.
+        if not self.restored and self._get("written") != stamp_of(self._file):
+            self._set(unwritten=1)
         self.hubs_number: int = self._get("number") or 0
 
     # Certificates
@@ -115,6 +147,18 @@ class Ledger:
 
     def knows(self, name: str) -> bool:
         return bool(self._one("SELECT 1 FROM issued WHERE name = ?", name))
+
+    def has_key(self, name: str) -> bool:
+        """Whether it has one that is not revoked."""
+        return bool(self._one(f"SELECT 1 FROM issued WHERE {_IN_FORCE}", name))
+
+    def keys_of(self, name: str) -> list[bytes]:
+        """Revoked ones too."""
+        query = "SELECT DISTINCT public_key FROM issued WHERE name = ?"
+        return [key for (key,) in self._db.execute(query, (name,))]
+
+    def knows_key(self, public_key: bytes) -> bool:
+        return bool(self._one("SELECT 1 FROM issued WHERE public_key = ?", public_key))
 
     def key_of(self, name: str) -> bytes:
         if (key := self._one(f"SELECT public_key FROM issued WHERE {_IN_FORCE}", name)) is None:
@@ -160,6 +204,15 @@ class Ledger:
                 f"{name} has the role {held}, and a new certificate cannot take that away: "
                 "revoke it, and enrol it with a new key"
             )
+        if role != "fog" and not self.whole:  # it may have got a higher role since the backup
+            hubs = HubList(self.hubs).seat_of
+            if name in hubs and (
+                role == "phone" or not hubs.keys().isdisjoint(self.in_force("fog"))
+            ):
+                raise CertificateError(
+                    f"{name} is on the list of hubs, so it has a higher role than {role}: "
+                    "give it with --role"
+                )
 
     def record(self, device: Identity, public_key: bytes, pem: bytes) -> None:
         row = (device.name, str(device.serial), public_key, pem, device.role)
@@ -172,8 +225,12 @@ class Ledger:
             self._add_mark(name_mark(name), True, self._signer.authority.expires_at, self.now)
         elif not self.knows(name):
             raise CertificateError(
-                f"no device was enrolled as {name!r}. If the ledger has lost it, give its "
-                "request or certificate with --key, or shut out the name itself with --ban"
+                f"no device was enrolled as {name!r}. If the ledger has lost it, {_IF_LOST}"
+            )
+        elif not (self.whole or self.has_key(name) or self.is_banned(name)):
+            raise CertificateError(
+                f"the key that this ledger has for {name} is revoked already, but the ledger was "
+                f"restored, and may lack a later one. If the device has one, {_IF_LOST}"
             )
         self._revoke(name, self.now)
 
@@ -184,15 +241,35 @@ class Ledger:
         if row is None:  # its role and its dates are unknown, so all are told, for good
             mark = key_mark(alias_key(public_key))
             self._add_mark(mark, True, self._signer.authority.expires_at, self.now)
-            return None if self.knows(claimed_name) else claimed_name
+            return None if self.has_key(claimed_name) else claimed_name
         if row[1] is not None:
             return None
         self._revoke(row[0], self.now)
         return str(row[0])
 
-    def is_shut_out(self, name: str) -> bool:
-        in_force = self._one(f"SELECT 1 FROM issued WHERE {_IN_FORCE}", name)
-        return self._has(name_mark(name)) or (self.knows(name) and not in_force)
+    def is_banned(self, name: str) -> bool:
+        return self._has(name_mark(name))
+
+    def marks(self) -> set[int]:
+        """All that was ever revoked."""
+        return {int(mark) for (mark,) in self._db.execute("SELECT mark FROM revoked")}
+
+    def bar(self, marks: Iterable[int]) -> None:
+        """These are never signed. Nodes need not hear of them, so they count as long expired."""
+        for mark in marks:
+            self._add_mark(mark, False, 0.0, self.now)
+
+    def revoke_marked(self, marks: set[int]) -> list[str]:
+        """Returns the names of the devices that these shut out."""
+        query = "SELECT name, serial, public_key FROM issued WHERE revoked_at IS NULL"
+        names = {
+            name: None
+            for name, serial, key in (self._db.execute(query) if marks else ())
+            if marks.intersection((int(serial), key_mark(alias_key(key)), name_mark(name)))
+        }
+        for name in names:
+            self._revoke(name, self.now)
+        return list(names)
 
     def sign_anew(self) -> None:
         """Entries keep their order, so that nodes need pass on only the end of each series."""
@@ -247,6 +324,36 @@ class Ledger:
         self._db.execute("INSERT OR IGNORE INTO lists VALUES (?, ?)", (contents.number, signed_at))
         self._set(hubs=self._signer.hubs(contents), number=contents.number, unwritten=1)
 
+    @property
+    def to_retire(self) -> list[str]:
+        """The devices that a copy has revoked, which `recover` is to take off the list."""
+        return str(self._get("to_retire") or "").split()
+
+    @to_retire.setter
+    def to_retire(self, names: list[str]) -> None:
+        self._set(to_retire=" ".join(names))
+
+    @property
+    def on_first_list(self) -> bool:
+        """Whether the boxes of a network from before there were roles are still getting theirs."""
+        return bool(self._get("on_first_list"))
+
+    @on_first_list.setter
+    def on_first_list(self, still: bool) -> None:
+        if still != self.on_first_list:
+            self._set(on_first_list=still)
+
+    @property
+    def successor(self) -> tuple[str, str] | None:
+        """The name of the authority that is replacing this one, and its folder, from this one's."""
+        name = self._get("successor")
+        return (name, os.fsdecode(self._get("successor_folder"))) if name else None
+
+    @successor.setter
+    def successor(self, found: tuple[str, str] | None) -> None:
+        name, folder = found or ("", "")
+        self._set(successor=name, successor_folder=os.fsencode(folder))
+
     def inherit(self, hubs: Contents) -> None:
         self._set(inherited=1)
         if hubs.number:
@@ -268,9 +375,23 @@ class Ledger:
     def warnings(self) -> list[str]:
         return [_RESTORED] * self.restored
 
+    def revoked_in_vain(self, bulletins: Sequence[Bulletin]) -> list[str]:
+        """The names that this copy has revoked, whose keys had been revoked since the backup."""
+        own = {
+            (int(mark), until)
+            for mark, until in self._db.execute("SELECT mark, until FROM revoked")
+        }
+        lists = [each for bulletin in bulletins for each in bulletin.lists]
+        lost = {mark for each in lists for mark in each.serials if (mark, each.until) not in own}
+        return [
+            name
+            for name in dict.fromkeys(self.to_retire)
+            if not self.is_banned(name)
+            and any(key_mark(alias_key(key)) in lost for key in self.keys_of(name))
+        ]
+
     def recover(self, bulletins: Sequence[Bulletin]) -> None:
         self.restored = False
-        self._set(stamp=self._stamp())
         if bulletins:
             self._set(has_gap=1)
         marks = set()
@@ -278,11 +399,18 @@ class Ledger:
             for mark in listed.serials:
                 self._add_mark(mark, listed.of_hubs, listed.until, self.now)
                 marks.add(mark)
-        query = "SELECT name, serial, public_key FROM issued WHERE revoked_at IS NULL"
-        for name, serial, key in self._db.execute(query).fetchall() if marks else ():
-            if marks.intersection((int(serial), key_mark(alias_key(key)), name_mark(name))):
-                self._revoke(name, self.now)
+        self.revoke_marked(marks)
         self.sign_anew()
+
+    def restamp(self) -> str | None:
+        """Returns the name of the file to remove once this has been committed."""
+        if self.restored:
+            self._set(stamp_file="")
+            return None
+        old: str = self._get("stamp_file")
+        name = new_stamp(self._folder, keep=old)
+        self._set(stamp_file=name, stamp=stamp_of(self._folder / name))
+        return old
 
     @property
     def unwritten(self) -> bool:
@@ -292,20 +420,12 @@ class Ledger:
         lists = msgspec.msgpack.decode(self._get("lists"), type=list[bytes])
         pem = self._signer.bulletin(lists, self.signed_hubs, self._get("dropped_until"))
         write_over(self._file, pem)
-        self._set(unwritten=0, stamp="restored" if self.restored else self._stamp())
-
-    def _stamp(self) -> str:
-        with suppress(FileNotFoundError):
-            found = self._file.stat()
-            return f"{found.st_ino} {found.st_ctime_ns}"
-        return ""
+        self._set(unwritten=0, written=stamp_of(self._file))
 
     def _upgrade(self) -> None:
         self._db.create_function("role_in", 1, lambda pem: read_identities(pem)[0].role)
         for statement in _TO_FORMAT_2:
             self._db.execute(statement)
-        self.restored = False
-        self._set(stamp=self._stamp())
         revoked: dict[tuple[float, bytes], list[Identity]] = defaultdict(list)
         query = "SELECT revoked_at, public_key, certificate FROM issued WHERE revoked_at NOT NULL"
         for at, key, pem in self._db.execute(f"{query} ORDER BY revoked_at, rowid"):

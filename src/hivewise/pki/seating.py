@@ -3,15 +3,13 @@
 from collections.abc import Sequence
 from typing import Final
 
-from hivewise.pki.hublist import MAX_SEATS, Contents, HubList
+from hivewise.pki.hublist import IN_USE_S, MAX_SEATS, Contents, HubList
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.ledger import Ledger
 from hivewise.pki.roles import Role
 
 LISTED_RELAYS: Final = 15
 """A network with no fog box has this many phones as its hubs."""
-IN_USE_S: Final = 31 * DAY_S
-"""How long a node may go on with a list that has been replaced."""
 
 
 class Seating:
@@ -24,8 +22,32 @@ class Seating:
 
     def start(self) -> None:
         """For a ledger from before there were lists."""
-        names = self._ledger.in_force("fog") or self._ledger.in_force("relay")[:LISTED_RELAYS]
-        self._sign(Contents().adding(names, self._number))
+        ledger = self._ledger
+        names = ledger.in_force("fog") or ledger.in_force("relay")[:LISTED_RELAYS]
+        if not names:
+            ledger.on_first_list = ledger.has_phones
+        elif ledger.restored:  # with the lowest number, so that it can replace no list in use
+            ledger.keep_hubs(Contents().adding(names, 1))
+        else:
+            self._sign(Contents().adding(names, self._number))
+
+    def promote(self, name: str, role: Role) -> None:
+        """Boxes that get their roles one by one, before any is published, make one first list."""
+        first = self._ledger.on_first_list
+        self.admit(name, role)
+        if first:
+            self.forget_earlier()
+            self._ledger.on_first_list = True
+
+    def publish(self) -> None:
+        """Forgets the lists that are out of use."""
+        self._sign(self._ledger.hubs)
+        if self._ledger.hubs_number:
+            self._ledger.on_first_list = False
+
+    def forget_earlier(self) -> None:
+        self._number = max(self._number, self._ledger.hubs_number + 1)
+        self._sign(self._ledger.hubs.forgetting(self._ledger.hubs_number))
 
     def admit(self, name: str, role: Role) -> None:
         if role == "fog":
@@ -53,9 +75,10 @@ class Seating:
         self._sign(contents)
 
     def retire_revoked(self, names: Sequence[str]) -> None:
-        """With no names, it only forgets old lists. A phone's revocation leaves the list alone."""
-        hubs = _members(self._ledger.hubs).intersection(names)
-        if hubs or not names:
+        """A phone's revocation leaves the list alone, and so does a copy until it has recovered."""
+        if self._ledger.restored:
+            self._ledger.to_retire += names
+        elif hubs := _members(self._ledger.hubs).intersection(names):
             self.retire(list(hubs), switched_off=False)
 
     def take_up(self, lists: Sequence[HubList]) -> None:
@@ -72,14 +95,38 @@ class Seating:
                     contents = contents.adding([entry.name], self._number)
                 if entry and entry.removed > newest.number:
                     contents = contents.retiring(entry.name, self._number)
-        for name in filter(ledger.is_shut_out, _members(contents)):
-            contents = contents.retiring(name, self._number)
+        # A box whose old key is revoked may have a new one, of which only its seat tells.
+        revoked = {name for name in ledger.to_retire if not ledger.has_key(name)}
+        for name in _members(contents):
+            if name in revoked or ledger.is_banned(name):
+                contents = contents.retiring(name, self._number)
+        ledger.to_retire = []
         self._sign(contents, anyway=ledger.hubs_number < own.number)
 
     def warnings(self) -> list[str]:
-        hubs = HubList(self._ledger.hubs)
+        hubs = HubList(self._ledger.hubs).aged(self._ledger.now)
         if hubs.number and not hubs.members:
             return ["no hub is left on the list; enrol a box with `--role fog`"]
+        return self._warn_of_retired(hubs) or self._warn_of_growth(hubs)
+
+    def _warn_of_growth(self, hubs: HubList) -> list[str]:
+        """If the loss of one hub or a quarter, which should cost nothing, could label all."""
+        count = hubs.members.bit_count()
+        spare = max(count // 4, count > 1)
+        for members in hubs.in_use:
+            needed = members & hubs.members
+            if needed.bit_count() - members.bit_count() // 4 <= spare:
+                names = [name for seat, name in hubs.names.items() if needed >> seat & 1]
+                return [
+                    f"a phone may know only {' '.join(names[:8])}{' ...' * (len(names) > 8)}, so "
+                    "all answers are labelled unless over a quarter of those hubs are up. That "
+                    f"ends {IN_USE_S // DAY_S} days after the others were enrolled. Once they run, "
+                    "and every phone has been online since, end it with "
+                    "`hivewise ca publish CA --phones-know`"
+                ]
+        return []
+
+    def _warn_of_retired(self, hubs: HubList) -> list[str]:
         gone, least = 0, 1.0
         for members in hubs.in_use:
             if (left := (members & hubs.members).bit_count() / members.bit_count()) < 3 / 4:
@@ -92,8 +139,8 @@ class Seating:
         return [
             f"{effect}, since only {least:.0%} of a recent list are still hubs, and the rest may "
             "be serving phones that are cut off. Once they are off for good, run "
-            f"`hivewise ca retire CA --switched-off {names}`. Otherwise run `hivewise ca publish "
-            f"CA` after {IN_USE_S // DAY_S} days"
+            f"`hivewise ca retire CA --switched-off {names}`. Otherwise it ends "
+            f"{IN_USE_S // DAY_S} days after they were retired"
         ]
 
     def _relays(self) -> set[str]:
@@ -114,6 +161,7 @@ class Seating:
         ledger.refuse_if_restored("change the list of hubs")
         if len(contents.seats) > MAX_SEATS:
             raise CertificateError(f"the list of hubs has {MAX_SEATS} seats, and all are taken")
+        ledger.on_first_list = False
         ledger.keep_hubs(Contents(self._number, contents.oldest, contents.seats))
 
 

@@ -1,0 +1,85 @@
+"""Replacing the authority readmits nobody."""
+
+import shutil
+import time
+
+import pytest
+
+from hivewise.pki.authority import Authority
+from hivewise.pki.identity import CertificateError, Fault
+from hivewise.pki.revocations import KnownRevocations
+from tests.secure.harness import Device, boxes
+
+
+def replace(authority):
+    return Authority.create(authority.folder.with_name("next"), replaces=authority)
+
+
+def fault(hub, revoked, device):
+    known = KnownRevocations(hub.credentials(revoked=revoked), time.time)
+    return known.fault(device.credentials().identity)
+
+
+def move(device, successor, role):
+    device.authority, device.certificate = successor, successor.enrol(device.request, role=role)
+
+
+@pytest.mark.parametrize("way", ["name", "ban", "key"])
+def test_what_is_revoked_meanwhile_stays_out(authority, way):
+    hub, stolen = boxes(authority, "hub stolen")
+    van = Device(authority, "van", role="phone")
+    successor = replace(authority)
+    for device, role in [(hub, "fog"), (stolen, "fog"), (van, "phone")]:
+        move(device, successor, role)
+    if way == "key":
+        authority.revoke(keys=[van.request, stolen.certificate])
+    else:
+        authority.revoke("van", "stolen", ban=way == "ban")
+    for device in (van, stolen):
+        assert fault(hub, successor.revocations(), device) is Fault.REVOKED
+    assert fault(hub, successor.revocations(), hub) is None
+    assert successor.hubs().names == {0: "hub"}
+
+
+def test_a_name_with_a_new_key_under_the_successor_is_revoked_by_both(authority):
+    (hub,) = boxes(authority, "hub")
+    Device(authority, "van", role="phone")
+    successor = replace(authority)
+    van = Device(successor, "van", role="phone")
+    marks = set(van.credentials().identity.marks)
+    assert marks & hub.credentials(revoked=authority.revoke("van")).revoked
+    move(hub, successor, "fog")
+    assert fault(hub, successor.revocations(), van) is Fault.REVOKED
+
+
+def test_the_successor_signs_no_revoked_key_or_banned_name(authority):
+    (hub,) = boxes(authority, "hub")
+    early, late = (Device(authority, name, role="phone") for name in ("early", "late"))
+    authority.revoke("early", ban=True)
+    successor = replace(authority)
+    authority.revoke("late")
+    for device in (early, late):
+        with pytest.raises(CertificateError, match="revoked"):
+            successor.enrol(device.request, name="other")
+    with pytest.raises(CertificateError, match="banned"):
+        Device(successor, "early")
+    Device(successor, "late")
+    move(hub, successor, "fog")
+    assert not hub.credentials(revoked=successor.revocations()).revoked, "nodes need not be told"
+
+
+def test_a_successor_that_is_gone_must_be_given_up_in_so_many_words(authority):
+    Device(authority, "van")
+    shutil.rmtree(replace(authority).folder)
+    with pytest.raises(CertificateError, match="--no-successor"):
+        authority.revoke("van")
+    authority.revoke("van", no_successor=True)
+    assert [revoked for _, revoked in authority.issued()] == [True]
+
+
+def test_a_backend_does_not_go_on_signing_with_the_old_key(authority):
+    successor = replace(authority)
+    authority.folder.rename(authority.folder.with_name("retired"))
+    successor.folder.rename(authority.folder)
+    with pytest.raises(CertificateError, match="no longer holds"):
+        Device(authority, "van")
