@@ -1,7 +1,8 @@
 """Has an earlier release write a phone's data folder:  python make_former.py HIVEWISE OUT.tar.gz
 
-`former_1.tar.gz` is from release 0.3.0 (62e2e14), and `former_2.tar.gz` from 0.4.0 (1b72971). The
-node is killed, as phones' apps are, so its latest commits are in the -wal file.
+`former_1.tar.gz` is from release 0.3.0 (62e2e14), `former_2.tar.gz` from 0.4.0 (1b72971), and
+`former_3.tar.gz` from 0.5.0 (43d7d4b). The node is killed, as phones' apps are, so its latest
+commits are in the -wal file.
 """
 
 import json

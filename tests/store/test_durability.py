@@ -19,10 +19,12 @@ from hivewise.node.store import cell_log, stored_model, trip_table
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import (
     Receipt,
+    Store,
     StoreDamaged,
     StoreError,
     StoreUnwritable,
 )
+from tests.store.commits import JOURNAL, commit, torn
 from tests.store.trips import (
     MORNING,
     ROAD,
@@ -40,29 +42,27 @@ def test_every_commit_is_synced_before_it_returns(start):
     for _ in ("new", "existing"):
         setting = start()._database.connection.execute
         assert setting("PRAGMA synchronous").fetchone() == (2,)  # FULL
-        assert setting("PRAGMA journal_mode").fetchone() == ("wal",)
+        assert setting("PRAGMA journal_mode").fetchone() == ("truncate",)
 
 
-def test_a_power_cut_at_any_point_of_a_write_keeps_all_that_was_acknowledged(start, tmp_path):
-    store, data, log = start(), tmp_path / "data", f"{FILE_NAME}-wal"
-    acknowledged = [((data / log).stat().st_size, set(), {})]
+def test_a_power_cut_at_any_point_of_a_write_keeps_all_that_was_acknowledged(start, data, tmp_path):
+    store, random = start(), Random(1)
     for batch in range(4):
-        add(store, 50 + batch, 60 + batch)
-        synced = (data / log).stat().st_size
-        acknowledged.append((synced, stored_ids(data), store.snapshot().estimates))
-    assert [len(ids) for _, ids, _ in acknowledged] == [0, 2, 4, 6, 8]
-    database, written = (data / FILE_NAME).read_bytes(), (data / log).read_bytes()
-
-    for cut in [*range(acknowledged[0][0], len(written), 2060), len(written)]:
-        after = tmp_path / f"cut-{cut}"
-        after.mkdir()
-        (after / FILE_NAME).write_bytes(database)
-        (after / log).write_bytes(written[:cut].ljust(len(written), b"\0"))
-        _, ids, estimates = [state for state in acknowledged if state[0] <= cut][-1]
-        restarted = sharing(start(after))
-        if restarted.count > len(ids):  # only zeros of the next commit were lost
-            _, ids, estimates = next(state for state in acknowledged if state[0] > cut)
-        assert (stored_ids(after), restarted.snapshot().estimates) == (ids, estimates)
+        expected = stored_ids(data), shown(store)
+        before, journal, after = commit(store, data, 50 + batch, 60 + batch)
+        # The journal is synced before the file is touched, whose pages then land in any order.
+        disks = [(before, journal[:cut]) for cut in range(0, len(journal), 2060)]
+        disks += [(torn(before, after, random), journal) for _ in range(8)] + [(after, journal)]
+        for number, (file, beside) in enumerate([*disks, (after, b"")]):
+            (folder := tmp_path / f"cut-{batch}-{number}").mkdir()
+            (folder / FILE_NAME).write_bytes(file)
+            (folder / JOURNAL).write_bytes(beside)
+            if number == len(disks):
+                expected = stored_ids(data), shown(store)
+            with closing(Store(folder, store.city, TODAY)) as restarted:
+                found = shown(sharing(restarted))
+            assert (stored_ids(folder), found) == expected
+    assert len(expected[0]) == 8
 
 
 def test_a_restart_brings_back_the_same_model_and_takes_no_smaller_step(start):
@@ -116,7 +116,7 @@ def test_a_full_disk_refuses_and_then_recovers(start, tmp_path):
     store, many = start(), range(100, 2100)
     add(store, 55, 60, 65)
     before = store.snapshot()
-    with files_limited_to((tmp_path / "data" / f"{FILE_NAME}-wal").stat().st_size + 10_000):
+    with files_limited_to((tmp_path / "data" / FILE_NAME).stat().st_size + 10_000):
         with pytest.raises(StoreUnwritable, match="the disk is full"):
             add(store, *many)
         assert (store.count, store.snapshot().estimates) == (3, before.estimates)
@@ -153,7 +153,7 @@ def test_a_damaged_store_is_reported_and_left_as_it_is(start, tmp_path, city, sp
 
 @pytest.mark.parametrize(
     ("change", "message"),
-    [("PRAGMA user_version = 4", "has format 4"), ("UPDATE state SET value = x'c1'", "damaged")],
+    [("PRAGMA user_version = 5", "has format 5"), ("UPDATE state SET value = x'c1'", "damaged")],
 )
 def test_a_store_that_this_release_cannot_read_is_refused(start, tmp_path, city, change, message):
     write_history(tmp_path / "data", city, TODAY, [trip(60)])

@@ -1,4 +1,4 @@
-"""Folders that releases 0.3.0 and 0.4.0 really wrote open whole. See `make_former.py`."""
+"""Folders that releases 0.3.0 to 0.5.0 really wrote open whole. See `make_former.py`."""
 
 import json
 import shutil
@@ -16,10 +16,12 @@ from hivewise.files.observations import parse_observation, read_rows
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import split
+from hivewise.node.originals import note_original
 from hivewise.node.store import conversion
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, StoreUnwritable
+from hivewise.node.store.trip_table import Trip
 from tests.store.make_former import MAP, log, trips
 from tests.store.trips import erase, files_limited_to, shown
 
@@ -30,13 +32,15 @@ def city(tmp_path):
     return read_map(tmp_path / "map.csv")
 
 
-@pytest.fixture(params=[1, 2])
+@pytest.fixture(params=[1, 2, 3])
 def former(request, tmp_path):
     """Unpacks it, and returns what the old release last reported."""
     with tarfile.open(Path(__file__).with_name(f"former_{request.param}.tar.gz")) as archive:
         for member in archive:
             (path := tmp_path / member.name).parent.mkdir(exist_ok=True)
             path.write_bytes(archive.extractfile(member).read())
+    for note in tmp_path.glob("data/controls.*.original"):  # an upgrade finds the files it left
+        note_original(note.with_suffix(""))
     return json.loads((tmp_path / "report.json").read_text()) | {"format": request.param}
 
 
@@ -53,7 +57,7 @@ def test_it_opens_with_every_trip_and_control(former, start, tmp_path):
         assert_whole(store := start(stamp=tmp_path / "keys/controls-stamp"), former)
         assert not store.warnings
     counts = [erase(store, segments=[segment]).erased for segment in (1, 2, 3, 4, 5, 6, 7, 77)]
-    assert counts == [6, 6, 6, 6, 6, 0, *([1, 6] if former["format"] == 2 else [0, 0])]
+    assert counts == [6, 6, 6, 6, 6, 0, *([1, 6] if former["format"] > 1 else [0, 0])]
 
 
 @pytest.mark.parametrize("source", [None, "van"])
@@ -69,6 +73,32 @@ def test_its_trips_are_recognised_when_they_come_again(former, start, tmp_path, 
 def test_a_trip_that_it_held_back_waits_again(former, start):
     store = start(freshness=Freshness(UTC))
     assert store.held_back == former["status"]["held_back"] > 0 and store.next_release_in_s > 290
+
+
+@pytest.mark.parametrize("former", [3], indirect=True)
+def test_a_model_that_it_stored_wrongly_is_learned_again(former, start, data):
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
+        for number, *row in connection.execute("SELECT * FROM trips WHERE sent_as = 1").fetchall():
+            right = Trip.of(replace(Trip(number, *row, segment=1).observation(), seconds=300))
+            change = "UPDATE trips SET seconds = 300, checksum = ? WHERE number = ?"
+            connection.execute(change, (right.checksum, number))
+    found = {split(context)[0]: e.seconds for context, e in shown(start()).items()}
+    assert found[1] == pytest.approx(300, rel=0.03)
+
+
+@pytest.mark.parametrize("former", [3], indirect=True)
+def test_a_log_of_another_copy_is_left_out(former, start, data):
+    path, log = data / FILE_NAME, data / f"{FILE_NAME}-wal"
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        older = path.read_bytes()
+        for rows in (400, 3):
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            connection.executemany("INSERT INTO trips (id) VALUES (?)", [("x" * 50,)] * rows)
+        newer = log.read_bytes()
+    path.write_bytes(older)
+    log.write_bytes(newer)
+    assert_whole(start(), former)
 
 
 def test_its_trips_stay_with_their_roads(former, start, city):

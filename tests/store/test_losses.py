@@ -1,57 +1,161 @@
-"""Acknowledged trips are never lost in silence."""
+"""An acknowledged trip is in the store's one file, and the loss of that file is reported."""
 
 import shutil
+import sqlite3
+import subprocess
+import sys
 import time
+from contextlib import closing
 
 import pytest
 
 from hivewise.node.store import tally
-from hivewise.node.store.database import FILE_NAME
-from tests.store.trips import TODAY, add, erase, replace_store
+from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.store import Receipt, StoreUnwritable
+from tests.store.commits import JOURNAL, commit
+from tests.store.trips import (
+    OTHER_ROAD,
+    ROAD,
+    TODAY,
+    add,
+    erase,
+    files_limited_to,
+    replace_store,
+    sharing,
+    shown,
+    trip,
+)
 
-LOG = f"{FILE_NAME}-wal"
 
-
-def flip_a_bit(log):
-    content = bytearray(log.read_bytes())
-    content[len(content) // 10] ^= 1
-    log.write_bytes(content)
-
-
-@pytest.fixture
-def crashed(start, data, tmp_path):
-    """A killed phone's folder: 30 trips from before its last upkeep, and 20 since."""
-    store = start()
-    for n in range(50):
-        if n == 30:
-            store.tend(TODAY)
-        add(store, 50 + n)
-    return shutil.copytree(data, tmp_path / "crashed")
+def flip_a_bit(path):
+    if content := bytearray(path.read_bytes()):
+        content[len(content) // 10] ^= 1
+        path.write_bytes(content)
 
 
 def losses(store):
     return [warning.split()[0] for warning in store.warnings if "missing" in warning]
 
 
-def test_a_crash_alone_is_no_loss(crashed, start):
-    store = start(crashed)
-    assert (store.count, losses(store)) == (50, [])
+def after_a_kill(start, data):
+    return start(shutil.copytree(data, data.with_name("killed")))
 
 
-@pytest.mark.parametrize("spoil", [flip_a_bit, lambda log: log.unlink()], ids=["bit", "no log"])
-def test_a_spoilt_log_loses_only_the_latest_trips_and_says_how_many(crashed, start, spoil):
-    spoil(crashed / LOG)
-    store = start(crashed)
-    assert 30 <= store.count < 50 and losses(store) == [str(50 - store.count)]
+def other_program(data, sql):
+    script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sql).close()"
+    command = [sys.executable, "-c", f"sql = {sql!r}; {script}", data / FILE_NAME]
+    subprocess.run(command, check=True)
 
 
-def test_the_warning_outlasts_new_trips_and_restarts_for_a_week(crashed, start, monkeypatch):
-    (crashed / LOG).unlink()
-    add(start(crashed), *range(200, 240))
-    assert losses(start(crashed)) == ["20"]
+@pytest.fixture
+def old_copy(start, data):
+    """Of a running store's 30 trips. It has 50 by now."""
+    store = start()
+    for n in range(50):
+        if n == 30:
+            store.tend(TODAY)
+            copy = (data / FILE_NAME).read_bytes()
+        add(store, 50 + n)
+    return copy
+
+
+@pytest.mark.parametrize("spoil", [id, flip_a_bit, lambda path: path.unlink()])
+def test_no_file_beside_the_store_matters_after_a_kill(old_copy, start, data, tmp_path, spoil):
+    killed = shutil.copytree(data, tmp_path / "killed")
+    for path in killed.glob(f"{FILE_NAME}-*"):
+        spoil(path)
+    store = start(killed)
+    assert (store.count, len(stored_ids(killed)), losses(store)) == (50, 50, [])
+
+
+def test_an_app_may_copy_its_own_store_and_another_program_read_it(start, data, tmp_path):
+    add(store := start(), 55)
+    shutil.copy(data / FILE_NAME, tmp_path)  # which drops any lock that this process has on it
+    other_program(data, "SELECT count(*) FROM trips")
+    add(store, 60, 65)
+    assert after_a_kill(start, data).count == 3
+
+
+def test_a_reader_left_open_while_everything_is_erased_sees_the_new_store(start, data):
+    add(store := start(), 55)
+    with closing(sqlite3.connect(data / FILE_NAME)) as reader:
+        erase(store)
+        add(store, 60, 65)
+        assert reader.execute("SELECT count(*) FROM trips").fetchall() == [(2,)]
+    add(store, 70)
+    assert after_a_kill(start, data).count == 3
+
+
+@pytest.mark.parametrize(
+    "sql", ["ANALYZE", "VACUUM", "CREATE INDEX mine ON trips (time)", "PRAGMA journal_mode = WAL"]
+)
+def test_what_other_tools_do_to_a_sound_store_does_no_harm(start, data, tmp_path, sql):
+    add(store := start(), 55, 60)
+    other_program(data, sql)
+    add(store, 65)
+    (tmp_path / "alone").mkdir()
+    shutil.copy(data / FILE_NAME, tmp_path / "alone")
+    assert start(tmp_path / "alone").count == 3
+    store = start()
+    assert list(shown(store)) == [ROAD] and not store.warnings
+
+
+def test_the_guides_copy_of_a_running_store_is_whole(old_copy, start, stop, data, tmp_path):
+    other_program(data, f"VACUUM INTO '{tmp_path / 'copy.db'}'")
+    stop()
+    replace_store(data, (tmp_path / "copy.db").read_bytes())
+    store = start()
+    assert store.count == 50 and shown(store) and not store.warnings
+
+
+def test_an_old_copy_is_not_mixed_with_the_journal_of_a_broken_commit(old_copy, start, stop, data):
+    _, journal, _ = commit(start(), data, *range(200, 400))
+    stop()
+    (data / FILE_NAME).write_bytes(old_copy)
+    (data / JOURNAL).write_bytes(journal)
+    store = start()
+    assert (store.count, len(stored_ids(data)), losses(store)) == (30, 30, ["220"])
+
+
+def test_a_commit_that_the_disk_will_not_undo_leaves_the_store_readable(start, data):
+    expected = add(store := start(), 55, 60, 65)
+    with files_limited_to((data / FILE_NAME).stat().st_size - 4096):
+        with pytest.raises(StoreUnwritable):
+            add(store, 70, 75, 80)
+        assert (data / JOURNAL).stat().st_size
+        store = start()
+        assert store.count == 3 and shown(store) == expected
+    assert add(store, 70, 75, 80) and start().count == 6
+
+
+@pytest.mark.parametrize("running", [False, True])
+@pytest.mark.parametrize("removed", [False, True])
+def test_trips_that_another_program_took_are_not_counted(start, data, running, removed):
+    add(store := start(), 55, 60, 65)
+    add(store, 55, 60, 65, segment=2)
+    reader = store.publish_to(lambda publication: reader.apply(publication))
+    if removed:
+        replace_store(data)
+    else:
+        other_program(data, "DELETE FROM trips WHERE sent_as = 1")
+    store.tend(TODAY) if running else (store := start())
+    left = (0, [], ["6"]) if removed else (3, [OTHER_ROAD], ["3"])
+    assert (store.count, list(shown(store)), losses(store)) == left
+    assert reader.estimates == shown(store) or not running
+    assert store.add([[trip(55)]])[0] == [Receipt(1, 0)]
+    assert sharing(after_a_kill(start, data)).count == left[0] + 1
+
+
+def test_the_warning_outlasts_new_trips_and_restarts_for_a_week(
+    old_copy, start, stop, data, monkeypatch
+):
+    stop()
+    replace_store(data, old_copy)
+    add(start(), *range(200, 240))
+    assert losses(start()) == ["20"]
     later = time.time() + tally.WARNING_S + 1
     monkeypatch.setattr(tally.time, "time", lambda: later)
-    assert losses(start(crashed)) == []
+    assert losses(start()) == []
 
 
 def test_an_old_copy_of_the_store_lacks_the_new_trips_but_not_the_erased(start, stop, data):
@@ -63,6 +167,17 @@ def test_an_old_copy_of_the_store_lacks_the_new_trips_but_not_the_erased(start, 
     stop()
     replace_store(data, copy)
     assert losses(start()) == ["3"]
+
+
+def test_a_copy_from_before_everything_was_erased_lacks_the_trips_since(
+    old_copy, start, stop, data
+):
+    erase(store := start())
+    add(store, 55, 60, 65)
+    stop()
+    replace_store(data, old_copy)
+    store = start()
+    assert (store.count, losses(store)) == (0, ["3"])
 
 
 @pytest.mark.parametrize("filters", [{"segments": [1]}, {}])

@@ -127,6 +127,8 @@ class Device:
             raise BadRequest("this node is not a hub; run init on the network's first hub")
         if self.desk.router is None:
             raise Unavailable("this hub is suspended or has not started to join; try again")
+        if (status := self.status()).role == "leaf":  # the router would have nothing to tell
+            raise Unavailable("; ".join(["this box is not a hub yet", *status.warnings]))
         try:
             with self.driver:
                 self.desk.router.init()

@@ -1,9 +1,15 @@
-"""The SQLite file beneath the store: its schema, its durability and its failures."""
+"""The SQLite file beneath the store: its schema, its durability and its failures.
+
+A commit is in the file itself by the time it returns, so nothing acknowledged rests on a file
+beside it. The journal has content only during a commit. Formats 1 to 3 used a write-ahead log,
+which another program could delete, and which one bad bit cut short.
+"""
 
 import errno
+import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any, Final, TypeVar
@@ -11,16 +17,17 @@ from zlib import crc32
 
 import msgspec
 
+from hivewise.node.store import journal
 from hivewise.node.store.scrub import scrub
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
 FILE_NAME: Final = "observations.db"
-FORMAT: Final = 3
+FORMAT: Final = 4
 KEY_TABLES: Final = ("keys_new", "keys_middle", "keys_old")
 SCHEMA: Final = (
     "CREATE TABLE trips (number INTEGER PRIMARY KEY, sent_as INTEGER, time INTEGER,"
     " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER,"
-    " generation INTEGER)",
+    " generation INTEGER, copy INTEGER)",
     *(
         f"CREATE TABLE {name} (key INTEGER, number INTEGER, PRIMARY KEY (key, number))"
         " WITHOUT ROWID"
@@ -34,16 +41,22 @@ SCHEMA: Final = (
 )
 
 _APPLICATION: Final = 0x48495645
+_HEADER_BYTES: Final = 100
+_MODE_FIELD: Final = slice(18, 20)
+_FORMAT_FIELD: Final = slice(60, 64)
+_APPLICATION_FIELD: Final = slice(68, 72)
+_NO_FILE: Final = 0, b""
 _ROWS_A_STATEMENT: Final = 1000  # SQLite gives up the interpreter's lock once for all of them
 _CHECKED_BYTES: Final = 64 << 20
 """A larger file's structure is not checked at each start, which would then take seconds."""
 _READER_WAIT_S: Final = 0.5
+"""A commit waits this long for other programs to finish reading, and is then refused."""
 _UNWRITABLE: Final = {
     sqlite3.SQLITE_FULL: "the disk is full",
     sqlite3.SQLITE_IOERR: "the disk is full or failing",
     sqlite3.SQLITE_CANTOPEN: "it cannot be opened",
     sqlite3.SQLITE_READONLY: "it is read-only",
-    sqlite3.SQLITE_BUSY: "another program has locked it",
+    sqlite3.SQLITE_BUSY: "another program is reading it, or has locked it",
 }
 _UNSUPPORTED: Final = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOMEM)
 """What a sound file gives under a SQLite that lacks a feature or has a lower limit."""
@@ -65,42 +78,105 @@ class StoreDamaged(StoreError):
 
     def __init__(self, path: Path, cause: str) -> None:
         super().__init__(
-            f"{path} is damaged: {cause}. Restore it from a backup, or remove it and its -wal and"
-            " -shm files to start with no observations. Leave the folder's other files: they hold"
-            " the rider's controls"
+            f"{path} is damaged: {cause}. Restore it from a backup, or remove {path.name}* to"
+            " start with no observations. Leave the folder's other files: they hold the rider's"
+            " controls"
         )
 
 
 class Database:
     def __init__(self, folder: Path) -> None:
         self.path = folder / FILE_NAME
-        self._log, self._index = Path(f"{self.path}-wal"), Path(f"{self.path}-shm")
+        self.log, self._index = Path(f"{self.path}-wal"), Path(f"{self.path}-shm")
+        self._journal = Path(f"{self.path}-journal")
         self._draft = self.path.with_suffix(".new")
         self._connection: sqlite3.Connection | None = None
-        # A killed process may have left a commit unsynced. A retry would be told it is stored.
-        with explained(self.path), suppress(FileNotFoundError):
-            sync(self._log)
+        self._stand_in: sqlite3.Connection | None = None
+        self._as_left: tuple[int, bytes] | None = None
+
+    def accept(self) -> None:
+        """Takes the file as it is, once it has been read. A change by others then stops commits."""
+        with explained(self.path):
+            # A kill may have left a commit's end unsynced, and a retry would be told it is stored.
+            with suppress(FileNotFoundError):
+                sync(self._journal)
+            self._as_left = self._identity()
+
+    def has_changed(self) -> bool:
+        """Whether the file was written, replaced or removed, other than by a commit that returned.
+
+        Not during a transaction.
+        """
+        with explained(self.path):
+            return self._as_left not in (None, self._identity())
+
+    def _identity(self) -> tuple[int, bytes]:
+        """The header counts commits."""
+        try:
+            header = self._header()
+            return self.path.stat().st_ino, journal.committed(self._journal, header) or header
+        except FileNotFoundError:
+            return _NO_FILE
 
     @property
     def connection(self) -> sqlite3.Connection:
-        if self._connection is None:
+        """To the file or, while the disk refuses to make that readable, to its like in memory."""
+        if connection := self._connection or self._stand_in:
+            return connection
+        try:
+            return self._open()
+        except StoreUnwritable:
             if not self.path.exists():
-                self._create()
-            try:
-                self._connection = _connect(self.path, "NORMAL")
-            except sqlite3.OperationalError:
-                # Sharing the file with other programs takes a -shm file, and so room on the disk.
-                self._connection = _connect(self.path, "EXCLUSIVE")
+                self._stand_in = _empty_store(":memory:")
+            elif self._journal.exists() and self._journal.stat().st_size:
+                # Where overwriting takes room, a full disk refuses to undo a commit that it broke.
+                image = journal.rolled_back(self.path, self._journal)
+                self._stand_in = sqlite3.connect(":memory:", check_same_thread=False)
+                self._stand_in.deserialize(image)
+            else:
+                raise
+            return self._stand_in
+
+    def _open(self) -> sqlite3.Connection:
+        if self._connection is None:
+            with explained(self.path):
+                if not self.path.exists():
+                    with self.replacement():
+                        sync(self.path.parent.parent)
+                    if self._as_left == _NO_FILE:
+                        self.accept()
+                if not (header := self._header()):  # SQLite would take it for a new database
+                    raise StoreDamaged(self.path, "it is empty")
+                self._drop_what_is_not_its_own(header)
+                connection = _connect(self.path, int.from_bytes(header[_FORMAT_FIELD]) == FORMAT)
+            self.close()
+            self._connection = connection
         return self._connection
+
+    def _header(self) -> bytes:
+        """Only between statements: closing any descriptor of a file drops the process's locks."""
+        with self.path.open("rb") as file:
+            return file.read(_HEADER_BYTES)
+
+    def _drop_what_is_not_its_own(self, header: bytes) -> None:
+        """A copy that is put back lies beside the last store's files, which SQLite would play."""
+        if int.from_bytes(header[_APPLICATION_FIELD]) != _APPLICATION:
+            raise StoreDamaged(self.path, "it is not a Hivewise store")
+        uses_log = header[_MODE_FIELD] == b"\2\2"
+        if not uses_log:
+            _remove(self.log, self._index)
+        if uses_log or journal.committed(self._journal, header) is None:
+            _remove(self._journal)
 
     def check(self) -> int:
         """Raises unless the file is a sound store of a known format, which it returns."""
         found: int = self.select("PRAGMA user_version")[0][0]
         if not 1 <= found <= FORMAT:
             raise StoreError(f"{self.path} has format {found}; this release reads 1 to {FORMAT}")
-        if found == FORMAT and self.select("SELECT sql FROM sqlite_master ORDER BY rowid") != [
-            (statement,) for statement in SCHEMA
-        ]:
+        # Other tools may add to them: ANALYZE its statistics, or a reader an index or a view.
+        if found == FORMAT and set(SCHEMA) - {
+            sql for (sql,) in self.select("SELECT sql FROM sqlite_master")
+        }:
             raise StoreDamaged(self.path, "its tables are not those of a store")
         small = found < FORMAT or self.path.stat().st_size <= _CHECKED_BYTES
         if small and (verdict := self.select("PRAGMA quick_check(1)")[0][0]) != "ok":
@@ -137,52 +213,61 @@ class Database:
         size = min(_ROWS_A_STATEMENT, most_values // width)
         return (rows[start : start + size] for start in range(0, len(rows), size))
 
-    def delete(self, table: str, where: str = "1", rows: Iterable[Row] = ((),)) -> None:
+    def delete(self, table: str, where: str = "1", rows: Sequence[Row] = ((),)) -> None:
+        if rows:
+            # A long erase writes to the file before its commit. This puts the first page in the
+            # journal by then, which is what tells whose journal it is.
+            self.connection.execute(f"PRAGMA user_version = {FORMAT}")
         self.connection.executemany(f"DELETE FROM {table} WHERE {where}", rows)
 
     @contextmanager
-    def transaction(self) -> Iterator[None]:
-        """All or nothing, and past the reach of a power cut once the block has ended."""
-        with explained(self.path), self.connection:
-            self.connection.execute("BEGIN IMMEDIATE")
-            yield
+    def transaction(self, *, on_any_file: bool = False) -> Iterator[None]:
+        """All or nothing, and in the file, past the reach of a power cut, once the block ends.
 
-    def empty_log(self) -> None:
-        """Moves the commits into the file itself. One bad bit in the log loses all that follow.
-
-        The log is cut to nothing, or a part of it could later be played over newer pages.
+        It is `on_any_file` if it writes nothing from memory, so that the file may have changed.
         """
-        with explained(self.path):
-            if not (self._log.exists() and self._log.stat().st_size):
-                return
-            if self.select("PRAGMA wal_checkpoint(TRUNCATE)")[0][0]:
-                raise StoreUnwritable(f"another program is reading {self.path}")
-            sync(self._log)
+        try:
+            with explained(self.path), self._open() as connection:
+                if not on_any_file and self.has_changed():
+                    raise StoreUnwritable(f"another program has changed {self.path}; try again")
+                connection.execute("BEGIN EXCLUSIVE")
+                yield
+        except StoreError:
+            if self._connection is not None:
+                self.close()  # the next use starts from what is on the disk
+            raise
+        if not on_any_file:
+            with suppress(OSError):  # the commit stands, and would only be taken for another's
+                self._as_left = self._identity()
 
     def scrub(self) -> None:
-        """Empties the log and blanks the file's unused bytes: both keep copies of deleted rows."""
-        self.empty_log()
+        """Blanks the file's unused bytes, which keep copies of deleted rows."""
         with explained(self.path):
-            page_bytes = self.select("PRAGMA page_size")[0][0]
+            page_bytes = self._open().execute("PRAGMA page_size").fetchone()[0]
             self.close()  # its cache holds the same bytes, and would write them back
             scrub(self.path, page_bytes)
 
     def destroy(self) -> None:
-        """Needs no room. The next use finds an empty store."""
+        """Needs no room. The next use finds an empty store.
+
+        That is made in the same inode. A program that has the store open would otherwise keep the
+        old bytes, and take the new store's journal for a leftover of its own.
+        """
         self.close()
-        with explained(self.path), ExitStack() as files:
-            for path in (self._log, self.path):
-                with suppress(FileNotFoundError):
-                    # Or the bytes would last for as long as another program has the file open.
-                    files.callback(files.enter_context(path.open("r+b")).truncate, 0)
-                    path.unlink()
-            self._index.unlink(missing_ok=True)
+        with explained(self.path):
+            with suppress(FileNotFoundError):
+                self.path.rename(self._draft)
+            self._as_left = _NO_FILE
             sync(self.path.parent)
+            with suppress(FileNotFoundError):
+                os.truncate(self._draft, 0)
+                sync(self._draft)
+            _remove(self._journal, self.log, self._index)
 
     def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
+        for connection in filter(None, (self._connection, self._stand_in)):
+            connection.close()
+        self._connection = self._stand_in = None
 
     @contextmanager
     def replacement(self) -> Iterator["Database"]:
@@ -193,26 +278,16 @@ class Database:
         new = Database(self.path.parent)
         try:
             with explained(self.path):
-                self.drop_draft()
-                self._draft.touch(mode=0o600)
-                new._connection = sqlite3.connect(self._draft, isolation_level=None)
-                new._connection.executescript(f"""
-                    PRAGMA journal_mode = OFF;
-                    PRAGMA synchronous = OFF;
-                    PRAGMA temp_store = MEMORY;
-                    BEGIN;
-                    PRAGMA application_id = {_APPLICATION};
-                    PRAGMA user_version = {FORMAT};
-                    {";".join(SCHEMA)};
-                """)
+                os.close(os.open(self._draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
+                new._connection = _empty_store(f"{self._draft.resolve().as_uri()}?nolock=1")
                 yield new
                 new.select("COMMIT")
                 new.close()
                 sync(self._draft)
-                self.empty_log()  # or the old file's log would be played over the new file
+                if self._connection:  # so that a crash before the renaming leaves it whole
+                    self.select("PRAGMA wal_checkpoint(TRUNCATE)")
                 self.close()
-                for path in (self._log, self._index):
-                    path.unlink(missing_ok=True)
+                _remove(self._journal, self.log, self._index)
                 self._draft.rename(self.path)
                 sync(self.path.parent)
         finally:
@@ -223,19 +298,13 @@ class Database:
     def drop_draft(self) -> None:
         self._draft.unlink(missing_ok=True)
 
-    def _create(self) -> None:
-        if self._log.exists():
-            raise StoreDamaged(self.path, "it is missing, but its log is there")
-        with self.replacement():
-            sync(self.path.parent.parent)
-
 
 def stored_ids(folder: Path) -> set[str]:
     """For an audit from outside, whether or not the node is running."""
     path = folder / FILE_NAME
     if not path.exists():
         return set()
-    uri = f"{path.resolve().as_uri()}?mode=ro"
+    uri = f"{path.resolve().as_uri()}?mode=rw"  # it may have to undo a commit that a kill broke
     with explained(path), closing(sqlite3.connect(uri, uri=True)) as connection:
         return {id for (id,) in connection.execute("SELECT id FROM trips WHERE id NOT NULL")}
 
@@ -274,9 +343,29 @@ def explained(path: Path) -> Iterator[None]:
         raise StoreDamaged(path, str(error)) from error
 
 
-def _connect(path: Path, locking: str) -> sqlite3.Connection:
-    if not path.stat().st_size:  # SQLite would take it for a new database, and delete the log
-        raise StoreDamaged(path, "it is empty")
+def _remove(*paths: Path) -> None:
+    for path in filter(Path.exists, paths):
+        path.unlink()
+        sync(path.parent)
+
+
+def _empty_store(uri: str) -> sqlite3.Connection:
+    """Its transaction is left open."""
+    connection = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    connection.executescript(f"""
+        PRAGMA journal_mode = OFF;
+        PRAGMA synchronous = OFF;
+        PRAGMA temp_store = MEMORY;
+        BEGIN;
+        PRAGMA application_id = {_APPLICATION};
+        PRAGMA user_version = {FORMAT};
+        {";".join(SCHEMA)};
+    """)
+    return connection
+
+
+def _connect(path: Path, is_current: bool) -> sqlite3.Connection:
+    """A store of another format is left in its own journal mode, and shared with no program."""
     connection = sqlite3.connect(
         path,
         timeout=_READER_WAIT_S,
@@ -285,17 +374,14 @@ def _connect(path: Path, locking: str) -> sqlite3.Connection:
         cached_statements=16,
     )
     try:
-        connection.execute(f"PRAGMA locking_mode = {locking}")
-        if connection.execute("PRAGMA application_id").fetchone()[0] != _APPLICATION:
-            raise StoreDamaged(path, "it is not a Hivewise store")
-        connection.executescript("""
-            PRAGMA journal_mode = WAL;
+        connection.executescript(f"""
+            PRAGMA {"journal_mode = TRUNCATE" if is_current else "locking_mode = EXCLUSIVE"};
             PRAGMA synchronous = FULL;
             PRAGMA fullfsync = ON;
             PRAGMA secure_delete = ON;
             PRAGMA temp_store = MEMORY;  -- so that no trip is copied out of the data folder
-            PRAGMA wal_autocheckpoint = 4000;
-            PRAGMA journal_size_limit = 16777216;
+            PRAGMA cache_spill = 4000;  -- pages: a smaller commit leaves the file until its end
+            SELECT count(*) FROM sqlite_master;
         """)
     except BaseException:
         connection.close()

@@ -19,7 +19,7 @@ _FREE_BLOCK: Final = struct.Struct(">HH")
 
 
 def scrub(path: Path, page_bytes: int) -> None:
-    """The file's log must be empty, and this process must have no connection to it."""
+    """No commit may be unfinished, and this process must have no connection to the file."""
     with path.open("r+b", buffering=1 << 20) as file:
         offset = 0
         while page := file.read(page_bytes):

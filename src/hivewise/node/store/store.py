@@ -37,7 +37,7 @@ from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally
 from hivewise.node.store.trip_table import Receipt as Receipt
-from hivewise.node.store.trip_table import Trip
+from hivewise.node.store.trip_table import Trip, count_trips, index_again
 
 _MOST_UNPLACED: Final = 100
 
@@ -83,7 +83,10 @@ class Store:
 
     def _open(self, city: CityMap, today: date, calendar: Calendar) -> None:
         state = on_disk = load_state(self._database)
-        self._controls.load(state.wishes if state else None)
+        if not self.unsaved:
+            self._controls.load(state.wishes if state else None)
+        if state is not None and (rows := count_trips(self._database)) != state.count:
+            state = self._recounted(state, rows)
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
             is_new = state is not None and state.map_digest != city.digest
             former = [road for _, road in Roads(self._database, city).places()] if is_new else []
@@ -101,8 +104,31 @@ class Store:
         freshness = self._freshness
         self._stored = StoredModel(self._database, state, city, today, calendar, private, freshness)
         self._stored.adopt(on_disk)
-        self.tend(today)
+        self._database.accept()
+        self._to_erase = set()
+        self._tend(today)
         self._follow_tally()
+
+    def _follow_file(self) -> None:
+        """Starts again from a file that has changed, so that no trip counts that is not there."""
+        if not self._database.has_changed():
+            return
+        former = self._stored
+        self._database.close()
+        try:
+            self._open(former.city, self.today, former.state.calendar)
+        finally:
+            if self._stored is not former:
+                self._stored.succeed(former)
+
+    def _recounted(self, state: State, rows: int) -> State:
+        """Another program changed the trips, or the file is pieced together from two moments."""
+        _log.warning("the store has %d trips, not %d; learning them again", rows, state.count)
+        if self.wishes.erased:  # whatever the state says, some of those may be back
+            self._controls.change(replace(self.wishes, share=False, lost=True))
+        with suppress(StoreUnwritable), self._database.transaction(on_any_file=True):
+            index_again(self._database)
+        return replace(state, count=rows, revision=0)
 
     @property
     def wishes(self) -> Wishes:
@@ -189,6 +215,7 @@ class Store:
 
     def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         """Stores many callers' batches in one commit, and gives each its own receipt."""
+        self._follow_file()
         if self._erasure_waits() or self.unsaved:
             self.tend(self.today)
             # An erasure that was carried out later would take these with it.
@@ -200,6 +227,11 @@ class Store:
 
     def tend(self, today: date) -> None:
         """Follows the date, publishes the trips that are due, and retries what the disk refused."""
+        with suppress(StoreUnwritable):
+            self._follow_file()
+        self._tend(today)
+
+    def _tend(self, today: date) -> None:
         self._controls.retry()
         self._carry_out_erasures()
         if today != self.today:
@@ -208,8 +240,6 @@ class Store:
             self._stored.relearn_due()
             self._stored.release()
         self._stored.save()
-        with suppress(StoreError):
-            self._database.empty_log()
 
     def renew_prior(self) -> None:
         """As midnight does. It is for a history that is put on the disk before the node starts."""
@@ -246,6 +276,8 @@ class Store:
 
     def erase(self, erasure: Erasure) -> Erased:
         """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
+        with suppress(StoreError):  # the erasure then waits
+            self._follow_file()
         city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
         erasing.check(erasure, city, roads, self._zone)
         before = self.count
@@ -257,6 +289,7 @@ class Store:
             self._wish(replace(wishes, pending=(*wishes.pending, erasure)))
         self._carry_out_erasures()
         self._stored.save()
+        self._follow_tally()
         count = before - self.count
         if self._erasure_waits():
             if self.unsaved:
@@ -272,7 +305,8 @@ class Store:
         self._database.close()
 
     def _follow_tally(self) -> None:
-        self._tally.follow(self.count + self._stored.state.erased)
+        if (state := self._stored.state).emptied == self.wishes.emptied:
+            self._tally.follow(state.emptied, state.count + state.erased)
 
     def _wish(self, wishes: Wishes) -> None:
         self._controls.change(wishes)
@@ -324,7 +358,6 @@ class Store:
         stored, wishes = self._stored, self.wishes
         stored.forget_all()
         stored.roads.forget_all()
-        self._tally.forget()
         self._database.destroy()
         if not wishes.erased:
             self._controls.drop_fingerprints()

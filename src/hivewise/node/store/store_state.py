@@ -26,7 +26,7 @@ class State(msgspec.Struct, frozen=True):
     count: int = 0
     revision: int = 0
     calendar: Calendar = USUAL
-    """The rules under which the cells were learned."""
+    """The rules under which the cells were learned. Revision 0 has them learned again."""
     prior: float = NO_PRIOR
     """The model's, kept so that a restart does not move what is published."""
     map_digest: str = ""

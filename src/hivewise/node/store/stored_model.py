@@ -103,6 +103,14 @@ class StoredModel:
             self.model.version = self._next_version()
             self.state = replace(self.state, version=self.model.version)
 
+    def succeed(self, former: "StoredModel") -> None:
+        """Takes over its reader, and tells that the difference."""
+        self.on_published, model = former.on_published, self.model
+        estimates = {**dict.fromkeys(former.model.estimates), **model.estimates}
+        self.on_published(
+            Publication(model.version, estimates, {}, model.today, model.prior, model.private)
+        )
+
     def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         with suppress(StoreUnwritable):  # it needs far more room than the batches do
             self.table.tidy()

@@ -16,7 +16,7 @@ from typing import Final, TypeAlias
 from zlib import crc32
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
@@ -37,6 +37,7 @@ _SEGMENTS_A_SCAN: Final = 5000
 _log = logging.getLogger(__name__)
 
 Numbered: TypeAlias = tuple[int, Observation]
+"""A stored trip. Its `repeat` is `Trip.copy`."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -62,7 +63,9 @@ class Trip(msgspec.Struct, gc=False):
     repeat: int = 0
     sent: bool = False
     generation: int = 0
-    """With `sent_as`, it names the road. The fields after it are not stored."""
+    """With `sent_as`, it names the road."""
+    copy: int = 0
+    """Which of the equal trips it is. The fields after it are not stored."""
     segment: int = 0
     """The road's id on the present map, or `sent_as` if it has none."""
     set_aside: bool = False
@@ -83,7 +86,9 @@ class Trip(msgspec.Struct, gc=False):
 
     def observation(self) -> Observation:
         time = datetime.min + self.time * _MICROSECOND
-        return Observation(self.segment, time, WEATHERS[self.weather], self.seconds)
+        return Observation(
+            self.segment, time, WEATHERS[self.weather], self.seconds, None, self.copy
+        )
 
     def key(self) -> int:
         """The minute comes first, so that trips in time order fill the key tables in order."""
@@ -191,7 +196,7 @@ class _Admission:
         """The ids that stored trips would have without their source."""
         self._taken: dict[tuple[bytes, str], int] = {}
         """How many of the equal trips are known to have this label already."""
-        for trip in known:
+        for trip in sorted(known, key=lambda trip: trip.number):
             if content := trip.content():
                 self._equal.setdefault(content, []).append(trip)
                 self._repeats.add((content, trip.repeat))
@@ -221,8 +226,10 @@ class _Admission:
 
     def _store(self, o: Observation, trip: Trip, content: bytes) -> None:
         trip.number = number = next(self._numbers)
-        self._equal.setdefault(content, []).append(trip)
-        self.new.append((number, o))
+        equal = self._equal.setdefault(content, [])
+        trip.copy = equal[-1].copy + 1 if equal else 0
+        equal.append(trip)
+        self.new.append((number, o if o.repeat == trip.copy else replace(o, repeat=trip.copy)))
         self._label(o, trip, content)
 
     def _match(self, o: Observation, trip: Trip, content: bytes) -> None:
@@ -266,6 +273,20 @@ class _Admission:
 def put_trips(database: Database, trips: Collection[Trip], key_table: str) -> None:
     database.put("trips", [astuple(trip)[:_COLUMNS] for trip in trips])
     database.put(key_table, sorted(_keys(trips)))
+
+
+def count_trips(database: Database) -> int:
+    rows: int = database.select("SELECT count(*) FROM trips")[0][0]
+    return rows
+
+
+def index_again(database: Database) -> None:
+    """Inside a transaction."""
+    for table in KEY_TABLES:
+        database.delete(table)
+    for rows in database.stream("SELECT * FROM trips"):
+        sound = [trip for row in rows if (trip := Trip(*row)).content()]
+        database.put(KEY_TABLES[-1], sorted(_keys(sound)))
 
 
 def observations(trips: Iterable[Trip]) -> list[Numbered]:
