@@ -4,7 +4,13 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
+from msgspec.structs import replace
+
 from hivewise.api.device import Switches
+from hivewise.api.errors import BadRequest
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import split
 from hivewise.node.store import archive as module
 from hivewise.node.store.archive import Archive
 from tests.store.trips import shown, trip
@@ -18,7 +24,7 @@ async def test_an_import_and_a_withdrawal_reach_routing_whole_and_in_parts(start
         archive = Archive(worker, store)
         archive.on_published = lambda publication: told.append(publication.estimates)
         batches = [[trip(50 + n, segment) for segment in range(1, 10)] for n in range(12)]
-        await asyncio.gather(*map(archive.add, batches))
+        await asyncio.gather(*(archive.add(batch, store.city) for batch in batches))
         assert archive.model.estimates == shown(store) and len(shown(store)) == 9
         assert archive.model.version == store.snapshot().version
 
@@ -27,3 +33,20 @@ async def test_an_import_and_a_withdrawal_reach_routing_whole_and_in_parts(start
         withdrawing.cancel()  # the caller has gone
         await archive.change(lambda: None)
     assert archive.model.estimates == {} and max(map(len, told)) <= 2
+
+
+async def test_observations_belong_to_the_map_under_which_they_were_sent(start, city, monkeypatch):
+    monkeypatch.setattr(module, "GROUP", 1)
+    swapped = {5: 6, 6: 5}
+    new = CityMap(replace(r, segment=swapped.get(n, n)) for n, r in city.segments.items())
+    with ThreadPoolExecutor(1) as worker:
+        archive = Archive(worker, store := start())
+
+        def send(segment):
+            return archive.add([trip(50 + n, segment) for n in range(3)], city)
+
+        await asyncio.gather(send(1), send(2), send(5), archive.set_map(new))
+        await send(3)  # its body was still arriving
+        with pytest.raises(BadRequest, match="segment 6 is no longer the same road"):
+            await send(6)
+    assert {split(context)[0] for context in shown(store)} == {1, 2, 3, 6}

@@ -191,3 +191,22 @@ def test_the_ends_of_a_fresh_trip_are_withdrawn_no_sooner_than_it_comes_out(
     assert roads_of(store) == before
     wait(store, set_clock, 1200)
     assert 19 not in roads_of(store)
+
+
+def test_a_trip_whose_legs_all_have_its_time_of_departure_waits_from_its_end(start, set_clock):
+    set_clock(MORNING.replace(tzinfo=UTC).timestamp() + 1800)
+    store = start(city=STREET, freshness=Freshness(UTC))
+    store.add([[replace(leg, time=MORNING) for leg in drive(range(60), MORNING)]])
+    assert store.next_release_in_s >= 300
+
+
+def test_erasing_most_of_a_trip_that_is_held_back_keeps_where_it_began(start, set_clock):
+    set_clock(began := MORNING.replace(tzinfo=UTC).timestamp() + 900)
+    store = start(city=STREET, freshness=Freshness(UTC))
+    add(store, 29, 30, 31, segment=10, time=LAST_WEEK)
+    store.add([drive(range(10, 40), MORNING)])
+    erase(store, segments=list(range(12, 40)))
+    assert roads_of(store) == {10}  # withdrawing it now would show the trip
+    set_clock(began + 1200)
+    store.tend(TODAY)
+    assert not roads_of(store)

@@ -10,7 +10,8 @@ from hivewise.api.device import Erased
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
-from tests.store.trips import MORNING, add, erase, files_limited_to, shown
+from hivewise.node.store.database import Database, StoreUnwritable
+from tests.store.trips import MORNING, add, erase, files_limited_to, shown, trip
 
 
 def times(store):
@@ -146,6 +147,108 @@ def test_trips_stay_through_a_change_of_coordinates(start, load, degrees):
     assert times(store) == {13: 1}
     roads[12] = replace(roads[12], y=900)
     assert not times(load(store, CityMap(roads, geographic=degrees)))
+
+
+UNEVEN = street(lambda n: (300 if n % 4 == 0 else 900) + 3 * n)
+CHANGES = {
+    "ids": lambda road: replace(road, segment=road.segment + 100),
+    "survey": lambda road: replace(road, y=road.y + (15 if road.segment % 2 else -15)),
+    "junctions": lambda r: replace(r, from_node=r.from_node + 900, to_node=r.to_node + 900),
+    "near origin": lambda road: replace(road, x=road.x + 30),
+    "far origin": lambda road: replace(road, x=road.x + 5000),
+}
+
+
+@pytest.mark.parametrize("second", CHANGES)
+@pytest.mark.parametrize("first", CHANGES)
+def test_two_changes_that_each_keep_trips_keep_them(start, load, first, second):
+    store, roads = start(city=CityMap(UNEVEN)), UNEVEN
+    drive(store, 12, 1)
+    for change in (first, second):
+        store = load(store, CityMap(roads := list(map(CHANGES[change], roads))))
+    assert (times(store), store.warnings) == ({roads[11].segment: 1}, [])
+    assert times(load(store, CityMap(UNEVEN))) == {12: 1}
+
+
+def test_small_surveys_do_not_add_up_to_a_road_of_another_length(store, city, load):
+    for length_m, expected in ((209, {1: 1, 2: 2}), (218, {1: 1, 2: 2}), (227, {2: 2})):
+        store = load(store, edited(city, replace(city.segments[1], length_m=length_m)))
+        assert times(store) == expected
+
+
+def test_a_closed_road_is_carried_to_a_new_origin(start, load):
+    store = start(city=CityMap(UNEVEN))
+    for segment in (5, 25):
+        drive(store, segment, 1)
+    moved = list(map(CHANGES["far origin"], UNEVEN))
+    for roads in (UNEVEN, moved):
+        store = load(store, CityMap(road for road in roads if road.segment not in (5, 25)))
+    assert erase(store, area=Area(12_500, 0, 10)) == Erased(0)  # where 25 was, and 15 is
+    assert erase(store, area=Area(7500, 0, 10)) == Erased(3)
+    assert times(load(store, CityMap(moved))) == {25: 1}
+
+
+def test_an_area_does_not_take_trips_whose_junction_ids_another_road_now_has(start, load):
+    def both_ways(first):
+        for r in UNEVEN:
+            ends = r.from_node + first, r.to_node + first
+            yield replace(r, from_node=ends[0], to_node=ends[1])
+            yield replace(r, segment=r.segment + 100, from_node=ends[1], to_node=ends[0])
+
+    drive(store := start(city=CityMap(both_ways(10))), 5, 1)
+    store = load(store, CityMap(both_ways(0)))
+    assert erase(store, area=Area(7500, 0, 10)) == Erased(0)
+    assert erase(store, area=Area(2500, 0, 10)) == Erased(3)
+
+
+def shifted(city):
+    return CityMap(replace(road, segment=n - 1) for n, road in city.segments.items())
+
+
+@pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": Area(1000, 0, 10)}], ids=str)
+def test_an_erase_that_waits_for_the_disk_keeps_to_its_road(
+    store, city, load, monkeypatch, filters
+):
+    def refuse(*_):
+        raise StoreUnwritable("the disk is full")
+
+    with monkeypatch.context() as full:
+        full.setattr(Database, "transaction", refuse)
+        assert erase(store, **filters).pending
+        store = load(store, shifted(city))
+        assert times(store) == {1: 2}
+    store.tend(store.today)
+    assert (times(store), store.count) == ({1: 2}, 3)
+
+
+def test_a_longer_export_in_the_new_ids_adds_only_what_is_new(store, city, load):
+    log = [replace(trip(200 + n, 3), id=None, repeat=1) for n in range(2)]
+    store.add([log])
+    store = load(store, shifted(city))
+    named = trip(59, 1)
+    again = [replace(o, segment=o.segment - 1) for o in (*log, named, trip(203, 3))]
+    assert [(r.stored, r.conflict) for r in store.add([again, [named]])[0]] == [
+        (1, None),
+        (0, None),
+    ]
+    assert store.count == 9
+
+
+@pytest.mark.parametrize("away", [False, True])
+def test_a_trip_that_waits_for_a_step_goes_on_waiting(store, city, load, away):
+    before = list(shown(store).values())
+    add(store, 90)
+    if away:
+        store = load(store, edited(city, without=[1]))
+    store = load(store, shifted(city))
+    assert sorted(shown(store).values(), key=lambda e: e.seconds) == before
+
+
+def test_a_private_area_holds_through_new_ids_and_then_a_survey(store, city, load):
+    store.set_private_areas([Area(1000, 0, 10)])
+    store = load(store, new := shifted(city))
+    store = load(store, CityMap(replace(road, y=5) for road in new.segments.values()))
+    assert (times(store), store.warnings) == ({1: 2}, [])
 
 
 def test_on_an_even_grid_a_new_origin_sets_trips_aside_and_an_area_still_erases_them(start, load):

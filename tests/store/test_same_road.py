@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.same_road import MapChange, Place
 
 ROAD = Segment(1, 10, 11, 250.0, 250.0, 500.0, 36.0)
 OPPOSITE = replace(ROAD, segment=2, from_node=11, to_node=10)
@@ -20,6 +21,16 @@ CASES = {
     "another road in its place": ([replace(ROAD, segment=5, from_node=3, to_node=4)], None),
     "only the service road is left": ([replace(ROAD, segment=5, y=265, length_m=505)], None),
     "two copies": ([replace(ROAD, segment=5), replace(ROAD, segment=6)], None),
+    "two copies, one exact": ([replace(ROAD, segment=5, x=251), replace(ROAD, segment=6)], 6),
+    "swaps ids with its service road": ([replace(ROAD, segment=5), replace(ROAD, y=265)], 5),
+    "its id goes to the other carriageway": (
+        [replace(ROAD, from_node=21, to_node=20, y=265, length_m=503)],
+        None,
+    ),
+    "all ids shift to the other carriageway": (
+        [replace(ROAD, y=265), replace(ROAD, segment=2, from_node=11, to_node=12)],
+        None,
+    ),
     "new junction ids, both ways": (
         [replace(ROAD, from_node=70, to_node=71), replace(OPPOSITE, from_node=71, to_node=70)],
         None,
@@ -30,9 +41,22 @@ CASES = {
 @pytest.mark.parametrize("case", CASES)
 def test_a_road_is_found_only_where_there_is_no_doubt(case):
     segments, expected = CASES[case]
-    found = CityMap(segments).find(ROAD, geographic=False)
+    found = MapChange(CityMap(segments)).find(Place(False, ROAD))
     assert (found and found.segment) == expected
 
 
 def test_metres_are_never_compared_with_projected_degrees():
-    assert CityMap([ROAD], geographic=True).find(ROAD, geographic=False) is None
+    assert MapChange(CityMap([ROAD], geographic=True)).find(Place(False, ROAD)) is None
+
+
+def test_a_road_that_is_surveyed_again_is_found_where_all_junctions_have_new_ids():
+    street = [Segment(n, n, n + 1, 500.0 * n, 0.0, 400.0 + 9 * n, 36.0) for n in range(20)]
+    places = [Place(False, road) for road in street]
+    new = [replace(r, from_node=r.from_node + 70, to_node=r.to_node + 70, y=9) for r in street]
+    assert list(map(MapChange(CityMap(new), places).find, places)) == new
+
+
+def test_ids_that_all_shift_by_one_are_not_taken_for_a_new_origin():
+    street = [Segment(n, n, n + 1, 500.0 * n, 0.0, 400.0 + 3 * n, 36.0) for n in range(40)]
+    new = [replace(r, segment=n + 1, from_node=n + 1, to_node=n + 2) for n, r in enumerate(street)]
+    assert not MapChange(CityMap(new), [Place(False, road) for road in street]).is_redrawn

@@ -100,13 +100,32 @@ def test_a_trip_is_found_however_it_was_logged(legs):
         drive([10, 10, 10, 10], MORNING),
         drive([10, 12, 14, 16], MORNING),
         [replace(leg, seconds=30) for leg in drive(ROUTE, MORNING, 330)],
-        [replace(leg, time=MORNING) for leg in drive(ROUTE, MORNING)],
     ],
-    ids=["two legs", "one road", "not joined", "stops", "one time"],
+    ids=["two legs", "one road", "not joined", "stops"],
 )
 def test_observations_that_are_no_trip_are_neither_hidden_nor_shifted(legs):
     ends = Ends(b"s", STREET).plus(map(driven, legs))
     assert not ends.hidden and not ends.hours
+
+
+def test_a_trip_whose_legs_all_have_its_time_of_departure_has_ends_and_no_shift():
+    legs = [replace(leg, time=MORNING) for leg in drive(ROUTE, MORNING)]
+    ends = Ends(b"s", STREET).plus(map(driven, legs))
+    assert {10, 39} <= ends.hidden <= {*range(10, 15), *range(35, 40)} and not ends.hours
+
+
+@pytest.mark.parametrize("lost", [range(11, 20), range(12, 20), range(12, 38), range(11, 38)])
+def test_the_ends_stay_hidden_however_long_the_tunnel(lost):
+    roads = hidden([leg for leg in drive(ROUTE, MORNING) if leg.segment not in lost])
+    assert {10, 39} <= roads and not roads & set(range(26, 34))
+
+
+def test_the_hour_changes_once_in_a_trip_across_midnight():
+    for day in range(40):
+        legs = drive(range(60), datetime(2020, 1, 1, 23, 45) + timedelta(day))
+        ends = Ends(b"s", STREET).plus(map(driven, legs))
+        hours = [ends.shifted(leg).time.hour for leg in legs]
+        assert hours == sorted(hours, reverse=True)
 
 
 def test_the_hour_changes_at_a_secret_place_on_each_day():
@@ -172,6 +191,29 @@ def test_ends_go_with_the_trips_that_are_erased_and_come_with_what_is_left(phone
     erase(store)
     store.add([[leg for leg in COMMUTES if leg.segment == 20]])
     assert roads_of(store) == {20}
+
+
+def test_erasing_where_trips_went_keeps_where_they_began_until_that_is_erased_too(phone):
+    (store := phone()).add([COMMUTES])
+    erase(store, segments=list(range(12, 40)))
+    assert 10 not in roads_of(store)
+    erase(store := phone(), since=MORNINGS[1])
+    assert 10 not in roads_of(store)
+    store = phone()
+    assert 10 not in roads_of(store)
+    erase(store, segments=[10])
+    store.add([[leg for leg in COMMUTES if leg.segment == 10]])
+    assert 10 in roads_of(store)
+
+
+@pytest.mark.parametrize("by_restart", [False, True])
+def test_a_map_that_loses_the_middle_of_a_trip_moves_none_of_its_ends(phone, by_restart):
+    (store := phone()).add([COMMUTES])
+    before, gone = roads_of(store), set(range(11, 20)) | {25, 38}
+    new = CityMap(road for n, road in STREET.segments.items() if n not in gone)
+    store = phone(new) if by_restart else store
+    store.set_map(new)
+    assert roads_of(store) == before - gone
 
 
 def test_ends_follow_their_roads_to_other_ids(phone):

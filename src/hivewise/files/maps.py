@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from functools import lru_cache
+from hashlib import file_digest
 from pathlib import Path
 from typing import Final
 
@@ -19,14 +20,16 @@ def read_map(path: Path | str, decimal: DecimalMark | None = None) -> CityMap:
     """Raises `FileError`. An unchanged file is read once, so forked nodes can share one map."""
     path = Path(path)
     try:
-        stat = path.stat()
+        with path.open("rb") as file:
+            # A new map may have the old one's size and time, if packages fix their files' times.
+            state = file_digest(file, "sha256").digest(), path.stat().st_ctime_ns
     except OSError as error:
         raise FileError(path, None, error.strerror or str(error)) from None
-    return _read(path.resolve(), decimal, stat.st_mtime_ns, stat.st_size)
+    return _read(path.resolve(), decimal, state)
 
 
 @lru_cache(maxsize=1)  # any more would keep the maps that a node has left behind
-def _read(path: Path, decimal: DecimalMark | None, mtime_ns: int, size: int) -> CityMap:
+def _read(path: Path, decimal: DecimalMark | None, state: tuple[bytes, int]) -> CityMap:
     columns = _columns(path)
     # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.
     measures = _SIZES if columns is _IN_DEGREES else columns[3:]

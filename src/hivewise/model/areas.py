@@ -8,6 +8,7 @@ from typing import Final, Self
 import msgspec
 
 from hivewise.model.citymap import CityMap, Segment, project
+from hivewise.model.same_road import MapChange, Place
 
 _LANDMARKS: Final = 5
 
@@ -78,5 +79,6 @@ class Landmarks(msgspec.Struct, frozen=True, array_like=True):
 
     def stand(self, city: CityMap) -> bool:
         """Whether most are where they were, under any id. A street or so may have been rebuilt."""
-        found = [city.find(road, geographic=self.area.x is None) for road in self.roads]
-        return 2 * found.count(None) < len(found)
+        change, geographic = MapChange(city), self.area.x is None
+        standing = sum(change.has_in_place(Place(geographic, road)) for road in self.roads)
+        return 2 * standing > len(self.roads)

@@ -22,12 +22,6 @@ _TRUE_AT: Final = cos(radians(45))
 _RADIUS: Final = 6_371_009 * _TRUE_AT
 _ROAD: Final = struct.Struct("<3q4d")
 
-# How far a new survey may move a road's midpoint or change its length, for it to be the same road.
-# More would keep trips on a road that was rebuilt; less would set them aside at every export.
-_RESURVEY_M: Final = 25
-_RESURVEY_SHARE: Final = 0.05
-_ROUNDING_M: Final = 2
-
 
 class Segment(msgspec.Struct, frozen=True, gc=False):
     segment: int
@@ -96,7 +90,6 @@ class CityMap:
             self.place_of[zone] = (2 * before + sizes[zone]) * LINE // (2 * len(self.zone_of))
             before += sizes[zone]
         self._places = list(self.place_of.values())
-        self._by_junctions: dict[tuple[int, int], list[Segment]] = {}
 
     def zone_from(self, place: int) -> int:
         """The first zone at or after a place, going round the end of the line."""
@@ -106,55 +99,15 @@ class CityMap:
         return between(self.zones, first, end)
 
     def distance_m(self, segment: Segment, x: float, y: float) -> float:
-        """Over the ground, from a segment's midpoint to a point in the map's coordinates."""
-        if not self.geographic:
-            return hypot(segment.x - x, segment.y - y)
-        east = remainder(segment.x - x, 2 * pi * _RADIUS)  # the shorter way round the Earth
-        return hypot(east, segment.y - y) / (_TRUE_AT * cosh((segment.y + y) / (2 * _RADIUS)))
-
-    def find(self, road: Segment, geographic: bool) -> Segment | None:
-        """This map's segment for a road of another map, or None if it is gone or in doubt.
-
-        `geographic` is the other map's. A road keeps its place and its length, and also its id or
-        its junctions: on a grid, a map with a new origin has other roads in the same places.
-        """
-        if geographic != self.geographic:
-            return None
-        named = self.segments.get(road.segment)
-        if named is not None and not self._resembles(named, road):
-            named = None
-        if named is not None and junctions(named) == junctions(road):
-            return named
-        if joined := [s for s in self.joining(*junctions(road)) if self._resembles(s, road)]:
-            # A new id is believed only for an exact copy, as a service road runs beside a main one.
-            copies = [s for s in joined if self._resembles(s, road, exactly=True)]
-            return copies[0] if len(copies) == 1 else None
-        if named is None or junctions(named) == (road.to_node, road.from_node):
-            return None
-        # The junctions have new ids, and nothing else tells the two directions of a street apart.
-        opposite = self.joining(named.to_node, named.from_node)
-        return None if any(s is not named and self._resembles(s, road) for s in opposite) else named
-
-    def joining(self, from_node: int, to_node: int) -> list[Segment]:
-        if not self._by_junctions:  # only a change of map needs it
-            index: dict[tuple[int, int], list[Segment]] = {}
-            for segment in self.segments.values():
-                index.setdefault(junctions(segment), []).append(segment)
-            self._by_junctions = index
-        return self._by_junctions.get((from_node, to_node), [])
-
-    def _resembles(self, segment: Segment, road: Segment, *, exactly: bool = False) -> bool:
-        away_m = self.distance_m(segment, road.x, road.y)
-        if exactly:
-            return max(away_m, abs(segment.length_m - road.length_m)) <= _ROUNDING_M
-        return as_long(segment, road) and away_m <= max(
-            _RESURVEY_M, _RESURVEY_SHARE * road.length_m
-        )
+        return distance_m(segment, x, y, self.geographic)
 
 
-def as_long(segment: Segment, road: Segment) -> bool:
-    longer_m = abs(segment.length_m - road.length_m)
-    return longer_m <= max(_ROUNDING_M, _RESURVEY_SHARE * road.length_m)
+def distance_m(segment: Segment, x: float, y: float, geographic: bool) -> float:
+    """Over the ground, from a segment's midpoint to a point in its map's coordinates."""
+    if not geographic:
+        return hypot(segment.x - x, segment.y - y)
+    east = remainder(segment.x - x, 2 * pi * _RADIUS)  # the shorter way round the Earth
+    return hypot(east, segment.y - y) / (_TRUE_AT * cosh((segment.y + y) / (2 * _RADIUS)))
 
 
 def junctions(road: Segment) -> tuple[int, int]:

@@ -8,8 +8,8 @@ likelier further out, where more junctions could be the end.
 A trip that changes its hour on some road was there at the top of the hour. So its times are moved
 by a secret shift before their hours are chosen.
 
-Both follow from the stored trips, the map and the device's secret. Nothing else is kept, so they
-come out the same after a restart, in any order of upload, and go when the trips are erased.
+Both follow from the legs, their roads and the device's secret, so they come out the same after a
+restart and in any order of upload.
 """
 
 import struct
@@ -21,15 +21,15 @@ from copy import copy
 from datetime import datetime, timedelta
 from functools import lru_cache
 from itertools import chain
-from typing import Final, NamedTuple, Self
+from typing import Final, NamedTuple, Protocol, Self
 from zlib import crc32
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import CityMap, junctions
-from hivewise.model.holdback import HOUR_S, secret_share
+from hivewise.model.citymap import Segment, junctions
+from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
 from hivewise.model.observation import Observation
-from hivewise.model.trips import Driven, Trip, find_trips
+from hivewise.model.trips import LONGEST_LEG_S, Driven, Trip, find_pieces
 
 HOME_REACH_M: Final = 1000.0
 """The furthest that is hidden from a place that the rider leaves before noon, or reaches after."""
@@ -40,17 +40,33 @@ MOST_SHIFT_S: Final = 600.0
 _NEAR_HOURS: Final = range(-2, 3)
 """Whether a leg is part of a trip, or its end, depends on two more legs of an hour at most."""
 _GAP_S: Final = 900.0
-"""A loose leg this soon before a trip, or after it, may be its real end."""
+"""A lost signal may part a trip from its real end for this long."""
+_FASTEST_M_S: Final = 200 / 3.6
+_SHIFT_CHANGES_S: Final = 1800.0
+"""After midnight. No shift takes a leg at half past to another hour, so the change never shows."""
+_DAY_S: Final = 86_400
 _LEG: Final = struct.Struct("<dqd")
 _SECOND: Final = timedelta(seconds=1)
 _LAST_DAY: Final = (datetime.max - datetime.min).days
 
 
+class Streets(Protocol):
+    @property
+    def segments(self) -> Mapping[int, Segment]: ...
+
+    def distance_m(self, segment: Segment, x: float, y: float) -> float: ...
+
+
 class _End(NamedTuple):
     junction: int
     may_be_home: bool
-    hidden: tuple[int, ...]
-    hidden_at_home: tuple[int, ...]
+    hidden: tuple[Driven, ...]
+    hidden_at_home: tuple[Driven, ...]
+
+    def on_any_day(self) -> "_End":
+        """Without its times, so that the ends of a daily trip are equal."""
+        hidden = (tuple((0.0, leg[1], 0.0) for leg in legs) for legs in self[2:])
+        return _End(self.junction, self.may_be_home, *hidden)
 
 
 def driven(o: Observation) -> Driven:
@@ -60,58 +76,61 @@ def driven(o: Observation) -> Driven:
 class Ends:
     """It never changes: `plus` returns another, which the caller keeps once its legs are stored."""
 
-    def __init__(self, secret: bytes, city: CityMap) -> None:
-        self.hours: Mapping[int, list[_End]] = {}
-        """Each hour, from the year 1, in which a leg of a trip began, and the ends among those."""
+    def __init__(self, secret: bytes, city: Streets) -> None:
+        self.hours: frozenset[int] = frozenset()
+        """Each hour, from the year 1, in which a leg of a trip began at a time of its own."""
         self.hidden: frozenset[int] = frozenset()
         """The segments to withhold."""
+        self.roads: frozenset[int] = frozenset()
+        """The segments that trips have used."""
         self._secret, self._city = secret, city
-        self._roads: frozenset[int] = frozenset()
         self._legs: dict[int, bytes] = {}
+        self._ends: Mapping[int, set[_End]] = {}
 
     def plus(self, legs: Iterable[Driven]) -> Self:
         """A leg that it has already changes nothing."""
         arrived: defaultdict[int, bytearray] = defaultdict(bytearray)
         for leg in legs:
-            arrived[int(leg[0] // HOUR_S)] += _LEG.pack(*leg)
+            arrived[_hour(leg)] += _LEG.pack(*leg)
         if not arrived:
             return self
         after = copy(self)
         after._legs = self._legs | {h: self._legs.get(h, b"") + new for h, new in arrived.items()}
         changed = after._near(arrived)
-        hours = {hour: ends for hour, ends in self.hours.items() if hour not in changed}
-        near = (_LEG.iter_unpack(after._legs[hour]) for hour in after._near(changed))
-        trips, loose = find_trips(chain.from_iterable(near), self._city.segments)
-        hours |= {h: ends for h, ends in self._by_hour(trips, loose).items() if h in changed}
-        after._roads = self._roads | {leg[1] for trip in trips for leg in trip.legs}
-        after.hours = dict(sorted(hours.items()))
-        ends = set[_End]().union(*hours.values())
-        homes = {end.junction for end in ends if end.may_be_home}
-        after.hidden = frozenset[int]().union(
-            *(end.hidden_at_home if end.junction in homes else end.hidden for end in ends)
-        )
+        pieces = after._pieces(after._near(changed))
+        trips = [piece for piece in pieces if len(piece.legs) >= FEWEST_LEGS]
+        after.roads = self.roads | {leg[1] for trip in trips for leg in trip.legs}
+        spans = ((_hour(trip.legs[0]), _hour(trip.legs[-1])) for trip in trips if trip.is_timed)
+        timed = {hour for first, last in spans for hour in range(first, last + 1)}
+        after.hours = (self.hours - changed) | (timed & changed)
+        ends = {hour: some for hour, some in self._ends.items() if hour not in changed}
+        for hour, end in self._ends_of(pieces):
+            if hour in changed:
+                ends.setdefault(hour, set()).add(end.on_any_day())
+        after._ends = ends
+        after.hidden = frozenset(leg[1] for leg in _withheld(set[_End]().union(*ends.values())))
         return after
+
+    def withheld_legs(self) -> set[Driven]:
+        """Those for whose sake the roads are hidden."""
+        return _withheld({end for _, end in self._ends_of(self._pieces(self._legs))})
 
     @property
     def digest(self) -> int:
         """Equal for two that shift the same observations alike, and 0 for one that shifts none."""
-        return crc32(self._secret + array("q", self.hours).tobytes()) if self.hours else 0
-
-    def passes_through(self, segment: int) -> bool:
-        """Whether trips have used this road, and it is not among those at their ends."""
-        return segment in self._roads and segment not in self.hidden
+        return crc32(self._secret + array("q", sorted(self.hours)).tobytes()) if self.hours else 0
 
     def shift_s(self, o: Observation) -> float:
         """If it is part of a trip. A whole day has one shift, so that a trip's legs agree."""
-        return _shift_s(self._secret, o.time.toordinal() - 1)
+        return self._shift_s(driven(o)[0])
 
     def moved(self, after: Self) -> set[int]:
         """The segments of those of its legs to which another gives a different hour."""
         return {
             segment
-            for hour in self.hours.keys() ^ after.hours.keys()
+            for hour in self.hours ^ after.hours
             for starts_s, segment, _ in _LEG.iter_unpack(self._legs.get(hour, b""))
-            if (starts_s + _shift_s(self._secret, hour // 24)) // HOUR_S != hour
+            if (starts_s + self._shift_s(starts_s)) // HOUR_S != hour
         }
 
     def shifted(self, o: Observation) -> Observation:
@@ -124,37 +143,71 @@ class Ends:
     def _near(self, hours: Iterable[int]) -> set[int]:
         return {hour + step for hour in hours for step in _NEAR_HOURS if hour + step in self._legs}
 
-    def _by_hour(self, trips: Iterable[Trip], loose: list[Driven]) -> dict[int, list[_End]]:
-        found: dict[int, list[_End]] = {}
-        for trip in trips:
-            first, last = (int(trip.legs[n][0] // HOUR_S) for n in (0, -1))
-            for hour in range(first, last + 1):
-                found.setdefault(hour, [])
-            found[first].append(self._end(trip.origin, first % 24 < 12, trip.legs, loose))
-            found[last].append(self._end(trip.destination, last % 24 >= 12, trip.legs[::-1], loose))
-        return found
+    def _shift_s(self, starts_s: float) -> float:
+        return _shift_s(self._secret, int((starts_s - _SHIFT_CHANGES_S) // _DAY_S))
+
+    def _pieces(self, hours: Iterable[int]) -> list[Trip]:
+        legs = chain.from_iterable(_LEG.iter_unpack(self._legs[hour]) for hour in hours)
+        return find_pieces(legs, self._city.segments)
+
+    def _ends_of(self, pieces: Sequence[Trip]) -> Iterator[tuple[int, _End]]:
+        """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
+        loose = sorted(leg for p in pieces if len(p.legs) < FEWEST_LEGS for leg in p.legs)
+        for piece in pieces:
+            if len(legs := piece.legs) < 2:
+                continue
+            since = bisect(loose, (legs[0][0] - _GAP_S - LONGEST_LEG_S,))
+            until = bisect(loose, (legs[-1][0] + min(legs[-1][2], LONGEST_LEG_S) + _GAP_S,))
+            near = [leg for leg in loose[since:until] if leg not in legs]
+            earlier = [leg for leg in near if self._may_lead_to(leg, legs[0])]
+            later = [leg for leg in near if self._may_lead_to(legs[-1], leg)]
+            if len(legs) >= FEWEST_LEGS or earlier or later:
+                first, last, either_way = _hour(legs[0]), _hour(legs[-1]), not piece.is_timed
+                leaves_home, comes_home = first % 24 < 12, last % 24 >= 12
+                outwards = self._cut_off(legs[0], near, earlier[:1])
+                yield first, self._end(piece.origin, leaves_home or either_way, legs, outwards)
+                outwards = self._cut_off(legs[-1], near, later[-1:])
+                at_home = comes_home or either_way
+                yield last, self._end(piece.destination, at_home, legs[::-1], outwards)
+
+    def _may_lead_to(self, leg: Driven, next_leg: Driven) -> bool:
+        """Whether the rider could have driven on from one to the other, with no signal."""
+        city, apart_s = self._city, next_leg[0] - leg[0]
+        if not 0 < apart_s < min(leg[2], LONGEST_LEG_S) + _GAP_S:
+            return False
+        road, next_road = city.segments[leg[1]], city.segments[next_leg[1]]
+        between_m = city.distance_m(next_road, road.x, road.y) - next_road.length_m / 2
+        return leg[1] != next_leg[1] and between_m - road.length_m / 2 <= _FASTEST_M_S * apart_s
+
+    def _cut_off(self, end: Driven, loose: list[Driven], outermost: list[Driven]) -> list[Driven]:
+        """The loose legs round a trip's end, and round what may be its real end."""
+        return outermost + [
+            leg
+            for leg in loose
+            if any(
+                abs(leg[0] - other[0]) <= _GAP_S and self._away_m(leg[1], other) <= HOME_REACH_M
+                for other in (end, *outermost)
+            )
+        ]
 
     def _end(
-        self, junction: int, may_be_home: bool, legs: Sequence[Driven], loose: list[Driven]
+        self, junction: int, may_be_home: bool, legs: Sequence[Driven], cut_off: list[Driven]
     ) -> _End:
-        """The legs lead away from the end. A lost signal can cut a leg or two off from them."""
-        since, until = (bisect(loose, (legs[0][0] + gap_s,)) for gap_s in (-_GAP_S, _GAP_S))
-        beside = {leg[1] for leg in loose[since:until]}
-        cut_off = [s for s in sorted(beside) if self._away_m(s, legs[0]) <= HOME_REACH_M]
+        """The legs lead away from the end."""
         hidden = ((*cut_off, *self._hidden(legs, reach_m)) for reach_m in (REACH_M, HOME_REACH_M))
         return _End(junction, may_be_home, *hidden)
 
-    def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[int]:
+    def _hidden(self, legs: Sequence[Driven], reach_m: float) -> Iterator[Driven]:
         """The first leg, and those up to a stop that is spread evenly over a disc."""
-        yield legs[0][1]
+        yield legs[0]
         covered = 0.0
-        for _, segment, _ in legs[1:]:
-            share = (self._away_m(segment, legs[0]) / reach_m) ** 2
+        for leg in legs[1:]:
+            share = (self._away_m(leg[1], legs[0]) / reach_m) ** 2
             # By its junctions, so that the way there and the way back stop at the same place.
-            street = sorted(junctions(self._city.segments[segment]))
+            street = sorted(junctions(self._city.segments[leg[1]]))
             if secret_share(self._secret, b"end", *street) * (1 - covered) < share - covered:
                 return
-            yield segment
+            yield leg
             covered = max(covered, share)
 
     def _away_m(self, segment: int, end: Driven) -> float:
@@ -164,8 +217,19 @@ class Ends:
         return city.distance_m(city.segments[segment], road.x, road.y) + road.length_m / 2
 
 
+def _hour(leg: Driven) -> int:
+    return int(leg[0] // HOUR_S)
+
+
+def _withheld(ends: set[_End]) -> set[Driven]:
+    homes = {end.junction for end in ends if end.may_be_home}
+    return set[Driven]().union(
+        *(end.hidden_at_home if end.junction in homes else end.hidden for end in ends)
+    )
+
+
 @lru_cache(maxsize=64)
 def _shift_s(secret: bytes, day: int) -> float:
-    if day in (0, _LAST_DAY):  # the calendar has no room for one
+    if not 0 < day < _LAST_DAY:  # the calendar has no room for one
         return 0
     return MOST_SHIFT_S * (2 * secret_share(secret, b"shift", day) - 1)

@@ -1,8 +1,8 @@
 """Finds the trips among a device's observations. Apps send legs, in any order and in any pieces.
 
 A trip is three or more legs, of which each starts at the junction where the last one ended, with no
-stop of 5 minutes between them. A map may give a street once for both directions, so a road can be
-driven either way.
+stop of 5 minutes between them. An app may give them all the time of departure. A map may give a
+street once for both directions, so a road can be driven either way.
 """
 
 from collections import defaultdict
@@ -12,7 +12,7 @@ from operator import itemgetter
 from typing import Final, TypeAlias
 
 from hivewise.model.citymap import Segment
-from hivewise.model.holdback import FEWEST_LEGS, STOP_S
+from hivewise.model.holdback import STOP_S
 
 _MOST_AT_ONCE: Final = 8
 """Trips that may wait at one junction. It bounds the work for a leg."""
@@ -31,6 +31,11 @@ class Trip:
         self.origin, self.destination = origin, destination
         """Junctions."""
 
+    @property
+    def is_timed(self) -> bool:
+        """Whether its legs have times of their own, which tell where it began."""
+        return self.legs[0][0] < self.legs[-1][0]
+
     def waits(self, junction: int, now_s: float) -> bool:
         """Until its clock has moved, nothing says which way it is going, so it waits at both."""
         starts_s, _, seconds = self.legs[-1]
@@ -44,10 +49,8 @@ _Waiting: TypeAlias = defaultdict[int, list[Trip]]
 """The trips that have come to each junction. Two overlap if two logs hold the same journey."""
 
 
-def find_trips(
-    legs: Iterable[Driven], roads: Mapping[int, Segment]
-) -> tuple[list[Trip], list[Driven]]:
-    """The trips, and in order the legs of none. Those that all carry one time are no trip."""
+def find_pieces(legs: Iterable[Driven], roads: Mapping[int, Segment]) -> list[Trip]:
+    """Each run of legs that join. One of `FEWEST_LEGS` or more is a trip."""
     found: list[Trip] = []
     waiting_at: _Waiting = defaultdict(list)
     for _, group in groupby(sorted({leg for leg in legs if leg[1] in roads}), itemgetter(0)):
@@ -63,13 +66,7 @@ def find_trips(
                 waiting_at[trip.origin].append(trip)
             trip.legs.append(leg)
             waiting_at[trip.destination].append(trip)
-    trips, loose = [], []
-    for trip in found:
-        if len(trip.legs) >= FEWEST_LEGS and trip.legs[0][0] < trip.legs[-1][0]:
-            trips.append(trip)
-        else:
-            loose += trip.legs
-    return trips, sorted(loose)
+    return found
 
 
 def _taker(waiting: list[Trip], leg: Driven, junction: int) -> Trip | None:

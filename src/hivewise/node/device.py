@@ -33,7 +33,7 @@ from hivewise.node.runtime.desk import Desk
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.peering import Peering
 from hivewise.node.store.archive import Archive
-from hivewise.node.store.store import Receipt
+from hivewise.node.store.store import Receipt, StoreError
 from hivewise.pki.certs import CertificateError, Credentials, date_text
 from hivewise.routing import interface as routing
 
@@ -135,10 +135,11 @@ class Device:
         except routing.AlreadyInitialised:
             raise Conflict("this network was initialised before; init is for once only") from None
 
-    async def observe(self, observations: Sequence[Observation]) -> Receipt:
+    async def observe(self, observations: Sequence[Observation], city: CityMap) -> Receipt:
+        """`city` is the map that the node had when the call began."""
         if (today := self.config.city_today()) != self._store.today:
             await self._change(partial(self._store.tend, today))
-        receipt = await self.archive.add(observations)
+        receipt = await self.archive.add(observations, city)
         if receipt.conflict is None:
             self._hooks.acknowledged(observations)
         if self._store.held_back:
@@ -153,14 +154,22 @@ class Device:
         await self._change(partial(self._store.set_private_areas, areas))
 
     async def erase_trips(self, erasure: Erasure) -> Erased:
-        return await self._change(partial(self._store.erase, erasure))
+        city = self.city
+
+        def erase() -> Erased:
+            if error := self.archive.overtaken(city, erasure.segments or ()):
+                raise error
+            return self._store.erase(erasure)
+
+        return await self._change(erase)
 
     async def withheld(self) -> list[Withheld]:
         return await self.archive.call(self._store.withheld)
 
     def _withheld_answer(self, context: Context) -> routing.Outcome | None:
         """Under the device's own name, since no other device sees it."""
-        if (own := self._store.withheld_model(context)) is None:
+        own = self._store.withheld_model(context)
+        if own is None or self._store.city is not self.city:  # it may be by the next map's ids
             return None
         ((known, estimate),) = own.estimates.items()
         answer = routing.Answer(self.peering.credentials.name, own.version_of(known), estimate)
@@ -218,9 +227,14 @@ class Device:
                 raise BadRequest(f"keeping the old map: {error}") from None
             if city.digest != self.city.digest:
                 await self.peering.leave()
-                await self._change(partial(self._store.set_map, city))
-                self.city = self.desk.city = self.peering.city = city
-                await self._join()
+                try:
+                    await self.archive.set_map(city)
+                except StoreError as error:
+                    raise Unavailable(f"keeping the old map: {error}") from None
+                finally:
+                    self.city = self.desk.city = self.peering.city = self._store.city
+                    self._store_changed.set()
+                    await self._join()
                 _log.info("loaded map %s, with %d segments", city.digest, len(city.segments))
                 for warning in self._store.warnings:
                     _log.warning("%s", warning)

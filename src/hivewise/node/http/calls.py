@@ -40,6 +40,8 @@ class Upload(NamedTuple):
     observations: list[Observation]
     unknown: list[int]
     """Their segments that are not on the map."""
+    city: CityMap
+    """The map by which they were read."""
 
 
 class WrittenErasure(Erasure, frozen=True, forbid_unknown_fields=True):
@@ -84,7 +86,7 @@ async def trip(device: Device, route: Route, arrived: float, by_rider: bool = Fa
 
 async def observe(device: Device, upload: Upload) -> Stored:
     """Store observations: all of them, durably, or none."""
-    receipt = await device.observe(upload.observations)
+    receipt = await device.observe(upload.observations, upload.city)
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
@@ -122,7 +124,7 @@ async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tz
     # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
     if unknown and all(o.segment in unknown for o in observations):
         raise ValueError(f"observation 0: {not_on_map(observations[0].segment, city)}")
-    return Upload(observations, sorted(unknown))
+    return Upload(observations, sorted(unknown), city)
 
 
 async def init(device: Device, _: None) -> Status:

@@ -12,12 +12,13 @@ from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
-from hivewise.api.errors import Unavailable
+from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
+from hivewise.model.same_road import MapChange, Place
 from hivewise.node.config import Config
 from hivewise.node.hooks import Hooks
 from hivewise.node.store.freshness import Freshness
@@ -33,7 +34,7 @@ IMPORT_PUBLISHES_S: Final = 1.0
 
 Result = TypeVar("Result")
 _ByZone: TypeAlias = dict[int | None, dict[Context, Estimate | None]]
-_Waiting: TypeAlias = tuple[Sequence[Observation], asyncio.Future[Receipt]]
+_Waiting: TypeAlias = tuple[Sequence[Observation], CityMap, asyncio.Future[Receipt]]
 
 
 class Archive:
@@ -119,12 +120,18 @@ class Archive:
                 await asyncio.sleep(0)
         self._published_at = time.monotonic()
 
-    async def add(self, observations: Sequence[Observation]) -> Receipt:
-        """Batches that arrive during one commit share the next."""
+    async def set_map(self, city: CityMap) -> None:
+        """Observations that came before it are stored first, as their ids are the last map's."""
+        if self._waiting:
+            await asyncio.wait([self._waiting[-1][2]])
+        await self.change(partial(self.store.set_map, city))
+
+    async def add(self, observations: Sequence[Observation], city: CityMap) -> Receipt:
+        """Batches that arrive during one commit share the next. `city` is the map of their ids."""
         if len(self._waiting) >= MAX_WAITING:
             raise Unavailable("too many observations are waiting for the disk")
         receipt: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
-        self._waiting.append((observations, receipt))
+        self._waiting.append((observations, city, receipt))
         if self._committing is None:
             self._committing = asyncio.create_task(self._commit_all())
         return await asyncio.shield(receipt)
@@ -141,14 +148,35 @@ class Archive:
     async def _commit(self, group: list[_Waiting]) -> None:
         try:
             try:
-                receipts, _ = await self.call(partial(self.store.add, [some for some, _ in group]))
+                receipts = await self.call(partial(self._store_group, group))
             finally:
                 importing = self._waiting and GROUP <= len(self._waiting[0][0]) < 2 * GROUP
                 if not importing or time.monotonic() > self._published_at + IMPORT_PUBLISHES_S:
                     await self._publish()
         except Exception as error:
-            for _, future in group:
-                future.set_exception(error)
-        else:
-            for (_, future), receipt in zip(group, receipts, strict=True):
+            receipts = [error] * len(group)
+        for (_, _, future), receipt in zip(group, receipts, strict=True):
+            if isinstance(receipt, Exception):
+                future.set_exception(receipt)
+            else:
                 future.set_result(receipt)
+
+    def _store_group(self, group: list[_Waiting]) -> list[Receipt | Exception]:
+        """On the worker's thread."""
+        errors = [self.overtaken(city, (o.segment for o in some)) for some, city, _ in group]
+        sound = [some for (some, _, _), error in zip(group, errors, strict=True) if not error]
+        receipts = iter(self.store.add(sound)[0])
+        return [error or next(receipts) for error in errors]
+
+    def overtaken(self, city: CityMap, segments: Iterable[int]) -> BadRequest | None:
+        """The error for a call by one map's ids, if another has since given them other roads."""
+        if (now := self.store.city) is not city:
+            change = MapChange(now)
+            for segment in sorted(set(segments)):
+                road, named = city.segments.get(segment), now.segments.get(segment)
+                if road and not (named and change.find(Place(city.geographic, road)) is named):
+                    return BadRequest(
+                        f"the map changed during this call, and segment {segment} is no longer"
+                        " the same road; nothing was done. Call again with the new map's ids"
+                    )
+        return None

@@ -19,10 +19,10 @@ from typing import BinaryIO, Final, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hivewise.api.device import Erasure
 from hivewise.model.areas import Area, Landmarks
 from hivewise.node.originals import is_original, note_original
 from hivewise.node.store.database import StoreError, explained, sealed, unsealed
+from hivewise.node.store.erasing import Pinned
 from hivewise.pki.disk import sync_folder
 
 FINGERPRINT_BYTES: Final = 5
@@ -43,7 +43,7 @@ class Wishes(msgspec.Struct, frozen=True):
     """How often everything has been erased."""
     erased: int = 0
     """How many fingerprints of erased trips have been kept since then."""
-    pending: tuple[Erasure, ...] = ()
+    pending: tuple[Pinned, ...] = ()
     """Erasures that the store has yet to carry out."""
     landmarks: tuple[Landmarks, ...] = ()
     """Of the areas, as they were on the map on which each was made."""

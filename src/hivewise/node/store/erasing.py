@@ -2,32 +2,60 @@
 
 from collections.abc import Iterable, Iterator
 from datetime import datetime, tzinfo
-from itertools import chain
-from typing import Final
+from typing import Any, Final
+
+from msgspec.structs import asdict
 
 from hivewise.api.device import Erasure
-from hivewise.model.areas import Area
-from hivewise.model.citymap import CityMap, Segment, junctions
-from hivewise.node.store.roads import RoadKey, Roads
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.node.store.roads import Described, RoadKey, Roads
 from hivewise.node.store.trip_table import Trip, TripTable, microseconds
 
 _TWO_DAYS_US: Final = 2 * 86_400_000_000  # more than any two zones differ by
 
 
+class Pinned(Erasure, frozen=True, omit_defaults=True):
+    """An erasure that may have to wait, and must mean the same under the next map."""
+
+    roads: list[RoadKey] | None = None
+    """In place of its segments and its area."""
+
+
+def pinned(erasure: Erasure, city: CityMap, roads: Roads) -> Pinned:
+    fields: dict[str, Any] = asdict(erasure)
+    if erasure.segments is None and erasure.area is None:
+        return Pinned(**fields)
+    keys = roads.in_use()
+    if erasure.segments is not None:
+        named = set(erasure.segments)
+        keys = {key for key in keys if _id_of(key, roads) in named}
+    if (area := erasure.area) is not None:
+        on_map, off_map = area.segments(city), _off_map(city, roads)
+        lost = {key for key, road in off_map.items() if area.segments(city, [road])}
+        keys = {key for key in keys if roads.now(key) in on_map or key in lost}
+    fields.update(segments=None, area=None, roads=sorted(keys))
+    return Pinned(**fields)
+
+
 def unplaced(city: CityMap, roads: Roads) -> list[int]:
-    """Segments with trips that an area cannot find, as no map told where they lie on this one."""
-    return sorted({key[0] for key, places in _off_map(city, roads).items() if not places})
+    """Segments with trips that an area may miss, as no map told where they lie on this one."""
+    placed, lacking = _off_map(city, roads), _lacking(city, roads).items()
+    return sorted({k[0] for k, row in lacking if not (k in placed and row and row.is_placed)})
 
 
-def _off_map(city: CityMap, roads: Roads) -> dict[RoadKey, list[Segment]]:
-    """Where each road that the map lacks may lie. If the map has a new origin, it seems to lack
-    every road, so one that still joins the same junctions is looked for there too."""
-    found: dict[RoadKey, list[Segment]] = {}
-    for key, place in roads.lacking().items():
-        found[key] = [*city.joining(*junctions(place.road))] if place else []
-        if place and place.geographic == city.geographic:
-            found[key].append(place.road)
-    return found
+def _lacking(city: CityMap, roads: Roads) -> dict[RoadKey, Described | None]:
+    return {k: row for k, row in roads.described().items() if roads.now(k) not in city.segments}
+
+
+def _off_map(city: CityMap, roads: Roads) -> dict[RoadKey, Segment]:
+    """Where each road that the map lacks would lie on it."""
+    places = {key: row.lies_at for key, row in _lacking(city, roads).items() if row}
+    return {key: place.road for key, place in places.items() if place.geographic == city.geographic}
+
+
+def _id_of(key: RoadKey, roads: Roads) -> int:
+    """Trips that are set aside go by the id that they were sent with."""
+    return key[0] if (now := roads.now(key)) is None else now
 
 
 def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
@@ -36,7 +64,7 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
     if erasure.everything == any(value is not None for value in filters):
         raise ValueError("give either filters (ids, segments, area, since, until) or everything")
     if erasure.area is not None:
-        erasure.area.check(city, [*chain.from_iterable(_off_map(city, roads).values())])
+        erasure.area.check(city, _off_map(city, roads).values())
     if erasure.since is not None and erasure.until is not None:
         since, until = erasure.since, erasure.until
         since = since.replace(tzinfo=since.tzinfo or zone)
@@ -47,43 +75,23 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
             )
 
 
-def matching(
-    erasure: Erasure, table: TripTable, city: CityMap, roads: Roads, zone: tzinfo
-) -> Iterator[list[Trip]]:
-    segments = None if erasure.segments is None else set(erasure.segments)
-    inside = None if erasure.area is None else _Inside(erasure.area, city, roads)
-    if inside is not None:
-        segments = inside.segments if segments is None else segments & inside.segments
+def matching(erasure: Pinned, table: TripTable, zone: tzinfo) -> Iterator[list[Trip]]:
+    keys = None if erasure.roads is None else set(erasure.roads)
+    segments = None if keys is None else {_id_of(key, table.roads) for key in keys}
     since, until = erasure.since, erasure.until
     found: Iterable[list[Trip]]
     if erasure.ids is not None:
-        named = table.named(erasure.ids)
-        found = [[trip for trip in named if segments is None or trip.segment in segments]]
+        found = [table.named(erasure.ids)]
     else:
         first = microseconds((since or datetime.min).replace(tzinfo=None)) - _TWO_DAYS_US
         last = microseconds((until or datetime.max).replace(tzinfo=None)) + _TWO_DAYS_US
         found = table.scan(segments, first, last)
     for trips in found:
-        if inside is not None:
-            trips = list(filter(inside.holds, trips))
+        if keys is not None:
+            trips = [trip for trip in trips if trip.road in keys]
         if since or until:
             trips = [trip for trip in trips if _within(trip, since, until, zone)]
         yield trips
-
-
-class _Inside:
-    """An id may name a road on the map and also one that it has lost, each in its own place."""
-
-    def __init__(self, area: Area, city: CityMap, roads: Roads) -> None:
-        self._on_map = area.segments(city)
-        off_map = _off_map(city, roads)
-        self._lost = {key for key, places in off_map.items() if area.segments(city, places)}
-        self.segments = self._on_map | {segment for segment, _ in self._lost}
-
-    def holds(self, trip: Trip) -> bool:
-        if trip.set_aside:
-            return (trip.sent_as, trip.generation) in self._lost
-        return trip.segment in self._on_map
 
 
 def _within(trip: Trip, since: datetime | None, until: datetime | None, zone: tzinfo) -> bool:

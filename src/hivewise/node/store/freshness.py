@@ -11,9 +11,11 @@ import msgspec
 from msgspec import msgpack
 
 from hivewise.model.citymap import CityMap
-from hivewise.model.ends import Ends
-from hivewise.model.holdback import LATEST_S, LONGEST_TRIP_S, HeldTrip, HoldBack, Leg
-from hivewise.model.observation import MAX_SECONDS, Observation
+from hivewise.model.ends import driven
+from hivewise.model.holdback import FEWEST_LEGS, LATEST_S, LONGEST_TRIP_S, HeldTrip, HoldBack, Leg
+from hivewise.model.observation import MAX_SECONDS
+from hivewise.model.trips import Driven, find_pieces
+from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Numbered
 
 _DAY_S: Final = 86_400
@@ -64,7 +66,7 @@ class Freshness:
         return min(recent), max(recent)
 
     def hold(
-        self, new: Sequence[Numbered], held: HoldBack, city: CityMap, ends: Ends
+        self, new: Sequence[Numbered], held: HoldBack, city: CityMap, ends: TripEnds
     ) -> list[Numbered]:
         """Returns those that are plainly old, and gives the others to `held`."""
         least_s, most_s = self.watch_clock()
@@ -74,33 +76,49 @@ class Freshness:
         # Most of an import is far older than this, which spares it the slower test.
         recent = datetime.fromtimestamp(app_now - MAX_SECONDS - _DAY_S, self._zone)
         recent = recent.replace(tzinfo=None)
+        lasts_s = _untimed_trips([driven(o) for _, o in new if o.time > recent], city)
         for number, o in new:
-            may_wait = self._time_lapse or o.time > recent
-            if not may_wait or (starts_at := self._starts_at(o, app_now, latest_now)) is None:
+            starts_at = None
+            if self._time_lapse or o.time > recent:
+                seconds = lasts_s.get(driven(o), o.seconds)
+                starts_at = self._starts_at(o.time, seconds, app_now, latest_now)
+            if starts_at is None:
                 old.append((number, o))
                 continue
-            leg = number, city.zone_of.get(o.segment, -1), starts_at, starts_at + o.seconds
+            leg = number, city.zone_of.get(o.segment, -1), starts_at, starts_at + seconds
             if self._time_lapse:
                 legs.append(Leg(*leg))
             else:
                 hour_at = starts_at - 60 * o.time.minute - o.time.second
-                legs.append(Leg(*leg, hour_at, ends.shift_s(o), ends.passes_through(o.segment)))
+                shift_s = ends.found.shift_s(o)
+                legs.append(Leg(*leg, hour_at, shift_s, ends.passes_through(o.segment)))
         if legs:
             held.add(legs, now, None if self._time_lapse else app_now)
             if most_s - least_s > _LARGE_STEP_S:
                 held.wait_together()
         return old
 
-    def _starts_at(self, o: Observation, app_now: float, latest_now: float) -> float | None:
-        first, second = sorted(
-            o.time.replace(tzinfo=self._zone, fold=n).timestamp() for n in (0, 1)
-        )
+    def _starts_at(
+        self, time: datetime, seconds: float, app_now: float, latest_now: float
+    ) -> float | None:
+        first, second = sorted(time.replace(tzinfo=self._zone, fold=n).timestamp() for n in (0, 1))
         if self._time_lapse:
-            return first if o.time.date() == self._fixed_today else None
+            return first if time.date() == self._fixed_today else None
         # The hour that autumn repeats has two readings. The later one is the safer, once it can be.
         starts_at = second if second <= latest_now + LATEST_S else first
         replayed = self._fixed_today is not None and starts_at > latest_now + _DAY_S
-        return None if replayed or starts_at + o.seconds < app_now - _FRESH_S else starts_at
+        return None if replayed or starts_at + seconds < app_now - _FRESH_S else starts_at
+
+
+def _untimed_trips(legs: list[Driven], city: CityMap) -> dict[Driven, float]:
+    """For each leg of a trip that gives only its time of departure, how long the trip lasted."""
+    return {
+        leg: lasts_s
+        for trip in find_pieces(legs, city.segments)
+        if len(trip.legs) >= FEWEST_LEGS and not trip.is_timed
+        for lasts_s in [sum(seconds for _, _, seconds in trip.legs)]
+        for leg in trip.legs
+    }
 
 
 class _FormatTwo(msgspec.Struct):

@@ -2,37 +2,74 @@
 
 A segment's id means something only on one map. So a trip is stored with the id that it was sent
 under and a generation, and the two name a row that describes the road as the map then had it.
-Each new map is searched for those roads. A road's trips count for the segment that is found, and
-are set aside while there is none. No trip is rewritten, so any change of map can be undone.
-
-A map with a new origin, or in degrees, seems to have moved every road. A sample of the last map
-tells that case from a road that did move, and the rows are then described anew.
+Each new map is searched for those roads, and the row gains what is found, so that the next search
+starts from there. A road's trips count for the segment that is found, and are set aside while there
+is none. No trip is rewritten, so any change of map can be undone.
 """
 
-from collections.abc import Collection, Iterable, Iterator
-from itertools import count, islice
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from itertools import count
 from typing import Final, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import msgpack
+from msgspec.structs import replace
 
-from hivewise.model.citymap import CityMap, Segment, as_long, junctions
+from hivewise.model.citymap import CityMap, Segment, junctions
+from hivewise.model.context import Context, context_of, split
+from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of
 from hivewise.node.store.database import Database, sealed, unsealed
 
 _CUT_SHORT: Final = 0.99
 """A map with less than this share of the last one's segments draws a warning."""
 _IDS_SHOWN: Final = 5
-_LANDMARKS: Final = 32
-_LEAST_LENGTHS: Final = 8
-"""Different lengths among the landmarks. On an even grid, new ids look just like a new origin."""
+_MOST_LATER: Final = 6
+"""Descriptions of a road after the first. They find it again if an earlier map is put back."""
+_SURVEYS: Final = 2
+"""A road's length may drift by this many surveys' worth. More would make its trips' times wrong."""
+_REVISION: Final = 1
+"""Of the rules for finding a road. Under new ones, the same map is searched again."""
 
 RoadKey: TypeAlias = tuple[int, int]
 """A segment's id as it was sent, and its generation."""
 
 
-class Place(NamedTuple):
+class Described(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     geographic: bool
     road: Segment
+    """As it was when its trips were made."""
+    later: tuple[Place, ...] = ()
+    """As later maps had it, the latest first."""
+    lost_at: Place | None = None
+    """While the map lacks it: where it would lie, if the coordinates have changed since."""
+    is_placed: bool = True
+    """False once a map that lacks it had nothing in common with the one before."""
+    has_double: bool = False
+    """Whether it was lost among roads like it, one of which may later be alone and have its id."""
+    has_old_junctions: bool = False
+    """Whether the junctions were given new ids while it was lost."""
+
+    @property
+    def places(self) -> tuple[Place, ...]:
+        return *self.later, Place(self.geographic, self.road)
+
+    @property
+    def lies_at(self) -> Place:
+        return self.lost_at or self.places[0]
+
+    def seen_at(self, place: Place) -> "Described":
+        if place == self.places[0]:
+            return self
+        return replace(self, later=(place, *(p for p in self.later if p != place))[:_MOST_LATER])
+
+
+class Followed(NamedTuple):
+    changed: set[int]
+    """The segments that gain or lose trips, to be learned again."""
+    waiting: Mapping[Context, int]
+    """How many of each context's trips wait for a step, under the new ids."""
 
 
 class _LastMap(msgspec.Struct, frozen=True):
@@ -41,28 +78,32 @@ class _LastMap(msgspec.Struct, frozen=True):
     segments: int = 0
     landmarks: list[Place] = []
     moved: list[tuple[int, int, int | None]] = []
+    waiting: list[tuple[int, int, dict[int, int]]] = []
+    revision: int = 0
 
 
-_PLACE: Final = msgpack.Decoder(Place)
+_DESCRIBED: Final = msgpack.Decoder(Described)
 
 
 class Roads:
     def __init__(self, database: Database, city: CityMap) -> None:
         """Call `follow` before the model is used: until then, trips lie as on the last map."""
         self._database, self._city = database, city
-        self._digest, last = "", _LastMap()
+        self._name, last = "", _LastMap(revision=_REVISION)
         self._in_doubt = False
         """Whether it is not known where the stored model took the trips to lie."""
-        for digest, value in database.select("SELECT digest, CAST(value AS BLOB) FROM last_map"):
+        for name, value in database.select("SELECT digest, CAST(value AS BLOB) FROM last_map"):
             if content := unsealed(value):
-                self._digest, last = digest, msgpack.decode(content, type=_LastMap)
+                self._name, last = name, msgpack.decode(content, type=_LastMap)
             self._in_doubt = content is None
         self._segments, self._segments_before = last.segments, 0
-        self._landmarks = last.landmarks
-        self._described: dict[RoadKey, bytes | None] = {}
+        self._landmarks, self._revision = last.landmarks, last.revision
+        self._described: dict[RoadKey, bytes] = {}
         """Rows that `follow` has described anew, for `save` to write."""
         self.moved: dict[RoadKey, int | None] = {(s, g): now for s, g, now in last.moved}
         """The roads that now have another id, and, with None, those that the map has lost."""
+        self._waiting = {(s, g): by_slot for s, g, by_slot in last.waiting}
+        """Of each lost road, how many trips were waiting for a step in each slot."""
         self._set_aside = ""
         self._count_set_aside()
 
@@ -76,60 +117,118 @@ class Roads:
             )
         return found
 
-    def follow(self, city: CityMap) -> set[int]:
-        """Returns the segments that gain or lose trips, to be learned again. It writes nothing."""
-        if city.digest == self._digest:
-            self._city = city
-            return set()
-        if self._is_saved():
-            self._described = {}
+    @contextmanager
+    def on_trial(self) -> Iterator[None]:
+        """Undoes a `follow` if the block fails. That replaces each field, and changes none."""
+        before = dict(vars(self))
+        try:
+            yield
+        except BaseException:
+            vars(self).update(before)
+            raise
+
+    def follow(self, city: CityMap, waiting: Mapping[Context, int]) -> Followed:
+        """`waiting` is under the last map's ids. It writes nothing."""
+        self._city = city
+        if self.is_on(city):
+            return Followed(set(), waiting)
+        described = {} if self.is_saved() else dict(self._described)
+        rows = dict(self._rows())
+        changes = [MapChange(city, self._landmarks)]
+        if self._revision != _REVISION or not self._landmarks:
+            # The rows may be of a map before the last, and are all that is left of it.
+            known = [row.lies_at for row in map(_decoded, landmarks_of(rows.values())) if row]
+            changes.append(MapChange(city, known))
         changed: set[int | None] = set(city.segments) if self._in_doubt else set()
-        moved: dict[RoadKey, int | None] = {}
-        redrawn = _is_redrawn(self._landmarks, city)
-        for key, value in self._rows():
+        moves: dict[RoadKey, tuple[int | None, int | None]] = {}
+        for key, value in rows.items():
             before = now = self.moved.get(key, key[0])
             if value is None:
-                if key[0] in city.segments:  # its trips could not be checked against it before
-                    self._described[key] = _describe(key[0], city)
-                    changed.add(now)
-            elif (place := _place(value)) is None:
+                if row := _describe(key[0], city):
+                    described[key] = _encoded(row)
+                    changed.add(now)  # its trips could not be checked against it before
+            elif (row := _decoded(value)) is None:
                 now = None
-            elif redrawn and before is not None and _joins_alike(place.road, before, city):
-                self._described[key] = _describe(before, city)
             else:
-                found = city.find(place.road, place.geographic)
-                now = found.segment if found else None
-            if now != key[0]:
-                moved[key] = now
+                now, after = _followed(row, changes, city)
+                if after != row:
+                    described[key] = _encoded(after)
+            moves[key] = before, now
             if now != before:
                 changed |= {before, now}
-        self._city, self._digest, self.moved, self._in_doubt = city, city.digest, moved, False
+        waiting = self._carry_waiting(waiting, moves)
+        self.moved = {key: now for key, (_, now) in moves.items() if now != key[0]}
+        self._name, self._revision, self._in_doubt = _name_of(city), _REVISION, False
         self._segments, self._segments_before = len(city.segments), self._segments
-        sample = islice(city.segments.values(), 0, None, max(1, len(city.segments) // _LANDMARKS))
-        self._landmarks = [Place(city.geographic, road) for road in sample]
+        self._landmarks = [Place(city.geographic, r) for r in landmarks_of(city.segments.values())]
+        self._described = described
         self._count_set_aside()
-        return {segment for segment in changed if segment is not None}
+        return Followed({segment for segment in changed if segment is not None}, waiting)
+
+    def _carry_waiting(
+        self, waiting: Mapping[Context, int], moves: Mapping[RoadKey, tuple[int | None, int | None]]
+    ) -> Mapping[Context, int]:
+        """Trips that waited for a step go on waiting, or the new map would publish them alone."""
+        by_segment: dict[int, dict[int, int]] = {}
+        for context, trips in waiting.items():
+            segment, slot = split(context)
+            by_segment.setdefault(segment, {})[slot] = trips
+        carried, aside = Counter[Context](), {}
+        for key, (before, now) in moves.items():
+            by_slot = self._waiting.get(key, {}) if before is None else by_segment.get(before, {})
+            if now is not None:
+                for slot, trips in by_slot.items():
+                    context = context_of(now, slot)
+                    carried[context] = max(carried[context], trips)
+            elif by_slot:
+                aside[key] = by_slot
+        self._waiting = aside
+        return carried
+
+    def is_on(self, city: CityMap) -> bool:
+        return _name_of(city) == self._name
+
+    def is_saved(self) -> bool:
+        return self._database.select("SELECT digest FROM last_map") == [(self._name,)]
 
     def save(self) -> None:
         """Inside the transaction that stores the model which was learned under this map."""
-        if not self._is_saved():
+        if not self.is_saved():
             rows = [(*key, place) for key, place in self._rows() if key in self._described]
             self._database.put("roads", rows)
             self._save_last_map()
 
     def generations(self, segments: Iterable[int]) -> dict[int, int]:
         """Inside a transaction: for new trips on these segments of the present map."""
-        places = {segment: _describe(segment, self._city) for segment in set(segments)}
+        self.save()
+        fresh = {segment: _describe(segment, self._city) for segment in set(segments)}
         sql = "SELECT segment, generation, place FROM roads WHERE segment IN"
-        rows = list(self._database.where_in(sql, list(places)))
-        found = {s: g for s, g, place in rows if place == places[s] and (s, g) not in self.moved}
-        taken = {(s, g) for s, g, _ in rows}
+        rows = list(self._database.where_in(sql, list(fresh)))
+        found = {s: g for s, g, row in rows if (s, g) not in self.moved and _is(row, fresh[s])}
+        taken = {(s, g) for s, g, _ in rows} | self._described.keys()
         new = {
             s: next(g for g in count() if (s, g) not in taken and (s, g) not in self.moved)
-            for s in places.keys() - found.keys()
+            for s in fresh.keys() - found.keys()
         }
-        self._database.put("roads", [(s, g, places[s]) for s, g in new.items()])
+        put = [(s, g, (row := fresh[s]) and _encoded(row)) for s, g in new.items()]
+        self._database.put("roads", put)
         return found | new
+
+    def now(self, key: RoadKey) -> int | None:
+        """A road's id on the present map. None if its trips are set aside."""
+        return self.moved.get(key, key[0])
+
+    def former_ids(self) -> dict[int, set[int]]:
+        """For each segment with trips that were sent under other ids, those ids."""
+        found: dict[int, set[int]] = {}
+        for (sent, _), now in self.moved.items():
+            if now is not None:
+                found.setdefault(now, set()).add(sent)
+        return found
+
+    def in_use(self) -> set[RoadKey]:
+        rows = self._database.select("SELECT DISTINCT sent_as, generation FROM trips")
+        return {(sent, generation) for sent, generation in rows}
 
     def sent_as(self, segments: Collection[int]) -> set[int]:
         """The ids under which trips on these segments may be stored."""
@@ -138,7 +237,7 @@ class Roads:
     def drop_unused(self) -> None:
         """Inside the transaction that erased trips: a road's row would show where they were."""
         self.save()
-        used = set(self._database.select("SELECT DISTINCT sent_as, generation FROM trips"))
+        used = self.in_use()
         unused = [key for key, _ in self._rows() if key not in used]
         self._database.delete("roads", "segment = ? AND generation = ?", unused)
         if self.moved:
@@ -148,32 +247,23 @@ class Roads:
     def forget_all(self) -> None:
         self._set_aside = ""
 
-    def places(self) -> list[Place]:
-        """Of the roads with trips, as they were when those were made."""
-        return [place for _, value in self._rows() if (place := _place(value))]
+    def described(self, ids: Collection[int] | None = None) -> dict[RoadKey, Described | None]:
+        """The roads with trips, or those sent under these ids. None if no map has had one."""
+        return {key: _decoded(value) for key, value in self._rows(ids)}
 
-    def lacking(self) -> dict[RoadKey, Place | None]:
-        """The roads with trips that the map lacks. None is for one that no map has described."""
-        on_map = self._city.segments
-        return {
-            key: _place(value)
-            for key, value in self._rows()
-            if self.moved.get(key, key[0]) not in on_map
-        }
-
-    def _rows(self) -> Iterator[tuple[RoadKey, object]]:
-        for segment, generation, value in self._database.select("SELECT * FROM roads"):
+    def _rows(self, ids: Collection[int] | None = None) -> Iterator[tuple[RoadKey, object]]:
+        sql, database = "SELECT * FROM roads", self._database
+        some = () if ids is None else database.where_in(f"{sql} WHERE segment IN", list(ids))
+        for segment, generation, value in database.select(sql) if ids is None else some:
             yield (segment, generation), self._described.get((segment, generation), value)
 
-    def _is_saved(self) -> bool:
-        return self._database.select("SELECT digest FROM last_map") == [(self._digest,)]
-
     def _save_last_map(self) -> None:
-        moved = self.moved
-        kept = [(*key, moved[key]) for key, _ in self._rows() if key in moved] if moved else []
-        value = sealed(msgpack.encode(_LastMap(self._segments, self._landmarks, kept)))
+        keys = [key for key, _ in self._rows() if key in self.moved] if self.moved else []
+        moved = [(*key, self.moved[key]) for key in keys]
+        waiting = [(*key, self._waiting[key]) for key in keys if key in self._waiting]
+        last = _LastMap(self._segments, self._landmarks, moved, waiting, self._revision)
         self._database.delete("last_map")
-        self._database.put("last_map", [(self._digest, value)])
+        self._database.put("last_map", [(self._name, sealed(msgpack.encode(last)))])
 
     def _count_set_aside(self) -> None:
         lost = {key for key, now in self.moved.items() if now is None}
@@ -186,27 +276,59 @@ class Roads:
         )
 
 
-def _is_redrawn(landmarks: list[Place], city: CityMap) -> bool:
-    """Whether most roads are as they were, but for their coordinates."""
-    lengths = [
-        round(road.length_m)
-        for geographic, road in landmarks
-        if _joins_alike(road, road.segment, city) and not city.find(road, geographic)
-    ]
-    return 2 * len(lengths) > len(landmarks) and len(set(lengths)) >= _LEAST_LENGTHS
+def _followed(
+    row: Described, changes: list[MapChange], city: CityMap
+) -> tuple[int | None, Described]:
+    """A road's id on the new map, if it has one, and its row from then on."""
+    change, last = changes[0], row.places[0]
+    for found in _candidates(row, changes):
+        if found and as_long(found, row.road, _SURVEYS):
+            row = Described(row.geographic, row.road, row.later)
+            return found.segment, row.seen_at(Place(city.geographic, found))
+    lies_at = change.carried(row.lies_at)
+    row = replace(row, has_double=row.has_double or change.has_alike(lies_at))
+    row = replace(row, has_old_junctions=row.has_old_junctions or change.renames_junctions)
+    if change.is_redrawn:
+        row = row.seen_at(change.carried(last))
+    named = city.segments.get(last.road.segment)
+    if lies_at.geographic != city.geographic and named and junctions(named) == junctions(last.road):
+        return None, replace(row, lost_at=Place(city.geographic, named))  # no other clue is left
+    lost_at = None if lies_at == row.places[0] else lies_at
+    return None, replace(row, lost_at=lost_at, is_placed=row.is_placed and change.is_placed)
 
 
-def _joins_alike(road: Segment, segment: int, city: CityMap) -> bool:
-    """Whether a segment has this road's junctions and length, wherever it lies."""
-    now = city.segments.get(segment)
-    return now is not None and junctions(now) == junctions(road) and as_long(now, road)
+def _candidates(row: Described, changes: list[MapChange]) -> Iterator[Segment | None]:
+    last = row.places[0]
+    for change in changes:
+        place = change.carried(last) if change.is_redrawn else last
+        found = change.find(place, exactly=row.has_old_junctions)
+        if found and (not row.has_double or junctions(found) == junctions(last.road)):
+            yield found
+    # These may be in other coordinates, where a road that is merely like one proves nothing.
+    yield from map(changes[0].unchanged, row.places)
 
 
-def _describe(segment: int, city: CityMap) -> bytes | None:
+def _name_of(city: CityMap) -> str:
+    return f"{city.digest}/{_REVISION}"
+
+
+def _describe(segment: int, city: CityMap) -> Described | None:
     road = city.segments.get(segment)
-    return sealed(msgpack.encode(Place(city.geographic, road))) if road else None
+    return Described(city.geographic, road) if road else None
 
 
-def _place(value: object) -> Place | None:
+def _is(value: object, fresh: Described | None) -> bool:
+    """Whether a row was made for the road as the present map has it."""
+    if value is None or fresh is None:
+        return value is fresh
+    row = _decoded(value)
+    return row is not None and (row.geographic, row.road) == (fresh.geographic, fresh.road)
+
+
+def _encoded(row: Described) -> bytes:
+    return sealed(msgpack.encode(row))
+
+
+def _decoded(value: object) -> Described | None:
     content = unsealed(value)
-    return _PLACE.decode(content) if content else None
+    return _DESCRIBED.decode(content) if content else None

@@ -89,7 +89,8 @@ class Store:
             state = self._recounted(state, rows)
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
             is_new = state is not None and state.map_digest != city.digest
-            former = [road for _, road in Roads(self._database, city).places()] if is_new else []
+            known = Roads(self._database, city).described().values() if is_new else ()
+            former = [row.road for row in known if row]
             self._controls.change(with_areas(self.wishes, self.wishes.areas, city, former))
         wishes = self.wishes
         if state is None:
@@ -106,6 +107,8 @@ class Store:
         self._stored.adopt(on_disk)
         self._database.accept()
         self._to_erase = set()
+        if (pending := tuple(map(self._pinned, wishes.pending))) != wishes.pending:
+            self._wish(replace(wishes, pending=pending))  # an earlier release kept their filters
         self._tend(today)
         self._follow_tally()
 
@@ -270,7 +273,9 @@ class Store:
         self._stored.save()
 
     def set_map(self, city: CityMap) -> None:
+        """If it raises, the last map is still in force."""
         self._stored.follow(city)
+        self._to_erase = self._doomed()
         self._review(self.today)
         self._stored.save()
 
@@ -280,7 +285,7 @@ class Store:
             self._follow_file()
         city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
         erasing.check(erasure, city, roads, self._zone)
-        before = self.count
+        before, by_area, erasure = self.count, erasure.area, self._pinned(erasure)
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
@@ -298,7 +303,7 @@ class Store:
                     " room; if the node restarts before that, erase them again"
                 )
             count = count if erasure.everything else sum(map(len, self._matching(erasure)))
-        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if erasure.area else []
+        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if by_area else []
         return Erased(count, str(self.delay) if self.delay else None, unplaced)
 
     def close(self) -> None:
@@ -394,6 +399,8 @@ class Store:
         if self.erased_ids is not None:
             self.erased_ids += ids
 
-    def _matching(self, erasure: Erasure) -> Iterator[list[Trip]]:
-        stored = self._stored
-        return erasing.matching(erasure, stored.table, stored.city, stored.roads, self._zone)
+    def _pinned(self, erasure: Erasure) -> erasing.Pinned:
+        return erasing.pinned(erasure, self._stored.city, self._stored.roads)
+
+    def _matching(self, erasure: erasing.Pinned) -> Iterator[list[Trip]]:
+        return erasing.matching(erasure, self._stored.table, self._zone)

@@ -35,6 +35,8 @@ class State(msgspec.Struct, frozen=True):
     """The digest of the `Ends` that gave the learned trips their hours."""
     held: tuple[HeldTrip, ...] = msgspec.field(default=(), name="holding")
     scrub_due: bool = False
+    cut_loose: tuple[int, ...] = ()
+    """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
 
     def save(self, database: Database) -> None:
         value = sealed(msgpack.encode(self))

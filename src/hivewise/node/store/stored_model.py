@@ -9,7 +9,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from datetime import date
 from math import inf
 from typing import NamedTuple
@@ -20,7 +20,6 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, split
-from hivewise.model.ends import Ends, driven
 from hivewise.model.holdback import HoldBack
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import is_possible
@@ -30,7 +29,9 @@ from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, 
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.relearning import ahead_of, relearn
+from hivewise.node.store.roads import Followed
 from hivewise.node.store.store_state import State
+from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Numbered, Receipt, Trip, TripTable, observations
 
 _log = logging.getLogger(__name__)
@@ -59,41 +60,50 @@ class StoredModel:
         self._private, self._freshness = private, freshness
         self.table = TripTable(database, city)
         self.roads = self.table.roads
-        changed = self.roads.follow(city)
         self.on_published: Callable[[Publication], None] = lambda _: None
         self._database, self._secret = database, state.wishes.secret
         self._saved: State | None = None
         self._relearn_on: dict[Context, int] = {}
         self._log_is_behind = False
-        self.ends = self._find_ends()
+        followed = None if self.roads.is_on(city) else self.roads.follow(city, self._were_waiting())
+        self.ends = self._find_ends(state)
         private = self._withheld()
-        cells = self._load(today, calendar, private)
+        cells = self._load(today, calendar, private, followed and followed.waiting)
         learned_afresh = self._log_is_behind
         self.model = Model(
             state.today, state.version, cells, private, self._secret, city.segments, state.prior
         )
         if today != state.today or state.revision != REVISION:
             self.model.apply(self.model.review(today, state.version, renew_prior=True))
-        if not learned_afresh:
-            self._relearn_segments(changed)
+        if followed and not learned_afresh:
+            self._apply(self._followed(followed), saved=False)
 
     def _load(
-        self, today: date, calendar: Calendar, private: Callable[[int], bool]
+        self,
+        today: date,
+        calendar: Calendar,
+        private: Callable[[int], bool],
+        waiting: Mapping[Context, int] | None,
     ) -> dict[Context, Cell]:
         state = self.state
-        if (state.revision, state.calendar, state.shifts) == (REVISION, calendar, self.ends.digest):
+        if (state.revision, state.calendar, state.shifts) == (REVISION, calendar, self._shifts):
             if (entries := read_log(self._database, state.log, Cell)) is not None:
                 ahead = {entry.context: entry.relearn_on for entry in entries}
                 self._relearn_on = {context: day for context, day in ahead.items() if day}
                 return {entry.context: entry.cell for entry in entries}
             _log.warning("the stored model is damaged; learning it again from the trips")
-        former = read_log(self._database, state.log, msgspec.Raw) or ()
+        waiting = self._were_waiting() if waiting is None else waiting
         self.state = replace(state, revision=REVISION, calendar=calendar)
         model = Model(today, private=private, roads=self.city.segments)
         samples = self._samples(self.table.scan(), self._held().keys())
-        self._relearn_on = relearn(model, samples, {e.context: e.waiting for e in former}, {})
+        self._relearn_on = relearn(model, samples, waiting, {})
         self._log_is_behind = True
         return model.cells
+
+    def _were_waiting(self) -> dict[Context, int]:
+        entries = read_log(self._database, self.state.log, msgspec.Raw) or ()
+        latest = {entry.context: entry.waiting for entry in entries}
+        return {context: trips for context, trips in latest.items() if trips}
 
     def adopt(self, on_disk: State | None) -> None:
         """Call it once loaded. Anything that differs from the disk's state takes a new version."""
@@ -114,18 +124,23 @@ class StoredModel:
     def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         with suppress(StoreUnwritable):  # it needs far more room than the batches do
             self.table.tidy()
-        held = self._held()
-        with self._database.transaction():
-            receipts, new = self.table.admit(batches)
-            if not new:
-                return receipts, self.model.learn((), self.model.version)
-            count, first = self.state.count + len(new), new[0][0]
-            if self._freshness is not None:
-                new = self._freshness.hold(new, held, self.city, self.ends)
-                free, ended = map(self.table.numbered, held.release(uptime_s()))
-                self._follow_ends(self.ends.plus(driven(o) for _, o in new + ended), first)
-                new += free
-            change = self._write(self._learn(new, replace(self.state, count=count), held))
+        held, ends = self._held(), self.ends
+        try:
+            with self._database.transaction():
+                receipts, new = self.table.admit(batches)
+                if not new:
+                    return receipts, self.model.learn((), self.model.version)
+                count, first = self.state.count + len(new), new[0][0]
+                if self._freshness is not None:
+                    new = self._freshness.hold(new, held, self.city, ends)
+                    free, ended = held.release(uptime_s())
+                    legs = self.table.numbered([number for number, _ in new] + ended)
+                    self._follow_ends(ends.plus([legs]), first)
+                    new += observations(self.table.numbered(free))
+                change = self._write(self._learn(new, replace(self.state, count=count), held))
+        except StoreError:
+            self._follow_ends(ends)  # legs that are not stored must not move an end
+            raise
         self._apply(change, saved=True)
         return receipts, change.publication
 
@@ -135,10 +150,11 @@ class StoredModel:
         free, ended = held.release(uptime_s())
         if self._freshness is not None:
             self._freshness.watch_clock()
-            self._follow_ends(self.ends.plus(driven(o) for _, o in self.table.numbered(ended)))
+            self._follow_ends(self.ends.plus([self.table.numbered(ended)]))
         if held.trips != self.state.held:
             with self._database.transaction():
-                change = self._write(self._learn(self.table.numbered(free), self.state, held))
+                due = observations(self.table.numbered(free))
+                change = self._write(self._learn(due, self.state, held))
             self._apply(change, saved=True)
 
     def next_release_in_s(self) -> float:
@@ -164,39 +180,66 @@ class StoredModel:
 
     def follow(self, city: CityMap) -> None:
         """Each trip counts for its road, under the id that this map gives it, or is set aside."""
-        self.city, self.model.roads = city, city.segments
-        changed = self.roads.follow(city)
-        self._follow_ends(self._find_ends())
-        self._relearn_segments(changed)
+        waiting = {c: cell.waiting for c, cell in self.model.cells.items() if cell.waiting}
+        with self._on_trial():
+            self.city, self.model.roads = city, city.segments
+            followed = self.roads.follow(city, waiting)
+            followed.changed.update(self._take_ends(self._find_ends(self.state)))
+            change = self._followed(followed)
+        self._apply(change, saved=False)
 
-    def _find_ends(self) -> Ends:
+    def _followed(self, followed: Followed) -> _Change:
+        return self._relearned(self._contexts(followed.changed), self.state, {}, followed.waiting)
+
+    @contextmanager
+    def _on_trial(self) -> Iterator[None]:
+        """The map and the ends go back to what they were unless the model is learned by them."""
+        city, ends = self.city, self.ends
+        try:
+            with self.roads.on_trial():
+                yield
+        except BaseException:
+            self.city, self.model.roads, self.ends = city, city.segments, ends
+            raise
+
+    def _find_ends(self, state: State) -> TripEnds:
         """A trip that is held back has none yet, or hiding them would show where the rider is."""
-        ends = Ends(self._secret, self.city)
+        ends = TripEnds(self._secret, self.roads, state.cut_loose)
         if self._freshness is None:
             return ends
-        unended = self._held().unended()
-        stored = (pair for trips in self.table.scan() for pair in observations(trips))
-        return ends.plus(driven(o) for number, o in stored if number not in unended)
+        unended = HoldBack(self._secret, state.held).unended()
+        return ends.plus([t for t in some if t.number not in unended] for some in self.table.scan())
 
-    def _follow_ends(self, ends: Ends, first_new: float = inf) -> None:
+    def _take_ends(self, ends: TripEnds) -> frozenset[int]:
+        """Returns the segments on which legs change their hour, to be learned again."""
+        moved, self.ends = self.ends.moved(ends), ends
+        return moved
+
+    def _follow_ends(self, ends: TripEnds, first_new: float = inf) -> None:
         """The trips from that number on are in the table, but have yet to be learned."""
-        hidden, moved = self.hidden_ends, self.ends.moved(ends)
-        self.ends = ends
-        if self.hidden_ends != hidden:
-            self._review(self.model.today)
-        self._relearn_segments(moved, first_new)
+        hidden = self.hidden_ends
+        with self._on_trial():
+            if not (moved := self._take_ends(ends)) and self.hidden_ends == hidden:
+                return
+            change = self._relearned(self._contexts(moved), self.state, {}, first_new=first_new)
+        self._apply(change, saved=False)
+
+    @property
+    def _shifts(self) -> int:
+        return self.ends.found.digest
 
     def _withheld(self) -> Callable[[int], bool]:
         hidden, private = self.hidden_ends, self._private
         return (lambda segment: segment in hidden or private(segment)) if hidden else private
 
-    def _relearn_segments(self, segments: set[int], first_new: float = inf) -> None:
+    def _contexts(self, segments: Collection[int]) -> set[Context]:
+        """Those that the model has on these segments, and those that their trips are in."""
         if not segments:
-            return
+            return set()
         contexts = {context for context in self.model.cells if split(context)[0] in segments}
         for trips in self.table.scan(segments):
             contexts.update(self._sample(o)[0] for _, o in observations(trips))
-        self._apply(self._relearned(contexts, self.state, {}, first_new), saved=False)
+        return contexts
 
     def relearn_due(self) -> None:
         today = self.model.today.toordinal()
@@ -211,7 +254,8 @@ class StoredModel:
         held = self._held()
         unlearned, count = held.keys(), 0
         latest: defaultdict[Context, list[int]] = defaultdict(list)
-        with self._database.transaction():
+        with self._on_trial(), self._database.transaction():
+            whole = self.ends.plus([self.table.numbered(sorted(held.unended()))])
             for trips in filter(None, found):
                 self.table.delete(trips)
                 record(trips)
@@ -223,31 +267,39 @@ class StoredModel:
                         latest[context].append(number)
                         del latest[context][: -self._waiting(context) - 1]
             state = replace(self.state, erased=record([]), held=held.trips)
+            contexts = set(latest)
             if count:
                 state = replace(state, count=state.count - count, scrub_due=True)
+                state = replace(state, cut_loose=self._cut_loose(whole))
+                contexts |= self._contexts(self._take_ends(self._find_ends(state)))
                 self.roads.drop_unused()
-            change = self._relearned(latest.keys(), state, latest)
+            change = self._relearned(contexts, state, latest)
             change = self._write(change, anew=count > 0)
         self._apply(change, saved=True)
-        if count:
-            self._follow_ends(self._find_ends())
         return count
+
+    def _cut_loose(self, whole: TripEnds) -> tuple[int, ...]:
+        """`whole` are the ends of all trips, held back or not, from before an erase."""
+        if self._freshness is None:
+            return ()
+        left = TripEnds(self._secret, self.roads).plus(self.table.scan())
+        return whole.cut_loose(left, self.table.scan())
 
     def forget_all(self) -> None:
         """In memory only."""
         cells = dict.fromkeys(self.model.cells)
         today, version = self.model.today, self._next_version()
         publication = self.model.review(today, version, replace=cells, renew_prior=True)
-        state = replace(self.state, count=0, log=LogEnd(), held=())
+        state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
-        self.ends = Ends(self._secret, self.city)
+        self.ends = TripEnds(self._secret, self.roads)
         self.review(self.model.today, self._private)
 
     def save(self) -> None:
         """Stores whatever has changed only in memory, if the disk lets it."""
-        is_stale = self._map_is_new() or self.state.shifts != self.ends.digest
-        if self.state != self._saved or self._log_is_behind or is_stale:
-            with suppress(StoreError):
+        with suppress(StoreError):
+            is_stale = self._log_is_behind or self.state.shifts != self._shifts
+            if self.state != self._saved or is_stale or not self.roads.is_saved():
                 with self._database.transaction():
                     change = self._write(self._learn((), self.state, self._held()))
                 self._apply(change, saved=True)
@@ -267,16 +319,20 @@ class StoredModel:
         contexts: Collection[Context],
         state: State,
         erased: Mapping[Context, Sequence[int]],
+        waiting: Mapping[Context, int] | None = None,
         first_new: float = inf,
     ) -> _Change:
-        remaining = self.table.scan({split(context)[0] for context in contexts})
+        """`waiting` takes the place of the model's own counts, which are by another map's ids."""
+        remaining = self.table.scan({split(context)[0] for context in contexts}) if contexts else ()
         fresh = Model(self.model.today, private=self.model.private, roads=self.city.segments)
         samples = self._samples(remaining, HoldBack(self._secret, state.held).keys())
         wanted = ((n, sample) for n, sample in samples if sample[0] in contexts and n < first_new)
-        waiting = {context: self._waiting(context) for context in contexts}
+        if waiting is None:
+            waiting = {context: self._waiting(context) for context in contexts}
         ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
         cells = {context: fresh.cells.get(context) for context in contexts}
-        publication = self.model.review(self.model.today, self._next_version(), replace=cells)
+        today, version, private = self.model.today, self._next_version(), self._withheld()
+        publication = self.model.review(today, version, private=private, replace=cells)
         return _Change(state, publication, ahead)
 
     def _samples(self, found: Iterable[list[Trip]], held: set[int]) -> Iterator[tuple[int, Timed]]:
@@ -290,7 +346,7 @@ class StoredModel:
 
     def _sample(self, o: Observation) -> Timed:
         """The shift chooses its context. Its time stays, and keeps the trips in their order."""
-        context = self.ends.shifted(o).context_in(self.state.calendar)
+        context = self.ends.found.shifted(o).context_in(self.state.calendar)
         time, seconds = o.time, o.seconds
         day = time.toordinal()
         return context, day + (time.hour + (time.minute + time.second / 60) / 60) / 24, seconds
@@ -308,7 +364,7 @@ class StoredModel:
         log = append_log(self._database, log, entries_of(cells, ahead))
         self.roads.save()
         state = replace(state, version=publication.version, log=log, map_digest=self.city.digest)
-        state = replace(state, shifts=self.ends.digest)
+        state = replace(state, shifts=self._shifts)
         state.save(self._database)
         return change._replace(state=state)
 

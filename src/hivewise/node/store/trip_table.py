@@ -3,6 +3,7 @@
 Observations with equal segment, time, weather and seconds are one trip, unless one way of sending
 tells them apart: different ids, equal rows within a file, or separate sends with no id. So a row
 has a label for each of the three ways, and an observation takes a row whose label is still free.
+A segment is its road, under the id that it was sent with or the one that it has now.
 Two ids do not differ if one is the other with a source before it: that is one log, imported with
 its source and without.
 """
@@ -11,7 +12,7 @@ import logging
 import struct
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import datetime, timedelta
-from itertools import count, pairwise
+from itertools import chain, count, pairwise
 from typing import Final, TypeAlias
 from zlib import crc32
 
@@ -22,7 +23,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation
 from hivewise.node.store.database import KEY_TABLES, Database, Row
-from hivewise.node.store.roads import Roads
+from hivewise.node.store.roads import RoadKey, Roads
 
 _CONTENT: Final = struct.Struct("<qqBd")
 _MICROSECOND: Final = timedelta(microseconds=1)
@@ -76,6 +77,10 @@ class Trip(msgspec.Struct, gc=False):
         content = o.segment, microseconds(o.time), _WEATHER_CODES[o.weather], float(o.seconds)
         return cls(0, *content, crc32(_CONTENT.pack(*content)), segment=o.segment)
 
+    @property
+    def road(self) -> RoadKey:
+        return self.sent_as, self.generation
+
     def content(self) -> bytes:
         """Empty if the row is damaged."""
         try:
@@ -83,6 +88,10 @@ class Trip(msgspec.Struct, gc=False):
         except struct.error:
             return b""
         return content if crc32(content) == self.checksum else b""
+
+    def under(self, segment: int) -> "Trip":
+        """As it would be stored if it were sent with another id for its road."""
+        return Trip.of(replace(self.observation(), segment=segment))
 
     def observation(self) -> Observation:
         time = datetime.min + self.time * _MICROSECOND
@@ -111,6 +120,9 @@ class TripTable:
         """Stores each batch whole or not at all. Also returns the observations that were new."""
         trips = [[Trip.of(o) for o in batch] for batch in batches]
         keys = {trip.key() for some in trips for trip in some}
+        if former := self.roads.former_ids():
+            arrived = chain.from_iterable(trips)
+            keys.update(t.under(id).key() for t in arrived for id in former.get(t.segment, ()))
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
         admission = _Admission(self._with_keys(keys), self.last_number())
         receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
@@ -140,9 +152,8 @@ class TripTable:
         names = {name for id in ids for name in (id, hashed_id(id))}
         return [trip for trip in self._with_keys(map(_id_key, names)) if trip.id in names]
 
-    def numbered(self, numbers: Sequence[int]) -> list[Numbered]:
-        rows = self._database.where_in("SELECT * FROM trips WHERE number IN", numbers)
-        return observations(self._read(rows))
+    def numbered(self, numbers: Sequence[int]) -> list[Trip]:
+        return self._read(self._database.where_in("SELECT * FROM trips WHERE number IN", numbers))
 
     def scan(
         self, segments: Collection[int] | None = None, since: int = -(2**63), until: int = 2**63 - 1
@@ -188,7 +199,7 @@ class _Admission:
         self.former_keys: list[tuple[int, int]] = []
         """Those of ids that were replaced."""
         self._numbers = count(last_number + 1)
-        self._named: dict[str, bytes] = {}
+        self._named: dict[str, set[bytes]] = {}
         self._equal: dict[bytes, list[Trip]] = {}
         self._repeats: set[tuple[bytes, int]] = set()
         self._by_id: dict[tuple[bytes, str], Trip] = {}
@@ -197,13 +208,17 @@ class _Admission:
         self._taken: dict[tuple[bytes, str], int] = {}
         """How many of the equal trips are known to have this label already."""
         for trip in sorted(known, key=lambda trip: trip.number):
-            if content := trip.content():
-                self._equal.setdefault(content, []).append(trip)
-                self._repeats.add((content, trip.repeat))
-                if trip.id:
-                    self._named[trip.id] = content
-                    self._by_id[content, trip.id] = trip
-                    self._sourced.update((content, id) for id in _unsourced(trip.id))
+            if sent := trip.content():
+                # A retry has the road's id as it was, and a later export has it as it is now.
+                renamed = trip.segment != trip.sent_as
+                contents = {sent, trip.under(trip.segment).content()} if renamed else {sent}
+                for content in contents:
+                    self._equal.setdefault(content, []).append(trip)
+                    self._repeats.add((content, trip.repeat))
+                    if trip.id:
+                        self._named[trip.id] = contents
+                        self._by_id[content, trip.id] = trip
+                        self._sourced.update((content, id) for id in _unsourced(trip.id))
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
         contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
@@ -211,7 +226,7 @@ class _Admission:
         conflicts = [
             place
             for place, (o, content) in enumerate(zip(batch, contents, strict=True))
-            if o.id and (self._named.get(o.id) or named.setdefault(o.id, content)) != content
+            if o.id and content not in (self._named.get(o.id) or [named.setdefault(o.id, content)])
         ]
         if conflicts:
             return Receipt(0, 0, batch[conflicts[0]].id, conflicts)
@@ -254,7 +269,7 @@ class _Admission:
 
     def _label(self, o: Observation, trip: Trip, content: bytes) -> None:
         if o.id:
-            trip.id, self._named[o.id] = o.id, content
+            trip.id, self._named[o.id] = o.id, {content}
         elif o.repeat:
             trip.repeat = o.repeat
             self._repeats.add((content, o.repeat))

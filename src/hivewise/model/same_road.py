@@ -1,0 +1,241 @@
+"""Which segment of a new map is a road of an earlier one.
+
+A road keeps its place and its length, and also its id or its junctions. Place alone is not enough:
+a street's two directions share it, and on a grid a new origin puts other roads there.
+
+A map with a new origin, or in degrees, seems to have moved every road. A sample of the last map,
+its landmarks, tells that case from a road that did move, and gives the new coordinates.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Callable, Collection, Sequence
+from functools import cached_property
+from itertools import islice
+from operator import attrgetter
+from statistics import median
+from typing import Final, NamedTuple, TypeAlias, TypeVar
+
+from msgspec.structs import replace
+
+from hivewise.model.citymap import CityMap, Segment, distance_m, junctions
+
+# How far a new survey may move a road's midpoint or change its length, for it to be the same road.
+# More would keep trips on a road that was rebuilt; less would set them aside at every export.
+_RESURVEY_M: Final = 25
+_RESURVEY_SHARE: Final = 0.05
+_ROUNDING_M: Final = 2
+_LANDMARKS: Final = 32
+_LEAST_LENGTHS: Final = 8
+"""Different lengths among the landmarks. On an even grid, new ids look just like a new origin."""
+_MISFITS: Final = 4
+"""Two projections differ most at the map's edge, by up to so many times the fit's usual error."""
+
+_Item = TypeVar("_Item")
+_Pair: TypeAlias = tuple[complex, complex]
+"""A landmark's midpoint on the last map, and on the new one."""
+
+
+class Place(NamedTuple):
+    """A road as one map had it."""
+
+    geographic: bool
+    road: Segment
+    slack_m: float = 0.0
+    """How far off its midpoint may be, if that was carried over from other coordinates."""
+
+    def away_m(self, segment: Segment) -> float:
+        away_m = distance_m(segment, self.road.x, self.road.y, self.geographic)
+        return max(0.0, away_m - self.slack_m)
+
+    @property
+    def reach_m(self) -> float:
+        return max(_RESURVEY_M, _RESURVEY_SHARE * self.road.length_m)
+
+    def resembles(self, segment: Segment) -> bool:
+        return as_long(segment, self.road) and self.away_m(segment) <= self.reach_m
+
+    def is_copied_by(self, segment: Segment) -> bool:
+        return _equally_long(segment, self.road) and self.away_m(segment) <= _ROUNDING_M
+
+
+class MapChange:
+    def __init__(self, city: CityMap, landmarks: Sequence[Place] = ()) -> None:
+        self._city, self._landmarks = city, landmarks
+        pairs = [(mark, now) for mark in landmarks if (now := self._by_ids(mark.road))]
+        moved = [(mark, now) for mark, now in pairs if not self._is_at(mark, now, exactly=True)]
+        self._carry: Callable[[complex], complex] | None = None
+        self._slack_m = 0.0
+        if 2 * len(moved) > len(landmarks) and len(moved) > sum(map(self._has_copy, landmarks)):
+            self._fit(moved)
+        lengths = {round(mark.road.length_m) for mark, _ in moved}
+        self.is_redrawn = self._carry is not None and len(lengths) >= _LEAST_LENGTHS
+        """Whether it is certain that the coordinates changed, and not the roads or their ids."""
+
+    def carried(self, place: Place) -> Place:
+        """A place on the last map, in the coordinates that this one most likely has."""
+        if self._carry is None:
+            return place
+        point = self._carry(_point(place.road))
+        road = replace(place.road, x=point.real, y=point.imag)
+        return Place(self._city.geographic, road, place.slack_m + self._slack_m)
+
+    @cached_property
+    def is_placed(self) -> bool:
+        """Whether anything shows how this map's coordinates stand to the last one's."""
+        marks = self._landmarks
+        if self._carry is not None or not marks or any(map(self.has_in_place, marks)):
+            return True
+        return self._mostly(self.has_alike)
+
+    def has_in_place(self, place: Place) -> bool:
+        """Whether the road or one like it is there, under its id or between its junctions."""
+        return self._is_named(place) or self._is_joined(place)
+
+    def unchanged(self, place: Place) -> Segment | None:
+        """The segment that is this road in every way, as on a map that is put back."""
+        named = self._city.segments.get(place.road.segment)
+        if named is None or junctions(named) != junctions(place.road):
+            return None
+        return named if self._is_at(place, named) and place.is_copied_by(named) else None
+
+    def has_alike(self, place: Place) -> bool:
+        return bool(self._alike(place))
+
+    def find(self, place: Place, *, exactly: bool = False) -> Segment | None:
+        """This map's segment for a road in its coordinates, or None if it is gone or in doubt.
+
+        `exactly` is for a road whose ids are too old to bear out one that is merely like it.
+        """
+        if same := self.unchanged(place):
+            return same
+        road = place.road
+        named = self._city.segments.get(road.segment)
+        if named is not None and not self._is_at(place, named):
+            named = None
+        alike = self._alike(place)
+        copies = [s for s in alike if place.is_copied_by(s)]
+        # A new id is believed only for a copy, as a service road runs beside a main one.
+        if joined := [s for s in copies if junctions(s) == junctions(road)]:
+            exact = [s for s in joined if (_point(s), s.length_m) == (_point(road), road.length_m)]
+            return (exact or joined)[0] if len(exact or joined) == 1 else None
+        turned = road.to_node, road.from_node
+        if named is None:
+            return None
+        if junctions(named) == junctions(road):
+            # It was surveyed again, unless all ids have shifted and the road is still there.
+            if exactly or not all(junctions(s) == turned for s in copies):
+                return None
+            return None if self.renames_junctions else named
+        if junctions(named) == turned:
+            return None
+        # With new junctions, only the id tells it from the other direction or carriageway.
+        if not copies and not exactly and self.renames_junctions and self._keeps_ids:
+            copies = alike
+        return named if copies == [named] else None
+
+    @cached_property
+    def renames_junctions(self) -> bool:
+        """Whether most roads are still there, but between junctions of other ids."""
+        return self._mostly(lambda mark: self.has_alike(mark) and not self._is_joined(mark))
+
+    @cached_property
+    def _keeps_ids(self) -> bool:
+        return self._mostly(self._is_named)
+
+    def _mostly(self, holds: Callable[[Place], bool]) -> bool:
+        return 2 * sum(holds(self.carried(mark)) for mark in self._landmarks) > len(self._landmarks)
+
+    def _is_named(self, place: Place) -> bool:
+        named = self._city.segments.get(place.road.segment)
+        return named is not None and self._is_at(place, named)
+
+    def _is_joined(self, place: Place) -> bool:
+        return any(self._is_at(place, segment) for segment in self._joining(place.road))
+
+    def _fit(self, moved: list[tuple[Place, Segment]]) -> None:
+        """A new survey moves most roads too, but each a little and in its own way."""
+        pairs = [(_point(mark.road), _point(now)) for mark, now in moved]
+        carry, error = min((_fitted(pairs, turn) for turn in _TURNS), key=lambda fit: fit[1])
+        far = sum(not self._is_at(mark, now) for mark, now in moved)
+        if 2 * far > len(moved) or _MISFITS * error < median(abs(new - old) for old, new in pairs):
+            self._carry, self._slack_m = carry, _MISFITS * error
+
+    def _by_ids(self, road: Segment) -> Segment | None:
+        """The segment with this road's junctions and length, wherever it lies."""
+        named = self._city.segments.get(road.segment)
+        if named is not None and junctions(named) == junctions(road) and as_long(named, road):
+            return named
+        found = [s for s in self._joining(road) if _equally_long(s, road)]
+        return found[0] if len(found) == 1 else None
+
+    def _is_at(self, place: Place, segment: Segment, *, exactly: bool = False) -> bool:
+        if place.geographic != self._city.geographic:
+            return False
+        return place.away_m(segment) <= _ROUNDING_M if exactly else place.resembles(segment)
+
+    def _has_copy(self, place: Place) -> bool:
+        return any(map(place.is_copied_by, self._alike(place)))
+
+    def _alike(self, place: Place) -> list[Segment]:
+        road, along = place.road, self._west_to_east
+        unit_m = distance_m(road, road.x + 1, road.y, place.geographic) or 1.0
+        reach = 2 * (place.reach_m + place.slack_m) / unit_m
+        first = bisect_left(along, road.x - reach, key=_X)
+        near = along[first : bisect_right(along, road.x + reach, first, key=_X)]
+        return [s for s in near if abs(s.y - road.y) <= reach and self._is_at(place, s)]
+
+    def _joining(self, road: Segment) -> list[Segment]:
+        return self._by_junctions.get(junctions(road), [])
+
+    @cached_property
+    def _west_to_east(self) -> list[Segment]:
+        return sorted(self._city.segments.values(), key=_X)
+
+    @cached_property
+    def _by_junctions(self) -> dict[tuple[int, int], list[Segment]]:
+        index: defaultdict[tuple[int, int], list[Segment]] = defaultdict(list)
+        for segment in self._city.segments.values():
+            index[junctions(segment)].append(segment)
+        return index
+
+
+_X: Final = attrgetter("x")
+_TURNS: Final[tuple[Callable[[complex], complex], ...]] = (complex, complex.conjugate)
+"""A map may also be mirrored, if its axes are swapped."""
+
+
+def landmarks_of(places: Collection[_Item]) -> list[_Item]:
+    return list(islice(places, 0, None, max(1, len(places) // _LANDMARKS)))
+
+
+def as_long(segment: Segment, road: Segment, surveys: int = 1) -> bool:
+    longer_m = abs(segment.length_m - road.length_m)
+    return longer_m <= surveys * max(_ROUNDING_M, _RESURVEY_SHARE * road.length_m)
+
+
+def _equally_long(segment: Segment, road: Segment) -> bool:
+    return abs(segment.length_m - road.length_m) <= _ROUNDING_M
+
+
+def _point(road: Segment) -> complex:
+    return complex(road.x, road.y)
+
+
+def _fitted(
+    pairs: list[_Pair], turn: Callable[[complex], complex]
+) -> tuple[Callable[[complex], complex], float]:
+    """The shift, rotation and scale that carry old to new, and the largest error that is left.
+
+    The worst quarter are dropped one by one, since some landmarks may really have moved.
+    """
+    kept = [(turn(old), new) for old, new in pairs]
+    while True:
+        old_mean, new_mean = (sum(side) / len(kept) for side in zip(*kept, strict=True))
+        spread = sum(abs(old - old_mean) ** 2 for old, _ in kept)
+        product = sum((new - new_mean) * (old - old_mean).conjugate() for old, new in kept)
+        scale = product / spread if spread else 1
+        errors = [abs(new - new_mean - scale * (old - old_mean)) for old, new in kept]
+        if 4 * (len(kept) - 1) < 3 * len(pairs):
+            return (lambda point: new_mean + scale * (turn(point) - old_mean)), max(errors)  # noqa: B023
+        del kept[errors.index(max(errors))]

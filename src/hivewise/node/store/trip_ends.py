@@ -1,0 +1,103 @@
+"""The ends of the stored trips, which neither a new map nor an erase of other legs brings out.
+
+Trips are found on the roads as they were when driven, so no later map cuts one in two. An erase
+does, and the legs that it leaves at an end are noted by number, and withheld until they go too.
+"""
+
+from collections.abc import Collection, Iterable, Iterator
+from copy import copy
+from functools import cached_property
+from hashlib import blake2b
+from typing import Self
+
+from msgspec.structs import replace
+
+from hivewise.model.citymap import Segment, distance_m
+from hivewise.model.ends import Ends, driven
+from hivewise.model.trips import Driven
+from hivewise.node.store.roads import RoadKey, Roads
+from hivewise.node.store.trip_table import Trip
+
+
+class _AsDriven:
+    """A map of the roads as their trips found them, under ids of its own. Implements `Streets`."""
+
+    def __init__(self, roads: Roads) -> None:
+        self.segments: dict[int, Segment] = {}
+        self._roads = roads
+        self._keys: dict[int, RoadKey] = {}
+        self._in_degrees: set[int] = set()
+
+    def distance_m(self, segment: Segment, x: float, y: float) -> float:
+        return distance_m(segment, x, y, segment.segment in self._in_degrees)
+
+    def legs(self, trips: Iterable[Trip]) -> Iterator[tuple[int, Driven]]:
+        sound = [(_id(trip.road), trip) for trip in trips if trip.content()]
+        if new := {id: trip.road for id, trip in sound if id not in self._keys}:
+            rows = self._roads.described({sent_as for sent_as, _ in new.values()})
+            self._keys |= new
+            for id, key in new.items():
+                if row := rows.get(key):
+                    self.segments[id] = replace(row.road, segment=id)
+                    self._in_degrees |= {id} if row.geographic else set()
+        for id, trip in sound:
+            starts_s, _, seconds = driven(trip.observation())
+            yield trip.number, (starts_s, id, seconds)
+
+    def on_map(self, ids: Iterable[int]) -> frozenset[int]:
+        found = (self._roads.now(self._keys[id]) for id in ids)
+        return frozenset(segment for segment in found if segment is not None)
+
+
+class TripEnds:
+    """`Ends` by the present map's ids. Like that it never changes, so a new map needs another."""
+
+    def __init__(self, secret: bytes, roads: Roads, kept: Collection[int] = ()) -> None:
+        """`kept` are the numbers of legs that were at an end until an erase cut their trip."""
+        self._streets, self._kept = _AsDriven(roads), frozenset(kept)
+        self._kept_roads = frozenset[int]()
+        self.found = Ends(secret, self._streets)
+        self.hidden = frozenset[int]()
+        """The segments to withhold."""
+
+    def plus(self, batches: Iterable[Iterable[Trip]]) -> Self:
+        kept = set[int]()
+
+        def legs() -> Iterator[Driven]:
+            for trips in batches:
+                for number, leg in self._streets.legs(trips):
+                    kept.update([leg[1]] * (number in self._kept))
+                    yield leg
+
+        if (found := self.found.plus(legs())) is self.found:
+            return self
+        after = copy(self)
+        vars(after).pop("_used", None)
+        after.found, after._kept_roads = found, self._kept_roads | kept
+        after.hidden = self._streets.on_map(found.hidden | after._kept_roads)
+        return after
+
+    def passes_through(self, segment: int) -> bool:
+        """Whether trips have used this road, and it is not among those at their ends."""
+        return segment in self._used and segment not in self.hidden
+
+    def moved(self, after: Self) -> frozenset[int]:
+        """The segments of those of its legs to which another gives a different hour."""
+        return self._streets.on_map(self.found.moved(after.found))
+
+    def cut_loose(self, after: Self, left: Iterable[Iterable[Trip]]) -> tuple[int, ...]:
+        """What to keep, of the trips that an erase has left, whose own ends are `after`."""
+        loose = self.found.withheld_legs() - after.found.withheld_legs()
+        legs = (pair for trips in left for pair in self._streets.legs(trips))
+        return tuple(number for number, leg in legs if leg in loose or number in self._kept)
+
+    @cached_property
+    def _used(self) -> frozenset[int]:
+        return self._streets.on_map(self.found.roads)
+
+
+def _id(key: RoadKey) -> int:
+    """The same at every start, since ids put legs that share a time in order."""
+    if not key[1]:
+        return key[0]
+    return int.from_bytes(blake2b(repr(key).encode(), digest_size=8).digest(), signed=True)
