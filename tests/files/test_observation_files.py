@@ -39,6 +39,8 @@ SAME = {
     "packed.csv.gz": gzip.compress(PLAIN.encode(), mtime=0),
     "tabs.tsv": PLAIN.replace(",", "\t"),
     "joined.csv": f"My trips\n\n{PLAIN.replace(ROW, ROW + HEADER)},,,\n# exported today\n",
+    "joined otherwise.csv": f"{HEADER}{ROW}\ufeffsegment,time,kmh,Weather,note,seconds\n"
+    f"{LONG_ID},2027-01-04T17:40,30,clear,,1250\n",
     "shuffled.csv": 'Seconds, Note, WEATHER, Segment, Time\n61.5,"a,\nb", Rain, 8812.0,'
     f'2027/01/04 8:10 AM\n"1,250.0",,CLEAR,{LONG_ID},"Jan 4, 2027 5:40 PM"\n',
     "danish.csv": "segment;time;weather;seconds\n8.812;04.01.2027 08:10;rain;61,5\n"
@@ -111,6 +113,8 @@ def test_only_the_option_settles_a_decimal_mark(read, delimiter, cell, unsettled
     ("row", "cause"),
     [
         ("#N/A,2027-01-04T08:10,rain,60", "segment '#N/A' is not a whole number"),
+        ("88_12,2027-01-04T08:10,rain,60", "segment '88_12' is not a whole number"),
+        ("8812,2027-01-04T08:10,rain,6_0", "seconds '6_0' is not a number"),
         ("8.000,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),
         ("9.0072E+15,2027-01-04T08:10,rain,60", "not a whole number in plain digits"),
         ("8812,2027-01-04T08:10,rainy,60", "clear, rain, snow, fog (did you mean rain?)"),
@@ -260,3 +264,8 @@ def test_an_endless_line_is_refused_by_its_number_in_little_memory(tmp_path, nam
         assert tracemalloc.get_traced_memory()[1] < 10_000_000
     finally:
         tracemalloc.stop()
+
+
+def test_rows_under_a_further_header_that_lacks_a_column_are_not_guessed_at(read):
+    with pytest.raises(FileError, match="line 3: this further header has no column named seconds"):
+        read(f"{HEADER}{ROW}segment,time,weather,kmh\n{ROW}", on_error=[].append)

@@ -43,12 +43,19 @@ def _ambiguous(text: str, name: str) -> ValueError:
 def number(text: str, name: str) -> float:
     """A finite number, with a decimal point or comma. Raises ValueError, naming the column."""
     try:
-        value = float(text)
+        value = float(_unjoined(text))
     except ValueError:
         value = _local_number(text, name)
     if not isfinite(value):
         raise ValueError(f"{name} {text[:40]!r} is not a number")
     return value
+
+
+def _unjoined(text: str) -> str:
+    """Python reads 1_5 as 15, where an export means way 1, part 5."""
+    if "_" in text:
+        raise ValueError(text)
+    return text
 
 
 def _local_number(text: str, name: str) -> float:
@@ -60,7 +67,7 @@ def _local_number(text: str, name: str) -> float:
     elif not _THOUSANDS_OR_DECIMALS.fullmatch(plain) and (grouped := _GROUPED.fullmatch(plain)):
         plain = plain.replace(grouped[1], "").replace(",", ".")
     try:
-        return float(plain)
+        return float(_unjoined(plain))
     except ValueError:
         cause = f"{name} {text[:40]!r} is not a number"
         raise ValueError(cause if text else f"no {name}") from None
@@ -70,7 +77,7 @@ def integer(text: str, name: str) -> int:
     """Never by way of a float, which would change a long id."""
     plain = text.replace(_MINUS, "-")
     try:
-        return int(plain)
+        return int(_unjoined(plain))
     except ValueError:
         pass
     whole, grouped = _WHOLE.fullmatch(plain), _GROUPED.fullmatch(plain)

@@ -81,10 +81,8 @@ def read_table(
     """
     with open_lines(path) as text:
         above, delimiter, header = _find_header(path, text, required)
-        names, width = [*required, *optional], len(header)
-        if twice := [name for name in names if header.count(name) > 1]:
-            raise FileError(path, above, f"two columns are named {twice[0]}")
-        columns = [header.index(name) if name in header else -1 for name in names]
+        names = [*required, *optional]
+        columns = _columns(path, above, header, names)
         needed = 1 + max(columns[: len(required)])
         # A comma as the delimiter implies a decimal point. Other delimiters imply nothing.
         in_doubt = decimal is not None or delimiter != ","
@@ -92,8 +90,14 @@ def read_table(
         for line, row in _records(path, text, delimiter, above):
             if row[0].startswith("#") and _is_comment(row, needed, header[0] in required):
                 continue
+            # Nearly every row has a number there, and need not be looked at any closer.
+            is_data = columns[0] < len(row) and row[columns[0]].isdigit()
+            if not is_data and (again := _header_again(path, line, row, required)):
+                header, columns = again, _columns(path, line, again, names)
+                needed = 1 + max(columns[: len(required)])
+                continue
             try:
-                if len(row) != width:
+                if len(row) != (width := len(header)):
                     if len(row) < needed or "".join(row[width:]).strip():
                         raise ValueError(f"the header has {width} cells, but this row {len(row)}")
                     row += [""] * (width - len(row))
@@ -103,9 +107,25 @@ def read_table(
                     cells[index] = with_decimal_point(cells[index], names[index], decimal)
             except ValueError as error:
                 on_error(FileError(path, line, str(error)))
-                continue
-            if cells[0].lower() != names[0] or list(map(column_name, cells[:2])) != names[:2]:
-                yield line, cells  # unless it is the header again, as in joined files
+            else:
+                yield line, cells
+
+
+def _columns(path: Path, line: int, header: list[str], names: Sequence[str]) -> list[int]:
+    if twice := [name for name in names if header.count(name) > 1]:
+        raise FileError(path, line, f"two columns are named {twice[0]}")
+    return [header.index(name) if name in header else -1 for name in names]
+
+
+def _header_again(path: Path, line: int, row: list[str], required: Sequence[str]) -> list[str]:
+    """Empty if the row is no header. In joined files, each header says how its own rows are read."""
+    header = [column_name(cell[:64]) for cell in row]
+    missing = [name for name in required if name not in header]
+    if len(required) - len(missing) < min(len(required), 2):
+        return []
+    if missing:
+        raise FileError(path, line, f"this further header has no column named {', '.join(missing)}")
+    return header
 
 
 def _is_comment(row: list[str], needed: int, first_is_required: bool) -> bool:
