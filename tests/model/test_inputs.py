@@ -1,6 +1,8 @@
 """The calendar, times that are impossible for a road, and walks."""
 
 from datetime import date, datetime
+from random import Random
+from statistics import median
 
 import pytest
 
@@ -9,7 +11,7 @@ from hivewise.model.citymap import Segment
 from hivewise.model.context import describe_slot
 from hivewise.model.plausibility import check_possible
 from hivewise.model.publishing import Model
-from tests.model.test_confidence import TODAY, daily, trips
+from tests.model.test_confidence import DAY, TODAY, daily, trips
 
 
 def test_a_city_chooses_its_weekend_and_holidays():
@@ -82,3 +84,58 @@ def test_a_rider_who_took_to_walking_withdraws_the_road():
     assert model.estimates
     model.apply(model.learn(daily(trips(12, 400, 0.08)), 2))
     assert not model.estimates and model.own_estimate(0) is None
+
+
+ROAD = {0: Segment(0, 1, 2, 0, 0, 500, 36)}
+
+
+@pytest.mark.parametrize(
+    ("cars", "spread", "jammed"), [(30, 0.15, 4), (30, 0.05, 4), (30, 0.1, 2), (1, 0.15, 4)]
+)
+def test_a_queue_at_walking_pace_is_not_taken_for_walks(cars, spread, jammed):
+    """It stands on so many days in five."""
+    queue, free = (trips(60 * cars, seconds, spread) for seconds in (300, 45))
+    for seconds in queue, free:
+        Random(1).shuffle(seconds)
+    samples = [
+        (0, DAY - ago + car / 100, (queue if ago % 5 < jammed else free).pop())
+        for ago in range(60)
+        for car in range(cars)
+    ]
+    said = Model.from_history(samples, TODAY, roads=ROAD).estimates[0]
+    assert said.stops.share == pytest.approx(jammed / 5, abs=0.1) and said.high_s > 300
+    assert said.seconds == pytest.approx(median(s for *_, s in samples), rel=0.15)
+
+
+def test_a_box_that_also_sees_passers_by_publishes_the_cars():
+    samples = [(0, DAY - ago, s) for ago in range(12) for s in trips(12, 60) + trips(4, 400, 0.1)]
+    said = Model.from_history(samples, TODAY, roads=ROAD).estimates[0]
+    assert said.high_s < 90 and said.stops is None
+
+
+@pytest.mark.parametrize(("drives", "walks"), [(1, 2), (2, 2), (1, 3), (2, 30)])
+def test_too_few_drives_among_walks_are_not_mixed_with_them(drives, walks):
+    assert published(trips(drives, 100, 0.05) + trips(walks, 400, 0.05)) is None
+
+
+@pytest.mark.parametrize(("drives", "walks"), [(6, 42), (3, 60), (12, 6)])
+def test_walks_are_not_counted_behind_a_time(drives, walks):
+    said = published(trips(drives, 100, 0.1) + trips(walks, 400, 0.05))
+    assert said.count <= drives and 85 < said.seconds < 115
+
+
+@pytest.mark.parametrize("lone_s", [52, 56, 64, 68])
+def test_walks_make_up_no_step(lone_s):
+    model = Model(TODAY, roads=ROAD)
+    model.apply(model.learn(daily(trips(6, 60, 0.01), DAY - 5), 1))
+    before = dict(model.estimates)
+    model.apply(model.learn(daily([390, 410, lone_s], DAY - 2), 2))
+    assert model.estimates == before
+    model.apply(model.learn(daily([70, 70]), 3))
+    assert model.estimates != before
+
+
+def test_a_map_that_gives_a_ferry_its_real_time_publishes_it():
+    model = Model.from_history(daily(trips(12, 400, 0.05)), TODAY, roads=ROAD)
+    model.roads = {0: Segment(0, 1, 2, 0, 0, 500, 380)}
+    assert not model.estimates and model.review(TODAY, 2).estimates[0].count == 12

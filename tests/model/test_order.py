@@ -1,7 +1,8 @@
 """The model depends on the trips, and not on their order or batching."""
 
-from collections import defaultdict
-from datetime import timedelta
+from collections import Counter, defaultdict
+from datetime import datetime, timedelta
+from itertools import product
 from math import exp, log
 from random import Random
 from statistics import fmean
@@ -11,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hivewise.model.confidence import NO_PRIOR
-from hivewise.model.history import MOST_TRIPS, extended, trips_of
+from hivewise.model.history import MOST_TRIPS, day_of, extended, trips_of
 from hivewise.model.moments import is_a_step
 from hivewise.model.publishing import Model
 from hivewise.model.sifting import counted
@@ -139,3 +140,46 @@ def test_a_run_of_red_lights_is_seldom_taken_for_a_change_of_the_road():
         for ago in range(40)
     ]
     assert fmean(e.count < 24 for e in Model.from_history(samples, TODAY).estimates.values()) < 0.05
+
+
+def test_equal_trips_are_sampled_as_often_as_they_happen():
+    """A box logs whole minutes and whole seconds, so most of its trips have several twins."""
+    random, copies, samples = Random(5), Counter(), []
+    for road, ago, _ in product(range(5), range(96), range(60)):
+        time = datetime.fromordinal(DAY - ago).replace(hour=road, minute=random.randrange(3))
+        seconds = 4 + (random.random() < 1 / 3) * random.randint(10, 50)
+        samples.append((road, day_of(time, copies[time, seconds]), seconds))
+        copies[time, seconds] += 1
+    said = Model.from_history(samples, TODAY).estimates.values()
+    assert all(one.seconds < 5 for one in said)
+    assert fmean(one.stops.share for one in said) == pytest.approx(1 / 3, abs=0.05)
+
+
+@pytest.mark.parametrize(("before", "since"), [(80, 8), (80, 16), (30, 8)])
+def test_a_doubling_shows_on_every_road_however_its_first_days_fell(before, since):
+    random = Random(6)
+    samples = [
+        (road, DAY - ago, (120 if ago < since else 60) * random.lognormvariate(0, 0.1))
+        for road in range(300)
+        for ago in range(before + since)
+    ]
+    assert min(e.seconds for e in Model.from_history(samples, TODAY).estimates.values()) > 100
+
+
+@pytest.mark.parametrize("share", [0, 0.3, 0.8])
+def test_one_day_alone_counts_as_at_most_24_trips(share):
+    random = Random(7)
+    drives = [
+        40 * random.lognormvariate(0, 0.1) + 55 * (random.random() < share) for _ in range(300)
+    ]
+    assert Model.from_history([(0, DAY, s) for s in drives], TODAY).estimates[0].count == 24
+
+
+def test_trips_from_a_clock_that_was_ahead_are_found_once_they_outweigh_real_ones():
+    model = Model(TODAY + timedelta(3650))
+    model.apply(model.learn([(road, DAY + 3650, 150) for road in (0, 1)] * 3 + [(1, DAY, 50)], 1))
+    assert not model.misdated()
+    model.apply(model.review(TODAY, 2))
+    assert model.misdated() == Model(TODAY, cells=dict(model.cells)).misdated() == {1}
+    model.apply(model.learn([(0, DAY, 50)], 3))
+    assert model.misdated() == {0, 1}

@@ -118,7 +118,7 @@ def _columns(path: Path, line: int, header: list[str], names: Sequence[str]) -> 
 
 
 def _header_again(path: Path, line: int, row: list[str], required: Sequence[str]) -> list[str]:
-    """Empty if the row is no header. In joined files, each header says how its own rows are read."""
+    """Empty if the row is no header. In joined files, each says how its own rows are read."""
     header = [column_name(cell[:64]) for cell in row]
     missing = [name for name in required if name not in header]
     if len(required) - len(missing) < min(len(required), 2):

@@ -5,6 +5,8 @@ leave the same history, in any order and in any batches.
 """
 
 from collections.abc import Iterable
+from datetime import datetime
+from hashlib import blake2s
 from itertools import groupby
 from struct import pack, unpack
 from typing import Final, TypeAlias
@@ -18,15 +20,25 @@ _ALWAYS_FIT: Final = 24  # however they fall on days
 # A trip is packed into 64 bits: its day, then a random draw, then its log time in fixed point.
 _DAY_SHIFT: Final = 42
 _DRAW_SHIFT: Final = 26
-_DRAW: Final = (1 << _DAY_SHIFT - _DRAW_SHIFT) - 1
 _VALUE: Final = (1 << _DRAW_SHIFT) - 1
 _UNIT: Final = 2**-21
+_MOST_COPIES: Final = 10_000  # that are told apart within one second of the day
 _LEAST: Final = -8  # under the logarithm of the shortest time
 
 Trip: TypeAlias = tuple[int, float]
 """A date's ordinal and the logarithm of a travel time."""
 Arrival: TypeAlias = tuple[float, float]
 """The same, where the day's fraction tells equal times apart, so that each has its own draw."""
+
+
+def day_of(time: datetime, copy: int = 0) -> float:
+    """An arrival's day. `copy` is which of several equal trips it is, from 0.
+
+    A log in whole minutes has many. With one draw among them all, the commonest time would be
+    sampled no more often than the rarest.
+    """
+    seconds = time.second + copy % _MOST_COPIES / _MOST_COPIES
+    return time.toordinal() + (time.hour + (time.minute + seconds / 60) / 60) / 24
 
 
 def extended(history: bytes, arrivals: Iterable[Arrival]) -> bytes:
@@ -48,6 +60,11 @@ def trips_of(history: bytes) -> list[Trip]:
     return sorted(map(_trip, _keys(history)))
 
 
+def last_day(history: bytes) -> int:
+    """0 if it is empty."""
+    return _day(int.from_bytes(history[-8:], "little"))
+
+
 def _trip(key: int) -> Trip:
     return key >> _DAY_SHIFT, (key & _VALUE) * _UNIT + _LEAST
 
@@ -58,7 +75,8 @@ def _keys(history: bytes) -> tuple[int, ...]:
 
 def _key(arrival: Arrival) -> int:
     day, value = arrival
-    draw = hash(arrival) >> 8 & _DRAW
+    # With Python's own hash, equal trips were drawn a little too often.
+    draw = int.from_bytes(blake2s(pack("<dd", day, value), digest_size=2).digest(), "little")
     return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | round((value - _LEAST) / _UNIT)
 
 

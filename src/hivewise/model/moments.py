@@ -36,7 +36,9 @@ def evidence_of(trips: list[Trip]) -> Evidence:
     moving = [trip for trip in trips if trip[1] <= slowest]
     evidence = _moments(moving, ordered[: len(moving)], today)
     waits = _waits([trip for trip in trips if trip[1] > slowest], evidence)
-    return msgspec.structs.replace(evidence, waits=waits)
+    return msgspec.structs.replace(
+        evidence, repeats=evidence.weight * _repeated(trips), waits=waits
+    )
 
 
 def is_a_step(before: list[Trip], after: list[Trip]) -> bool:
@@ -78,8 +80,13 @@ def _moments(trips: list[Trip], ordered: list[float], today: int) -> Evidence:
         max(second - first * shift, 0.0),
         today,
         third - 3 * shift * second + 2 * first * shift * shift,
-        weight * (1 - len({day for day, _ in trips}) / len(trips)),
+        weight * _repeated(trips),
     )
+
+
+def _repeated(trips: list[Trip]) -> float:
+    """The share that were not the first of their day."""
+    return 1 - len({day for day, _ in trips}) / len(trips)
 
 
 def _deviation(distances: list[float]) -> float:

@@ -1,16 +1,12 @@
-"""Times that no vehicle takes on a road: those logged in the wrong unit, and those of walkers.
+"""Times that no vehicle takes on a road, such as those logged in the wrong unit.
 
 The limits lie in the gap between the worst real traffic and the wrong units. The slowest of 356,447
 measured times in Aarhus was 38 times its road's free-flow time, and milliseconds make about 1,000.
 """
 
-from math import exp
 from typing import Final
 
-import msgspec
-
 from hivewise.model.citymap import Segment
-from hivewise.model.posterior import Evidence
 
 _LONGEST_WAIT_S: Final = 600  # a barrier or a red light holds up even the shortest road
 _SLOWEST: Final = 250  # times the free-flow time
@@ -20,11 +16,6 @@ _DRIVEN: Final = (0.75, 250)  # times the free-flow time. A crossing cannot be t
 _FASTEST_KMH: Final = 200
 _QUICKEST: Final = 0.25  # times the free-flow time
 _CLOCK_TICK_S: Final = 1  # a position fixed once a second cannot time a short road any closer
-
-_WALKING_KMH: Final = (2.5, 8.0)
-_WALKING_PACE: Final = 3  # times the free-flow time, at least
-_STEADY: Final = 0.23  # in log time, as rounded. A jam is seldom the same from one day to the next
-_LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
 
 
 def is_possible(road: Segment, seconds: float) -> bool:
@@ -48,29 +39,6 @@ def check_possible(road: Segment, seconds: float) -> None:
         )
     raise ValueError(
         f"{what} (at least {shortest_s:.3g} s). Is the value a speed in km/h, or in minutes?"
-    )
-
-
-def driven(road: Segment | None, evidence: Evidence) -> Evidence | None:
-    """Rounded evidence without its walks, or None if it is of nothing else."""
-    if road is None:
-        return evidence
-    moving_s, waits = exp(evidence.mean), evidence.waits
-    if _is_walk(road, moving_s, (evidence.squares / evidence.freedom) ** 0.5):
-        return None
-    if waits and waits.mean_s > _LONGEST_LIGHT_S:
-        slow_s = moving_s + waits.mean_s
-        if _is_walk(road, slow_s, waits.deviation_s / slow_s):
-            return msgspec.structs.replace(evidence, waits=None)
-    return evidence
-
-
-def _is_walk(road: Segment, seconds: float, spread: float) -> bool:
-    slowest, fastest = _WALKING_KMH
-    return (
-        seconds > _WALKING_PACE * road.free_flow_s
-        and slowest <= 3.6 * road.length_m / seconds < fastest
-        and spread < _STEADY
     )
 
 

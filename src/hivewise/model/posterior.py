@@ -40,7 +40,7 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     day: int = 0
     cubes: float = 0.0
     repeats: float = 0.0
-    """The weight of the trips that were not the first of their day."""
+    """The weight of the trips that were not the first of their day, stopped or not."""
     waits: Waits | None = None
 
     @property
@@ -51,7 +51,7 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def independent(self) -> float:
         """How many trips on separate days these are worth, by Kish's design effect."""
-        days = max(self.weight - self.repeats, 1)
+        days = max(self.weight - self.repeats, 1 - self.waits.share if self.waits else 1)
         return self.weight / (1 + SAME_DAY * max(self.weight / days - 1, 0))
 
     @property

@@ -25,12 +25,12 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
-from hivewise.model.history import Arrival, extended, trips_of
+from hivewise.model.history import Arrival, Trip, extended, last_day, trips_of
 from hivewise.model.moments import evidence_of, is_a_step
-from hivewise.model.plausibility import driven
 from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import counted
+from hivewise.model.walks import may_hold_walks, without_walks
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _T = TypeVar("_T")
@@ -43,6 +43,7 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """All that a model holds about one context."""
 
     evidence: Evidence = NO_EVIDENCE
+    """Walks included, since another map may show that they were drives."""
     history: bytes = b""
     waiting: int = 0
     """How many trips have arrived since the last step."""
@@ -96,7 +97,7 @@ class Model(Snapshot):
     Walks are told from drives only on the segments that are among `roads`.
     """
 
-    __slots__ = ("cells", "prior", "private", "roads", "today")
+    __slots__ = ("_ahead", "cells", "prior", "private", "roads", "today")
 
     def __init__(
         self,
@@ -113,6 +114,7 @@ class Model(Snapshot):
         self.cells = cells or {}
         self.prior = prior
         """The usual variance of the contexts that were published when the day began."""
+        self._ahead = self._dated_ahead(self.cells)
         self.apply(self.review(today, version))
 
     @classmethod
@@ -141,7 +143,7 @@ class Model(Snapshot):
                 if shown and cell.waiting // STEP > self.cells[context].waiting // STEP:
                     estimates[context] = shown
             elif not self.private(split(context)[0]):
-                new = self._estimate(context, cell.evidence)
+                new = self._estimate(context, cell)
                 if new or shown:
                     estimates[context] = new
         version = version if estimates else self.version
@@ -154,9 +156,23 @@ class Model(Snapshot):
         """
         cell = self.cells.get(context, _EMPTY)
         if cell.waiting:
-            trips = counted(trips_of(extended(cell.history + cell.waiting_history, ())))
-            return self._estimate(context, evidence_of(trips)) if len(trips) >= STEP else None
-        return self._estimate(context, cell.evidence)
+            history = extended(cell.history + cell.waiting_history, ())
+            trips = counted(trips_of(history))
+            cell = Cell(evidence_of(trips), history) if len(trips) >= STEP else _EMPTY
+        return self._estimate(context, cell)
+
+    def misdated(self) -> set[Context]:
+        """Those to learn again: trips from when the clock was ahead outweigh their real ones.
+
+        One with no trip up to today is left alone, as it may be now that the clock is behind.
+        """
+        today, self._ahead = self.today.toordinal(), self._dated_ahead(self._ahead)
+        return {
+            context
+            for context in self._ahead
+            for cell in [self.cells[context]]
+            if trips_of(cell.history + cell.waiting_history)[0][0] <= today
+        }
 
     def review(
         self,
@@ -176,9 +192,7 @@ class Model(Snapshot):
         shared = {
             context: evidence
             for context, cell in {**self.cells, **changed}.items()
-            if cell
-            and not private(split(context)[0])
-            and (evidence := self._shown(context, cell.evidence))
+            if cell and not private(split(context)[0]) and (evidence := self._shown(context, cell))
         }
         prior = prior_of(shared.values()) if renew_prior or today != self.today else self.prior
         estimates: dict[Context, Estimate | None] = {
@@ -193,8 +207,11 @@ class Model(Snapshot):
     def apply(self, publication: Publication) -> None:
         super().apply(publication)
         _update(self.cells, publication.cells)
+        went_back = publication.today < self.today
         self.today, self.prior = publication.today, publication.prior
         self.private = publication.private
+        if went_back:
+            self._ahead = self._dated_ahead(self.cells)
 
     def snapshot(self) -> Snapshot:
         return Snapshot(self.version, dict(self.estimates), self.secret)
@@ -210,34 +227,54 @@ class Model(Snapshot):
         for context, day, seconds in samples:
             # A wrong date far ahead must not make every real trip look old.
             arrived[context].append((day if day < today + 1 else today + day % 1, log(seconds)))
-        return {c: _after(self.cells.get(c, _EMPTY), trips) for c, trips in arrived.items()}
+        return {
+            c: _after(self.cells.get(c, _EMPTY), trips, self.roads.get(split(c)[0]))
+            for c, trips in arrived.items()
+        }
 
-    def _estimate(self, context: Context, exact: Evidence) -> Estimate | None:
-        evidence = self._shown(context, exact)
+    def _dated_ahead(self, contexts: Iterable[Context]) -> list[Context]:
+        today = self.today.toordinal()
+        return [
+            context
+            for context in contexts
+            if (cell := self.cells.get(context))
+            and (last_day(cell.history) > today or last_day(cell.waiting_history) > today)
+        ]
+
+    def _estimate(self, context: Context, cell: Cell) -> Estimate | None:
+        evidence = self._shown(context, cell)
         return estimate(evidence, self.prior, self.today.toordinal()) if evidence else None
 
-    def _shown(self, context: Context, evidence: Evidence) -> Evidence | None:
-        if not evidence.count:
-            return None
-        shown = driven(self.roads.get(split(context)[0]), rounded(evidence))
-        # Walks do not make up the numbers for two drives.
-        return shown if evidence.count >= STEP or (shown and shown.waits) else None
+    def _shown(self, context: Context, cell: Cell) -> Evidence | None:
+        evidence, road = cell.evidence, self.roads.get(split(context)[0])
+        if road is not None and may_hold_walks(road, evidence):
+            drives = without_walks(road, counted(trips_of(cell.history)))
+            evidence = evidence_of(drives) if len(drives) >= STEP else NO_EVIDENCE
+        return rounded(evidence) if evidence.count else None
 
 
 _EMPTY: Final = Cell()
 
 
-def _after(cell: Cell, arrivals: list[Arrival]) -> Cell:
+def _after(cell: Cell, arrivals: list[Arrival], road: Segment | None) -> Cell:
     """These trips and those that wait make a step if they are enough. Otherwise all wait."""
     waiting = cell.waiting + len(arrivals)
     if waiting >= STEP:
         history = extended(cell.history + cell.waiting_history, arrivals)
-        trips = counted(trips_of(history))
-        if len(trips) >= STEP and (
-            not cell.history or is_a_step(counted(trips_of(cell.history)), trips)
-        ):
-            return Cell(evidence_of(trips), history)
+        if len(trips := counted(trips_of(history))) >= STEP:
+            evidence = evidence_of(trips)
+            before = counted(trips_of(cell.history)) if cell.history else []
+            before, after = _drives(road, cell.evidence, before), _drives(road, evidence, trips)
+            # To begin or to stop publishing shows no difference between two answers.
+            if min(len(before), len(after)) < STEP or is_a_step(before, after):
+                return Cell(evidence, history)
     return Cell(cell.evidence, cell.history, waiting, extended(cell.waiting_history, arrivals))
+
+
+def _drives(road: Segment | None, evidence: Evidence, trips: list[Trip]) -> list[Trip]:
+    if road is None or not may_hold_walks(road, evidence):
+        return trips
+    return without_walks(road, trips)
 
 
 def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:

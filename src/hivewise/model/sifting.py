@@ -14,6 +14,10 @@ _MOST_A_DAY: Final = 2.2  # so that no three days, however bad, are enough
 _ALARM: Final = 5.0
 _LEAST_DEVIATION: Final = 0.04  # so that on a very steady road a shift of 2% is no change
 _CLEAR_RANKS: Final = 3.2  # in deviations of the rank sum, which must confirm an alarm
+# A change that the sum has placed wrongly is looked for on every day, so it must be plainer.
+_PLAIN_RANKS: Final = 3.5
+_PLAIN_CHANGE: Final = log(1.25)
+_FEWEST_DAYS: Final = 4  # that can raise the alarm
 _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
 
 _FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
@@ -64,6 +68,7 @@ def _first_change(days: Sequence[float]) -> int:
     usual = sorted(days[:_FIRST_DAYS])
     rise = fall = 0.0
     rose = fell = _FIRST_DAYS
+    alarmed = False
     for end, value in enumerate(days[_FIRST_DAYS:], _FIRST_DAYS + 1):
         rank = (bisect_left(usual, value) + bisect_right(usual, value) + 1) / (2 * len(usual) + 2)
         most = min(abs(value - usual[len(usual) // 2]) / _LEAST_DEVIATION, _MOST_A_DAY)
@@ -76,11 +81,32 @@ def _first_change(days: Sequence[float]) -> int:
         if rise >= _ALARM or fall >= _ALARM:
             start = rose if rise > fall else fell
             if abs(_rank_sum(days[:start], days[start:end])) >= _CLEAR_RANKS:
-                return start
+                return max(start, _plainest_change(days))
+            alarmed = True
         # Days join the scale only once they are in no run, or a run would excuse itself.
         for settled in days[len(usual) : min(rose, fell)]:
             insort(usual, settled)
-    return 0
+    return _plainest_change(days) if alarmed else 0
+
+
+def _plainest_change(days: Sequence[float]) -> int:
+    """The day that best parts them into two levels, or 0 if those are not plainly apart.
+
+    A run that opened by chance may still be open when the road changes. The change then falls
+    within that run, and not at its start.
+    """
+    ordered, count = sorted(days), len(days)
+    least, most = ordered[_FEWEST_DAYS - 1], ordered[-_FEWEST_DAYS]
+    sums = list(accumulate([min(max(value, least), most) for value in days]))
+    first, best = 0, 0.0
+    for start in range(_FIRST_DAYS, count - _FEWEST_DAYS + 1):
+        off = sums[start - 1] - sums[-1] * start / count
+        if (gain := off * off / (start * (count - start))) > best:
+            first, best = start, gain
+    before, since = sorted(days[:first]), sorted(days[first:])
+    if not first or abs(median(since) - median(before)) < _PLAIN_CHANGE:
+        return 0
+    return first if abs(_rank_sum(before, since)) >= _PLAIN_RANKS else 0
 
 
 def _rank_sum(before: Sequence[float], since: Sequence[float]) -> float:

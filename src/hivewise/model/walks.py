@@ -1,0 +1,89 @@
+"""Tells walks from drives. A queue can be as slow as a walker, so the pace alone does not."""
+
+from math import exp, sqrt
+from typing import Final
+
+from hivewise.model.citymap import Segment
+from hivewise.model.history import Trip
+from hivewise.model.moments import evidence_of
+from hivewise.model.posterior import STEP, Evidence
+from hivewise.model.sifting import slowest_moving
+
+_WALKING_KMH: Final = (2.5, 8.0)
+_WALKING_PACE: Final = 3  # times the free-flow time, at least
+_LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
+_CLEAR_GAP: Final = 0.7  # in log time. It parts two groups even if one is too small to be fitted
+_REACH: Final = 2  # deviations above the mean, within which any group of walks lies
+
+# Deviations of log times. A jam is seldom the same from one day to the next.
+_STEADY: Final = 0.226
+_STEADY_IF_FEW: Final = 0.32  # in under two steps of trips
+_ONE_WALKER: Final = 0.1
+"""To drop most of a road's trips and publish the rest is the worse mistake, so it takes more."""
+_CHANCE: Final = 1.5  # over the root of their number, by which a sample's deviation may exceed it
+
+_TRIPS_A_DAY: Final = 1.5  # nobody walks one road so often within one hour, day after day
+
+
+def may_hold_walks(road: Segment, evidence: Evidence) -> bool:
+    """A quick test on the evidence of all trips. Nearly every context fails it."""
+    if not evidence.count:
+        return False
+    slow_s, waits = exp(evidence.mean), evidence.waits
+    delay_s = waits.mean_s if waits else slow_s * (exp(_REACH * _spread(evidence)) - 1)
+    return _is_slow(road, slow_s + (delay_s if delay_s > _LONGEST_LIGHT_S else 0))
+
+
+def without_walks(road: Segment, trips: list[Trip]) -> list[Trip]:
+    """Of sorted trips that count, and that `may_hold_walks`."""
+    ordered = sorted([value for _, value in trips])
+    gaps = [n for n in range(len(trips) - 2) if ordered[n + 1] - ordered[n] >= _CLEAR_GAP]
+    slowest = ordered[gaps[-1]] if gaps else slowest_moving(ordered)
+    quick = [trip for trip in trips if trip[1] <= slowest]
+    slow = [trip for trip in trips if trip[1] > slowest]
+    if _are_walks(road, quick, []):
+        return []
+    if not slow:
+        return trips
+    if _mean_s(slow) - _mean_s(quick) > _LONGEST_LIGHT_S:
+        return quick if _are_walks(road, slow, quick) else trips
+    return [] if _are_walks(road, trips, []) else trips
+
+
+def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip]) -> bool:
+    evidence = evidence_of(trips)
+    if not evidence.count or _are_traffic(trips, drives):
+        return False
+    most = _STEADY if evidence.count >= 2 * STEP else _STEADY_IF_FEW
+    if STEP <= len(drives) < len(trips):
+        most = _ONE_WALKER * (1 + _CHANCE / sqrt(len(trips)))
+    seconds = exp(evidence.mean)
+    return (
+        _is_slow(road, seconds)
+        and 3.6 * road.length_m / seconds >= _WALKING_KMH[0]
+        and _spread(evidence) < most
+    )
+
+
+def _are_traffic(slow: list[Trip], drives: list[Trip]) -> bool:
+    """Whether they are too many for one person, and are not just passers-by among the cars."""
+    days = {day for day, _ in slow}
+    if len(days) < STEP or len(slow) < _TRIPS_A_DAY * len(days):
+        return False
+    jammed = days - {day for day, _ in drives}
+    return len(slow) > len(drives) or 2 * len(jammed) > len(days)
+
+
+def _is_slow(road: Segment, seconds: float) -> bool:
+    return (
+        seconds > _WALKING_PACE * road.free_flow_s
+        and 3.6 * road.length_m / seconds < _WALKING_KMH[1]
+    )
+
+
+def _spread(evidence: Evidence) -> float:
+    return sqrt(evidence.squares / evidence.freedom)
+
+
+def _mean_s(trips: list[Trip]) -> float:
+    return sum([exp(value) for _, value in trips]) / len(trips)
