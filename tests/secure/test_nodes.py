@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import socket
+import threading
 import time
 from dataclasses import replace
 from math import inf
@@ -242,13 +243,14 @@ async def test_a_kept_file_holds_the_latest_content_or_nothing(tmp_path, monkeyp
 async def test_a_node_starts_while_its_resolver_hangs_and_uses_a_late_reply(town, monkeypatch):
     box, at_box = await town.start("box")
     await at_box.observe(trips(2))
-    dns_is_back = asyncio.Event()
+    dns_is_back = threading.Event()
 
-    async def getaddrinfo(loop, host, port, **_):
-        await dns_is_back.wait()
+    def getaddrinfo(host, port, *_, **__):
+        if host == "seed.test":
+            dns_is_back.wait(60)
         return [(socket.AF_INET, socket.SOCK_DGRAM, 0, "", ("127.0.0.1", port))]
 
-    monkeypatch.setattr(asyncio.BaseEventLoop, "getaddrinfo", getaddrinfo)
+    monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
     monkeypatch.setattr("hivewise.node.runtime.addresses.PATIENCE_S", 0.01)
     _, phone = await town.start("phone", seeds=(box.peer.replace("127.0.0.1", "seed.test"),))
     await phone.observe(trips(1))

@@ -7,9 +7,15 @@ import sys
 
 
 def main() -> None:
+    if sys.argv[1:2] == [
+        "node"
+    ]:  # a reload that comes before it has read anything must not kill it
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
     match sys.argv[1:]:
         case ["node", "--config", path] if not path.startswith("-"):
             _start_node(path)
+        case ["node", option] if option.startswith("--config="):
+            _start_node(option.removeprefix("--config="))
         case _:
             from hivewise.cli.app import app
 
@@ -18,7 +24,6 @@ def main() -> None:
 
 def _start_node(path: str) -> None:
     """A node runs for months, perhaps on a phone, so it loads no more than it needs."""
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # a reload that comes this early must not kill it
     # Importing aiohttp parses every public root certificate, for a client that a node never uses.
     os.environ["SSL_CERT_FILE"] = os.devnull
     gc.disable()  # what is imported lives as long as the node, so no collection need visit it

@@ -62,7 +62,7 @@ def wait(
     api: ApiOption = None,
     token: TokenOption = None,
 ) -> None:
-    """Wait until a node is ready and, if it is a hub, vouches for all its zones again."""
+    """Wait until a node is ready and adds no labels. A box must be a hub that vouches."""
     until, told = time.monotonic() + seconds, ""
     with errors_reported():
         while True:
@@ -84,6 +84,10 @@ def _why_not_vouching(now: Status) -> str:
     gauges = now.gauges
     if not now.ready:
         return "not yet: it is not ready"
+    if now.kind == "fog" and now.role == "leaf":
+        return "; ".join(["not yet: this box is no hub", *map(printable, now.warnings)])
+    if gauges.get("labelling"):
+        return "not yet: it labels its answers, since it may be cut off from some hubs"
     if not gauges.get("steady", 1):
         missing = f"{gauges['hubs_missing']:.0f} of {gauges['hubs']:.0f} hubs are missing"
         return f"not yet: it has lately started, been cut off or heard of trouble; {missing}"

@@ -34,7 +34,7 @@ from hivewise.pki.identity import Fault, Identity
 from hivewise.pki.revocations import KnownRevocations
 
 MAGIC: Final = b"HW"
-VERSION: Final = 3
+VERSION: Final = 4
 ID_BYTES: Final = 8
 HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16
@@ -66,6 +66,14 @@ class Kind(IntEnum):
     NO_TICKET = 12
     CLONE_CHECK = 13
     CLONE_FOUND = 14
+
+
+CALLS: Final = frozenset({Kind.KNOCK, Kind.HELLO, Kind.FINISH, Kind.RESUME})
+"""What a dialler sends."""
+
+
+def is_call(data: bytes) -> bool:
+    return data.startswith(MAGIC) and len(data) >= HEADER_BYTES and data[3] in CALLS
 
 
 def packet(kind: Kind, dial_id: bytes, body: bytes = b"") -> bytes:

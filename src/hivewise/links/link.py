@@ -28,6 +28,8 @@ _UNHEEDED_S: Final = 2.0
 """A peer that acknowledges nothing for this long is suspect until it does, even if it is heard."""
 DEAD_S: Final = 8.0
 _MOST_TRIES: Final = 40
+_LARGE_BYTES: Final = 400
+"""Any IP path carries a chunk of this size."""
 RADIO_IDLE_S: Final = 9.5
 """Carriers let a radio go idle after about 10 s with no packet."""
 PAGING_S: Final = 1.5
@@ -200,6 +202,10 @@ class Link(Casts):
         lossy = silent_s < _SLOW_RESEND_S and self._tries > SUSPECT_TRIES
         for number, chunk in late[: WINDOW if self._tries == 1 or lossy else 1]:
             self._transmit(number, chunk, urgent=True)
+        if self._tries == SUSPECT_TRIES and self.session.dialled and not agenda.behind:
+            chunks = (self._flight or {}).values()
+            if any(len(chunk) > _LARGE_BYTES for _, chunk in chunks):
+                self._endpoint.on_large_unheeded(self.session.address)
         self._tries += 1
         self._arm()
         self._flush_in_turn()

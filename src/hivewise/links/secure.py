@@ -15,6 +15,7 @@ from hivewise.links.clones import Clones
 from hivewise.links.dialling import Dial
 from hivewise.links.events import LOG_EVERY_S, Events
 from hivewise.links.handshake import (
+    CALLS,
     HEADER_BYTES,
     ID_BYTES,
     MAGIC,
@@ -41,7 +42,7 @@ REKEY_PACKETS: Final = 1 << 26
 MAX_PACKETS: Final = 1 << 27
 """Of both ends together, under one key. RFC 9001 (B.1.1) allows 2^28 packets of this size, and the
 other half is more than a session can carry between two reviews."""
-_CALLS: Final = frozenset({Kind.KNOCK, Kind.HELLO, Kind.FINISH, Kind.RESUME})
+_CHECK_PATH_EVERY_S: Final = 120.0
 
 
 class _OldKeys:
@@ -100,7 +101,7 @@ class SecureWire:
         # A phone seldom needs these, and they are most of a wire's memory.
         self._context: SSL.Context | None = None
         self._answerer: Answerer | None = None
-        self._tidied_at = -inf
+        self._tidied_at = self._checked_path_at = -inf
         self._review_regularly()
 
     def dial(self, address: Address, brief: bool = False) -> None:
@@ -139,6 +140,14 @@ class SecureWire:
         for session in self._given():
             if session.dialled:
                 self._start_rekeying(session)
+
+    def check_path(self, address: Address) -> None:
+        """The same for one peer, and seldom, since most that seem to lose packets are just gone."""
+        if self.agenda.now > self._checked_path_at + _CHECK_PATH_EVERY_S:
+            self._checked_path_at = self.agenda.now
+            for session in self._given():
+                if session.dialled and session.address == address:
+                    self._start_rekeying(session)
 
     @property
     def counters(self) -> dict[str, int]:
@@ -235,9 +244,9 @@ class SecureWire:
         kind, dial_id, body = data[3], data[4:HEADER_BYTES], data[HEADER_BYTES:]
         if (version := version_of(data)) != VERSION:
             self._meet_other_version(version, kind, dial_id, address)
-        elif kind in _CALLS and not self.answering:
+        elif kind in CALLS and not self.answering:
             self.count("not_a_hub", address)
-        elif kind in _CALLS:
+        elif kind in CALLS:
             if self._answerer is None:
                 self._answerer = Answerer(self, self._max_answering)
             self._answerer.take(kind, dial_id, body, address)

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 import msgspec
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.wire import Address
 
 if TYPE_CHECKING:
     from hivewise.links.frames import Frames
@@ -39,6 +40,8 @@ class Shared:
         self.delays_acks = False
         """Whether its ACKs wait for a packet to share. That pays on a node that is often awake."""
         self.handlers: dict[type, Callable[[Any, Any], None]] = {}
+        self.on_large_unheeded: Callable[[Address], None] = lambda address: None
+        """A large packet to a peer that this node dialled has been sent several times, in vain."""
         self.malformed = 0
         self.last_sample = 0.0, -inf
         """The latest round trip on any link, and when. A new link goes by it."""

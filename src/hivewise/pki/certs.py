@@ -1,7 +1,8 @@
 """What a node shows its peers, and whom it believes."""
 
 from collections.abc import Container, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
@@ -50,6 +51,16 @@ def _dates_of(root: x509.Certificate) -> tuple[float, float]:
     return root.not_valid_before_utc.timestamp(), root.not_valid_after_utc.timestamp()
 
 
+def stamp_files(folder: Path) -> frozenset[tuple[str, int, int]]:
+    """Differs after any of the folder's keys, certificates or lists has changed."""
+    with suppress(OSError):
+        found = [
+            (each.name, each.stat()) for each in folder.iterdir() if each.suffix in (".pem", ".key")
+        ]
+        return frozenset((name, each.st_size, each.st_ctime_ns) for name, each in found)
+    return frozenset()
+
+
 @dataclass(frozen=True, slots=True)
 class Credentials:
     """Loading checks that the parts belong together. Dates are judged at each use."""
@@ -62,13 +73,17 @@ class Credentials:
     lists: Sequence[RevocationList]
     """Empty only for credentials that were made in memory, with nothing to revoke."""
     hubs: HubList = NO_HUBS
+    stamp: frozenset[tuple[str, int, int]] = field(default=frozenset(), compare=False)
+    """Of the folder, from before it was read: a file that came later must count as a change."""
 
     @classmethod
     def load(cls, folder: Path) -> Self:
         """All four files are required: a missing revocation list must not readmit anyone."""
         files = (KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
+        stamp = stamp_files(folder)
         try:
-            return cls.from_pem(*((folder / file).read_bytes() for file in files))
+            loaded = cls.from_pem(*((folder / file).read_bytes() for file in files))
+            return replace(loaded, stamp=stamp)
         except OSError as error:
             raise CertificateError(f"cannot read {error.filename}: {error.strerror}") from error
 

@@ -60,6 +60,7 @@ async def serve(
         del city  # or this frame would keep the first map after a reload
         device.desk.admitted = lambda: device.peering.admitted
         closing.callback(device.driver.close)
+        closing.push_async_callback(device.peering.close)
         listeners = await closing.enter_async_context(AsyncExitStack())
         closing.push_async_callback(device.stop)  # first, so that pending questions get replies
         await device.start()
@@ -102,9 +103,12 @@ def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | N
         loop, stop = asyncio.get_running_loop(), asyncio.Event()
         loop.add_signal_handler(signal.SIGTERM, stop.set)
         loop.add_signal_handler(signal.SIGINT, stop.set)
-        loop.add_signal_handler(signal.SIGHUP, lambda: None)  # too early to matter, but not fatal
+        hung_up = asyncio.Event()
+        loop.add_signal_handler(signal.SIGHUP, hung_up.set)
         async with serve(config, router=router, hooks=hooks) as node:
             loop.add_signal_handler(signal.SIGHUP, node.device.try_reload)
+            if hung_up.is_set():  # it may have come after the files were read
+                node.device.try_reload()
             await stop.wait()
             _log.info("saying goodbye")
 

@@ -11,9 +11,12 @@ from contextlib import suppress
 from typing import Any, Final, TypeAlias
 
 from hivewise._build import native
+from hivewise.links.handshake import is_call
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
-from hivewise.node.runtime.syscalls import handle_of
+from hivewise.node.forks import keep_from_children
+from hivewise.node.runtime.reserve import HEARD, SILENT, Reserve
+from hivewise.node.runtime.syscalls import clock, handle_of
 
 Incoming: TypeAlias = tuple[Any, ...]
 """The data, its sender, its arrival on the wall clock, and the local address called or None."""
@@ -41,6 +44,7 @@ def open_socket(address: Address, called: bool = True) -> socket.socket:
     """
     six = ":" in address[0]
     sock = socket.socket(socket.AF_INET6 if six else socket.AF_INET, socket.SOCK_DGRAM)
+    keep_from_children(sock)
     timestamp, pktinfo = _option_numbers()
     try:
         sock.setblocking(False)
@@ -120,6 +124,7 @@ class Datagrams:
         self._counters = counters
         self._outbox: list[Outgoing] = []
         self._open = True
+        self._reserve = Reserve(sock)
         # Two generations bound the table. Each packet from a peer puts it in the newer one.
         self._sources: dict[AnyAddress, bytes] | None = None
         self._older_sources: dict[AnyAddress, bytes] = {}
@@ -133,11 +138,17 @@ class Datagrams:
         for datagram in datagrams:
             if datagram[3] is not None:
                 self._note_source(datagram[1], datagram[3])
+        if self._reserve.short:
+            now = clock()
+            for datagram in datagrams:
+                self._reserve.heard(datagram[1], now)
         return datagrams
 
     def queue(self, data: bytes, address: AnyAddress) -> None:
+        """A call goes from whichever address the system chooses. The one that was last called
+        may be on an interface that is down, from which Linux sends without an error."""
         source = None
-        if self._sources is not None:
+        if self._sources is not None and not is_call(data):
             source = self._sources.get(address) or self._older_sources.get(address)
         self._outbox.append((data, address, source))
 
@@ -146,21 +157,39 @@ class Datagrams:
             failed = _send(self._handle, self._outbox) if self._open else []
             self._outbox.clear()
             if failed:
-                self._counters["send_errors"] += self._send_from_any_address(failed)
+                lost = self._send_from_any_address(self._send_from_reserve(failed))
+                self._counters["send_errors"] += lost
+
+    def forget_sources(self) -> None:
+        """The machine's network has changed."""
+        self._sources, self._older_sources = None, {}
 
     def close(self) -> None:
         """The descriptor may soon be another file's."""
         self._open = False
 
+    def _send_from_reserve(self, failed: list[Outgoing]) -> list[Outgoing]:
+        """Returns those that have still not gone."""
+        now = clock()
+        by_share: dict[float, list[Outgoing]] = {HEARD: [], SILENT: [], 0.0: []}
+        for datagram in failed:
+            by_share[self._reserve.share_for(datagram[1], now)].append(datagram)
+        left = by_share.pop(0.0)
+        for share, datagrams in by_share.items():
+            if datagrams:
+                with self._reserve.opened(share):
+                    left += _send(self._handle, datagrams)
+        return left
+
     def _send_from_any_address(self, failed: list[Outgoing]) -> int:
         """The address that a peer called may have left this machine. Returns how many are lost."""
-        again: list[Outgoing] = []
-        for data, peer, source in failed:
-            if source is not None and self._sources is not None:
+        again: list[Outgoing] = [(data, peer, None) for data, peer, source in failed if source]
+        lost = _send(self._handle, again)
+        if self._sources is not None:  # where that failed too, the address was not the cause
+            for peer in {each[1] for each in again} - {each[1] for each in lost}:
                 self._sources.pop(peer, None)
                 self._older_sources.pop(peer, None)
-                again.append((data, peer, None))
-        return len(failed) - len(again) + len(_send(self._handle, again))
+        return len(failed) - len(again) + len(lost)
 
     def _note_source(self, peer: AnyAddress, called: bytes) -> None:
         if self._sources is None or len(self._sources) >= REMEMBERED_CALLERS:

@@ -77,6 +77,9 @@ class Driver:
         self.agenda = Agenda(clock())
         self._alarm.set(self.agenda.due(), clock())
 
+    def network_changed(self) -> None:
+        self._datagrams.forget_sources()
+
     def close(self) -> None:
         self.detach()
         self._datagrams.close()

@@ -13,12 +13,14 @@ from typing import Final
 import msgspec
 
 from hivewise.node.originals import is_original, note_original
+from hivewise.node.threads import in_thread
 from hivewise.pki.bulletin import Bulletin, RevocationList, verify_hubs
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import sync_folder, write_new, write_over
 from hivewise.pki.identity import BACKDATE_S, DAY_S, CertificateError, Roots
 
 WRITE_EVERY_S: Final = 0.5
+RETRY_S: Final = 2.0
 HAS_RUN_FILE: Final = "has-run"
 HUBS_FILE: Final = "hubs"
 REVOCATIONS_FILE: Final = "revocations"
@@ -28,7 +30,8 @@ _log = logging.getLogger(__name__)
 
 
 class KeptFile:
-    """Is written off the event loop. Changes that come close together share one write."""
+    """Is written off the event loop. Changes that come close together share one write, and one
+    that fails is tried again."""
 
     def __init__(self, path: Path, *, stale_is_useful: bool = False) -> None:
         """Unless `stale_is_useful`, a copy that cannot be brought up to date is removed."""
@@ -39,6 +42,9 @@ class KeptFile:
         self._unsaved: Callable[[], bytes] | None = None
         self._writer: asyncio.Task[None] | None = None
         self._written_at = -WRITE_EVERY_S
+        self._refused: Callable[[], bytes] | None = None
+        self._retry: asyncio.TimerHandle | None = None
+        self._failure = ""
 
     def load(self) -> bytes:
         """A missing or damaged file is an empty one."""
@@ -52,32 +58,54 @@ class KeptFile:
 
     def save(self, content: Callable[[], bytes]) -> None:
         """Returns at once. `content` is called when its turn comes, unless a later one has."""
-        self._unsaved = content
+        self._stop_retrying()
+        self._unsaved, self._refused = content, None
         if self._writer is None:
             self._writer = asyncio.create_task(self._write_until_current())
 
     async def flush(self) -> None:
+        """What the disk has refused gets one more try."""
+        if self._refused is not None:
+            self.save(self._refused)
         if self._writer is not None:
             await asyncio.shield(self._writer)
+
+    async def close(self) -> None:
+        """After this, the folder may be another node's."""
+        await self.flush()
+        self._stop_retrying()
+
+    def warnings(self) -> list[str]:
+        return [f"{self._failure}; will try again"] if self._failure else []
+
+    def _stop_retrying(self) -> None:
+        if self._retry is not None:
+            self._retry.cancel()
 
     async def _write_until_current(self) -> None:
         try:
             while self._unsaved is not None:
                 await asyncio.sleep(self._written_at + WRITE_EVERY_S - time.monotonic())
-                content, self._unsaved = self._unsaved(), None
+                make, self._unsaved = self._unsaved, None
+                content = make()
                 if (checksum := _digest(content)) != self._checksum:
                     self._written_at = time.monotonic()
-                    await asyncio.to_thread(self._write, checksum, content)
+                    await in_thread(self._write, checksum, content)
+                if self._checksum is None and self._unsaved is None:
+                    self._refused = make
+                    self._retry = asyncio.get_running_loop().call_later(RETRY_S, self.save, make)
         finally:
             self._writer = None
 
     def _write(self, checksum: bytes, content: bytes) -> None:
         try:
             write_over(self._path, checksum + content, secret=True)
-            self._checksum = checksum
+            self._checksum, self._failure = checksum, ""
         except OSError as error:
-            if self._checksum is not None:
-                _log.warning("cannot write %s: %s", self._path, error.strerror)
+            failure = f"cannot write {self._path}: {error.strerror}"
+            if failure != self._failure:
+                _log.warning("%s", failure)
+            self._failure = failure
             self._checksum = None
             if not self._stale_is_useful:
                 with suppress(OSError):
@@ -145,7 +173,7 @@ async def claim_first_run(folder: Path, credentials: Credentials) -> bool:
     if not credentials.first_of_name:
         return False
     try:
-        await asyncio.to_thread(write_new, folder / HAS_RUN_FILE, b"")
+        await in_thread(write_new, folder / HAS_RUN_FILE, b"")
     except OSError:
         return False
     # An older folder may be a copy from before the first run, and an authority that is taking

@@ -5,7 +5,7 @@ import logging
 import socket
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from math import inf
 from random import Random
@@ -13,6 +13,7 @@ from typing import Final
 
 from hivewise.api.errors import BadRequest
 from hivewise.links.agenda import Agenda
+from hivewise.links.endpoint import Endpoint
 from hivewise.links.handshake import MAX_ANSWERING
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets, lock, unlock
@@ -31,7 +32,8 @@ from hivewise.node.runtime.kept import (
 )
 from hivewise.node.runtime.reactor import clock
 from hivewise.node.store.archive import Archive
-from hivewise.pki.certs import Credentials
+from hivewise.node.threads import in_thread
+from hivewise.pki.certs import Credentials, stamp_files
 from hivewise.pki.identity import CertificateError, date_text
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.revocations import KnownRevocations
@@ -68,7 +70,9 @@ class Peering:
         self._desk, self._driver = desk, desk.driver
         self._make_router, self._hooks = make_router, hooks
         self._names = Names(config, sock)
-        self._credentials_stamp = self._stamp_credentials()
+        self._credentials_stamp = credentials.stamp
+        self._reloading = asyncio.Lock()
+        self._reload_failure = ""
         self._newcomer, self._first_joined_at = False, inf
         self._check_paths_at = 0.0
 
@@ -86,6 +90,7 @@ class Peering:
         self._hubs_file = KeptFile(config.data / HUBS_FILE, stale_is_useful=True)
         self._hubs = KnownHubs(credentials, self._hubs_file.load())
         self._hubs.on_unsaved = partial(self._hubs_file.save, lambda: self._hubs.current.signed)
+        self._files = self._memory_file, self._tickets_file, self._lists_file, self._hubs_file
 
     async def load(self) -> None:
         name, role = self.credentials.name, self.credentials.identity.role
@@ -93,6 +98,11 @@ class Peering:
             raise ConfigError(
                 f'kind: "fog" needs a certificate with the role fog, and that of {name} says '
                 f"{role}; get one with `hivewise ca renew CA {name} device.pem --role fog`"
+            )
+        if self._config.kind != "fog" and role == "fog":
+            raise ConfigError(
+                f'kind: the certificate of {name} has the role fog, so set kind = "fog". '
+                "For a phone, enrol a new key with the role phone or relay"
             )
         if self._config.relay and not self.may_relay:
             _log.warning("running as a plain phone: %s", self._why_not_relay())
@@ -124,6 +134,9 @@ class Peering:
         found = self._revocations.warnings() + self._hubs.warnings()
         if self._config.relay and not self.may_relay:
             found.append(self._why_not_relay())
+        if self._reload_failure:
+            found.append(f"the credentials are not all loaded: {self._reload_failure}")
+        found += self._lists_file.warnings() + self._hubs_file.warnings()
         if self.wire is not None:
             with self._driver:
                 found += self.wire.events.warnings()
@@ -158,37 +171,57 @@ class Peering:
     # Credentials
 
     async def reload_credentials(self) -> None:
-        """If the new files are unusable, it raises and the old ones stay in force."""
-        self._credentials_stamp = self._stamp_credentials()
-        # Checking a city's revocations takes most of a second.
-        credentials = await asyncio.to_thread(Credentials.load, self._config.credentials)
-        old, new = self.credentials.identity, credentials.identity
+        """If a new file is unusable, it raises, and the old stays in force. Upkeep tries again."""
+        async with self._reloading:
+            try:
+                # Checking a city's revocations takes most of a second.
+                loaded = await in_thread(Credentials.load, self._config.credentials)
+                own = self.credentials
+                if (why_not := self._why_not_take(loaded)) is None:
+                    self._switch_to(loaded)
+                    self.on_reload()
+                elif own.identity.issuer in loaded.authorities:  # revocations must not wait for it
+                    self._switch_to(
+                        replace(
+                            loaded, key=own.key, certificate=own.certificate, identity=own.identity
+                        )
+                    )
+                if why_not is not None:
+                    raise CertificateError(why_not)
+            except (CertificateError, ConfigError) as error:
+                self._reload_failure = str(error)
+                raise
+            self._credentials_stamp, self._reload_failure = loaded.stamp, ""
+        _log.info("reloaded: the certificate lasts until %s", date_text(loaded.expires_at))
+
+    def _why_not_take(self, loaded: Credentials) -> str | None:
+        """Of its certificate."""
+        old, new, now = self.credentials.identity, loaded.identity, time.time()
         if new.name != old.name:
-            raise CertificateError(f"the new certificate is for {new.name}; restart to use it")
+            return f"the new certificate is for {new.name}; restart to use it"
         if (new.role, new.alias_key) != (old.role, old.alias_key):
-            raise CertificateError("the new certificate has another role or key; restart to use it")
+            return "the new certificate has another role or key; restart to use it"
+        if (fault := loaded.fault(new, now, ())) and loaded.fault(old, now, ()) is None:
+            return f"the new certificate is {fault.text}, so the old one stays in use"
+        return None
+
+    def _switch_to(self, credentials: Credentials) -> None:
         self.credentials = credentials
         if self.wire is None:
-            self._tickets.belong_to(new)
+            self._tickets.belong_to(credentials.identity)
             self._revocations.reload(credentials)
             self._hubs.reload(credentials)
         else:
             with self._driver:
                 self.wire.reload(credentials)
                 self._hubs.reload(credentials)
-        self.on_reload()
-        _log.info("reloaded: the certificate lasts until %s", date_text(credentials.expires_at))
-
-    def _stamp_credentials(self) -> set[int]:
-        with suppress(OSError):
-            return {file.stat().st_ctime_ns for file in self._config.credentials.glob("*.pem")}
-        return set()
 
     # Joining and leaving
 
     async def join(self, relay: bool) -> None:
         """Waits only a moment for names: saved peers and this device's own roads need none."""
         await self._names.look_up()
+        self._hubs.age()
         config = self._config
         settings = routing.Settings(
             self.credentials.name,
@@ -231,6 +264,8 @@ class Peering:
             agenda.now - self._first_joined_at,
         )
         router = self._desk.router = self._make_router(host)
+        if isinstance(endpoint := wire.listener, Endpoint):
+            endpoint.on_large_unheeded = wire.check_path
         self._joined = settings
         self._check_paths_at = clock() + _CHECK_PATHS_AFTER_S
         self._driver.attach(router, agenda, wire.receive)
@@ -238,7 +273,7 @@ class Peering:
 
     async def keep_up(self) -> None:
         """May leave, in which case the caller joins again."""
-        if self._stamp_credentials() != self._credentials_stamp:
+        if self._reload_failure or stamp_files(self._config.credentials) != self._credentials_stamp:
             try:
                 await self.reload_credentials()
             except (CertificateError, ConfigError) as error:
@@ -247,6 +282,7 @@ class Peering:
             self._tickets.prune()
             return
         with self._driver:
+            self._hubs.age()
             self._remember(router.memory())
             if clock() > self._check_paths_at and not router.status().ready:
                 self._check_paths_at = clock() + _CHECK_PATHS_EVERY_S
@@ -260,6 +296,8 @@ class Peering:
         """A suspended app may be killed with no warning, so it first saves what a start needs."""
         if (router := self._desk.router) is None:
             return
+        if event == "network_changed":
+            self._driver.network_changed()
         with self._driver:
             router.notify(event)
             self._remember(router.memory())
@@ -280,8 +318,12 @@ class Peering:
         self._names.stop()
         await self._flush()
 
+    async def close(self) -> None:
+        for file in self._files:
+            await file.close()
+
     async def _flush(self) -> None:
-        for file in (self._memory_file, self._tickets_file, self._lists_file, self._hubs_file):
+        for file in self._files:
             await file.flush()
 
     def _remember(self, memory: bytes) -> None:

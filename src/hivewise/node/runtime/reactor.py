@@ -19,6 +19,9 @@ TICK_S: Final = 0.001
 """Timers are no finer."""
 NEVER: Final[float] = inf
 _LONGEST_WAIT_S: Final = 3600.0
+LOOK_EVERY_S: Final = 2.0
+"""The system's waits leave out the time for which the device sleeps, and `clock` does not. So a
+wait for an alarm is cut into pieces. They cannot wake a device that sleeps."""
 
 
 class Alarm:
@@ -49,7 +52,18 @@ class _LoopAlarm(Alarm):
         if self._timer is not None:
             self._timer.cancel()
         self.due = due
-        self._timer = self._loop.call_later(due - now + TICK_S, self.ring) if due < NEVER else None
+        self._timer = None
+        if due < NEVER:
+            self._wait(due - now)
+
+    def _wait(self, left_s: float) -> None:
+        if left_s > LOOK_EVERY_S:
+            self._timer = self._loop.call_later(LOOK_EVERY_S, self._look)
+        else:
+            self._timer = self._loop.call_later(left_s + TICK_S, self.ring)
+
+    def _look(self) -> None:
+        self._wait(self.due - clock())
 
 
 class Reactor:
@@ -141,7 +155,7 @@ class PollingReactor(Reactor):
 
     def _round(self, now: float, ends: float) -> None:
         """Input comes first, since it may be what an alarm is waiting for."""
-        until = ends
+        until = min(ends, now + LOOK_EVERY_S)
         for alarm in self._alarms:
             until = min(until, alarm.due)
         for descriptor in wait(self._handle, max(until - now, 0.0)):
