@@ -73,6 +73,7 @@ def test_dead_neighbours_leave_room_in_the_send_buffer(monkeypatch):
         return failed
 
     monkeypatch.setattr(datagrams, "_send", send)
+    monkeypatch.setattr(datagrams.Reserve, "is_needed", lambda _: True)
     monkeypatch.setattr(datagrams, "clock", lambda: 0.0, raising=False)
     with open_socket(("127.0.0.1", 0)) as box, open_socket(("127.0.0.1", 0)) as rider:
         box.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 50_000)

@@ -20,6 +20,7 @@ _RECENT_DIALS: Final = 8
 class _Trouble:
     dial_ids: tuple[bytes, ...] = ()
     turn_at: float = -inf
+    barred: bool = False
 
 
 class Calls:
@@ -34,9 +35,12 @@ class Calls:
     def succeeded(self, address: Address) -> None:
         self._troubled.pop(address, None)
 
-    def failed(self, address: Address, dial_id: bytes) -> None:
+    def failed(self, address: Address, dial_id: bytes, barred: bool = False) -> None:
         trouble = self._trouble(address)
-        trouble.dial_ids = (dial_id, *trouble.dial_ids)[:_RECENT_DIALS]
+        trouble.dial_ids, trouble.barred = (dial_id, *trouble.dial_ids)[:_RECENT_DIALS], barred
+
+    def is_barred(self, address: Address) -> bool:
+        return address in self._troubled and self._troubled[address].barred
 
     def failed_last(self, address: Address) -> bool:
         return address in self._troubled

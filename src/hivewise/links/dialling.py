@@ -57,6 +57,8 @@ class Dial:
         self.rekeys = rekeys
         """The id of the open session that is to get this dial's keys, or 0."""
         self.brief = self.heard = False
+        self.barred = False
+        """Whether it failed because of the answerer's certificate."""
         self._host = host
         self._began_at = host.agenda.now
         self._timer: Timer | None = None
@@ -132,6 +134,10 @@ class Dial:
                 self._session.close()
             self._decide(None)
 
+    def _bar(self) -> None:
+        self.barred = True
+        self.fail()
+
     # As a receiver
 
     def receive(self, payload: bytes) -> None:
@@ -154,7 +160,7 @@ class Dial:
             return self._host.count("malformed", self.address)
         session = self._host.admit(ticket.peer, keys, self.address, dialled=True)
         if isinstance(session, Fault):
-            return self.fail()
+            return self._bar()
         self._host.tickets.hold(self.address, session.identity, grant, ticket)
         self._host.count("resumed", self.address)
         self._control_key = keys.control_key
@@ -202,14 +208,14 @@ class Dial:
             identity, keys = tls.finish(flight)
         except HandshakeError as error:
             self._host.count("untrusted", self.address, str(error))
-            return self.fail()
+            return self._bar()
         # Judged before FINISH goes, so a peer that fails never learns who called.
         if identity.role == "phone":
             self._host.count("false_hub", self.address, identity.name)
-            return self.fail()
+            return self._bar()
         session = self._host.admit(identity, keys, self.address, dialled=True)
         if isinstance(session, Fault):
-            return self.fail()
+            return self._bar()
         session.receiver = self
         self._session, self._control_key, self._awaited = session, keys.control_key, Kind.DONE
         far_id = self.rekeys and self.rekeys ^ 1

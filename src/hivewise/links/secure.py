@@ -118,6 +118,9 @@ class SecureWire:
         failed = self.calls.failed_last(address)
         dial.start(knock_first=(brief and failed) if ticket else (brief or failed))
 
+    def is_barred(self, address: Address) -> bool:
+        return self.calls.is_barred(address)
+
     def knock(self, address: Address) -> None:
         self.send(knock(self._knock_id), address)
 
@@ -226,7 +229,7 @@ class SecureWire:
         if session is not None:
             self.calls.succeeded(dial.address)
             return self.opened(session, key)
-        self.calls.failed(dial.address, dial.id)
+        self.calls.failed(dial.address, dial.id, dial.barred)
         self.count("dial_failed", dial.address)
         if self.listener is not None:
             self.listener.dial_failed(dial.address)

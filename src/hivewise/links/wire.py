@@ -93,5 +93,8 @@ class Wire(Protocol):
         after `BRIEF_DIAL_S` if nothing has come back.
         """
 
+    def is_barred(self, address: Address) -> bool:
+        """Whether the latest dial there met a certificate that is lapsed, revoked or foreign."""
+
     def knock(self, address: Address) -> None:
         """One small packet, which leaves no state at either end."""

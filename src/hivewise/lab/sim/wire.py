@@ -131,6 +131,9 @@ class SimWire:
         else:
             self._hello(call, 0)
 
+    def is_barred(self, address: Address) -> bool:
+        return self._crowd.is_barred(address)
+
     def knock(self, address: Address) -> None:
         self._send_flight(address, 0, Kind.KNOCK, _KNOCK_ID)
 
@@ -212,9 +215,9 @@ class SimWire:
         cancel(self._calls.pop(call.id).timer)
         self._crowd.leave(_key(call.id))
 
-    def _fail(self, call: _Call) -> None:
+    def _fail(self, call: _Call, barred: bool = False) -> None:
         self._end(call)
-        self._crowd.failed(call.address, _key(call.id))
+        self._crowd.failed(call.address, _key(call.id), barred)
         if self.listener is not None:
             self.listener.dial_failed(call.address)
 
@@ -232,7 +235,7 @@ class SimWire:
             return
         call.brief, call.round_trip_s = False, self.agenda.now - call.sent_at
         if flight in (Kind.BUSY, Kind.REFUSED) or sender.name in self._disk.revoked:
-            self._fail(call)
+            self._fail(call, barred=sender.name in self._disk.revoked)
         elif flight == Kind.LATER:
             self._crowd.leave(_key(call.id))
             self._wait(call, word, partial(self._hello, call, _WITH_COOKIE))

@@ -170,6 +170,8 @@ class Datagrams:
 
     def _send_from_reserve(self, failed: list[Outgoing]) -> list[Outgoing]:
         """Returns those that have still not gone."""
+        if not self._reserve.is_needed():
+            return failed
         now = clock()
         by_share: dict[float, list[Outgoing]] = {HEARD: [], SILENT: [], 0.0: []}
         for datagram in failed:

@@ -5,6 +5,7 @@ resends to it fill the buffer, and then no packet goes to anyone. So a packet th
 tried again with a larger buffer, of which a silent peer may use only a little.
 """
 
+import select
 import socket
 import sys
 from collections.abc import Iterator
@@ -34,6 +35,12 @@ class Reserve:
         self._failed_at = -inf
         self._heard_at: dict[AnyAddress, float] = {}
         self._used: dict[AnyAddress, int] = {}
+
+    def is_needed(self) -> bool:
+        """Whether a full buffer may be why a packet has failed."""
+        room = select.poll()
+        room.register(self._socket, select.POLLOUT)
+        return not room.poll(0)
 
     def heard(self, peer: AnyAddress, now: float) -> None:
         if now > self._failed_at + _SHORTAGE_S or len(self._heard_at) >= _MOST_PEERS:
