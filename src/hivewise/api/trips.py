@@ -98,6 +98,10 @@ class _Departure:
         )
 
 
+async def _go_on() -> None:
+    pass
+
+
 async def ask_trip(
     route: Sequence[Segment],
     departs: dt.datetime,
@@ -106,14 +110,19 @@ async def ask_trip(
     calendar: Calendar = USUAL,
     zone: dt.tzinfo = dt.UTC,
     also_at: Sequence[dt.datetime] = (),
+    pause: Callable[[], Awaitable[None]] = _go_on,
 ) -> Trip:
     """When a leg begins depends on the answers before it, but there is no time to ask in turn.
 
     So every leg is asked at once for each hour that it is likely to fall in or near. Only a trip
     that turns out slower or faster than that needs another round. No context is asked twice.
+    `pause` is awaited between departures, so that a node can serve others meanwhile.
     """
     waiting = dict(enumerate(_Departure(d, weather, calendar, zone) for d in (departs, *also_at)))
-    wanted = [context for departure in waiting.values() for context in departure.likely(route)]
+    wanted: list[Context] = []
+    for departure in waiting.values():
+        wanted += departure.likely(route)
+        await pause()
     replies: dict[Context, Reply] = {}
     trips: dict[int, Trip] = {}
     while waiting:
@@ -127,6 +136,7 @@ async def ask_trip(
                 trips[number] = _total(legs, replies)
                 del waiting[number]
             wanted += missing
+            await pause()
     return replace(trips[0], also=[trips[number] for number in range(1, len(trips))])
 
 
