@@ -1,5 +1,6 @@
 """A phone's store keeps a fresh trip out of its model until the hold-back is over."""
 
+import struct
 import time
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.node.store.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
-from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, shown, trip
+from tests.store.trips import MORNING, OTHER_ROAD, ROAD, TODAY, add, erase, files_of, shown, trip
 
 ENDED = MORNING.replace(tzinfo=UTC).timestamp() + 65
 LAST_WEEK = MORNING - timedelta(7)
@@ -210,3 +211,30 @@ def test_erasing_most_of_a_trip_that_is_held_back_keeps_where_it_began(start, se
     set_clock(began + 1200)
     store.tend(TODAY)
     assert not roads_of(store)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a long jam looks like the end of the trip")
+def test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over(start, set_clock):
+    set_clock(jammed := MORNING.replace(tzinfo=UTC).timestamp() + 450)
+    store = start(city=STREET, freshness=Freshness(UTC))
+    store.add([drive(range(10, 40), MORNING - timedelta(7 * n)) for n in range(1, 6)])
+    before = shown(store)
+    store.add([drive(range(10, 25), MORNING, 31)])
+    set_clock(jammed + 3000)
+    store.tend(TODAY)
+    assert shown(store) == before
+    store.add([drive([25], MORNING + timedelta(seconds=465), 2985)])
+    set_clock(jammed + 3450)
+    store.add([drive(range(26, 40), MORNING + timedelta(seconds=3450))])
+    set_clock(jammed + 3450 + 1200)
+    store.tend(TODAY)
+    assert not store.held_back
+
+
+def test_an_erased_leg_leaves_no_times_in_the_record_of_its_trip(start, set_clock, data):
+    set_clock((began := MORNING.replace(tzinfo=UTC).timestamp() + 7) + 150)
+    store = start(city=STREET, freshness=Freshness(UTC))
+    store.add([drive(range(10, 15), MORNING + timedelta(seconds=7))])
+    erase(store, segments=[10, 14])
+    assert store.held_back == 3 and 300 <= store.next_release_in_s <= 1200
+    assert not any(struct.pack(">d", began + s) in files_of(data) for s in (0, 120, 150))

@@ -145,11 +145,28 @@ class HoldBack:
             kept = {zone: [k for k in some if k not in keys] for zone, some in trip.keys.items()}
             return {zone: some for zone, some in kept.items() if some}
 
-        self.trips = tuple(replace(t, keys=kept) for t in self.trips if (kept := without(t)))
+        self.trips = tuple(
+            trip if kept == trip.keys else self._blurred(replace(trip, keys=kept))
+            for trip in self.trips
+            if (kept := without(trip))
+        )
+
+    def _blurred(self, trip: HeldTrip) -> HeldTrip:
+        """With no erased leg's times or zone, and due when it was."""
+        last = trip.last
+        starts_at, ends_at = trip.starts_at // STOP_S * STOP_S, -(-last.ends_at // STOP_S) * STOP_S
+        last = Leg(-1, -1, ends_at, ends_at, goes_on=last.goes_on)
+        blurred = replace(trip, starts_at=starts_at, last=last)
+        return replace(
+            blurred, waits_from=trip.waits_from + self._over_at(trip) - self._over_at(blurred)
+        )
+
+    def _over_at(self, trip: HeldTrip) -> float:
+        share = secret_share(self._secret, b"trip", trip.starts_at)
+        return trip.waits_from + SOONEST_S + _wait_s(trip, share)
 
     def _due_at(self, trip: HeldTrip) -> dict[int, float]:
-        secret, name = self._secret, trip.starts_at
-        at = trip.waits_from + SOONEST_S + _wait_s(trip, secret_share(secret, b"trip", name))
+        secret, name, at = self._secret, trip.starts_at, self._over_at(trip)
         return {
             zone: max(at + ZONE_WAIT_S * secret_share(secret, b"zone", name, zone), trip.not_before)
             for zone in trip.keys
