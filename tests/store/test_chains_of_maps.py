@@ -1,9 +1,11 @@
 """Through any run of maps, erases, imports and failed reads, a trip keeps to its own road."""
 
 import os
+import tarfile
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from itertools import count
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -15,7 +17,8 @@ from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
-from tests.store.trips import MORNING, erase, shown
+from tests.store import make_mapped
+from tests.store.trips import MORNING, erase, sharing, shown
 
 
 class Exports:
@@ -140,6 +143,19 @@ def test_each_trip_stays_with_its_road_or_is_set_aside(start, monkeypatch, seed)
             driven -= {n for n, road in roads if abs(road.x - here.x) + abs(road.y - here.y) < 99}
         must_count &= driven
         counted()
+
+
+@pytest.mark.parametrize("name", make_mapped.MAPS)
+def test_trips_that_an_earlier_release_misplaced_find_their_roads(start, data, name):
+    data.mkdir()
+    with tarfile.open(Path(__file__).with_name("mapped_3.tar.gz")) as archive:
+        (data / "observations.db").write_bytes(archive.extractfile(name).read())
+    city = make_mapped.MAPS[name][-1]
+    roads = [s for s in city.segments.values() if s != make_mapped.OTHER_CARRIAGEWAY]
+    expected = {road.segment: make_mapped.seconds(road.segment % 100) for road in roads}
+    for _ in ("converted", "again"):
+        found = {split(c)[0]: e.seconds for c, e in shown(sharing(start(city=city))).items()}
+        assert found == pytest.approx(expected, rel=0.012)
 
 
 def test_a_new_map_of_the_same_size_and_time_is_read(tmp_path):

@@ -9,7 +9,7 @@ its landmarks, tells that case from a road that did move, and gives the new coor
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cached_property
 from itertools import islice
 from operator import attrgetter
@@ -133,6 +133,21 @@ class MapChange:
         if not copies and not exactly and self.renames_junctions and self._keeps_ids:
             copies = alike
         return named if copies == [named] else None
+
+    def by_neighbours(self, places: Iterable[Place]) -> dict[Place, Segment]:
+        """For roads that have kept neither id nor junctions. The next road shows the direction."""
+        lengths = {round(mark.road.length_m) for mark in self._landmarks if self._has_copy(mark)}
+        if len(lengths) < _LEAST_LENGTHS or not self._mostly(self._has_copy):
+            return {}
+        alike = {place: self._alike(place) for place in places}
+        copies = {p: s[0] for p, s in alike.items() if len(s) == 1 and p.is_copied_by(s[0])}
+        arriving = {(p.road.to_node, s.to_node) for p, s in copies.items()}
+        through = arriving & {(p.road.from_node, s.from_node) for p, s in copies.items()}
+        return {
+            place: segment
+            for place, segment in copies.items()
+            if not through.isdisjoint(zip(junctions(place.road), junctions(segment), strict=True))
+        }
 
     @cached_property
     def renames_junctions(self) -> bool:

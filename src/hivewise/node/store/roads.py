@@ -10,7 +10,7 @@ is none. No trip is rewritten, so any change of map can be undone.
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from itertools import count
+from itertools import chain, count
 from typing import Final, NamedTuple, TypeAlias
 
 import msgspec
@@ -135,10 +135,12 @@ class Roads:
         described = {} if self.is_saved() else dict(self._described)
         rows = dict(self._rows())
         changes = [MapChange(city, self._landmarks)]
+        traced: dict[Place, Segment] = {}
         if self._revision != _REVISION or not self._landmarks:
             # The rows may be of a map before the last, and are all that is left of it.
-            known = [row.lies_at for row in map(_decoded, landmarks_of(rows.values())) if row]
-            changes.append(MapChange(city, known))
+            known = [row.lies_at for row in map(_decoded, rows.values()) if row]
+            changes.append(MapChange(city, landmarks_of(known)))
+            traced = changes[-1].by_neighbours(known)
         changed: set[int | None] = set(city.segments) if self._in_doubt else set()
         moves: dict[RoadKey, tuple[int | None, int | None]] = {}
         for key, value in rows.items():
@@ -150,7 +152,7 @@ class Roads:
             elif (row := _decoded(value)) is None:
                 now = None
             else:
-                now, after = _followed(row, changes, city)
+                now, after = _followed(row, changes, traced.get(row.lies_at), city)
                 if after != row:
                     described[key] = _encoded(after)
             moves[key] = before, now
@@ -277,11 +279,11 @@ class Roads:
 
 
 def _followed(
-    row: Described, changes: list[MapChange], city: CityMap
+    row: Described, changes: list[MapChange], traced: Segment | None, city: CityMap
 ) -> tuple[int | None, Described]:
     """A road's id on the new map, if it has one, and its row from then on."""
     change, last = changes[0], row.places[0]
-    for found in _candidates(row, changes):
+    for found in chain(_candidates(row, changes), [traced]):
         if found and as_long(found, row.road, _SURVEYS):
             row = Described(row.geographic, row.road, row.later)
             return found.segment, row.seen_at(Place(city.geographic, found))
