@@ -116,7 +116,8 @@ class MapChange:
         alike = self._alike(place)
         copies = [s for s in alike if place.is_copied_by(s)]
         # A new id is believed only for a copy, as a service road runs beside a main one.
-        if joined := [s for s in copies if junctions(s) == junctions(road)]:
+        joined = [s for s in copies if junctions(s) == junctions(road)]
+        if joined and not self.renames_junctions:
             exact = [s for s in joined if (_point(s), s.length_m) == (_point(road), road.length_m)]
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
@@ -124,9 +125,8 @@ class MapChange:
             return None
         if junctions(named) == junctions(road):
             # It was surveyed again, unless all ids have shifted and the road is still there.
-            if exactly or not all(junctions(s) == turned for s in copies):
-                return None
-            return None if self.renames_junctions else named
+            is_there = any(junctions(s) != turned for s in copies) and not self._keeps_ids
+            return None if exactly or is_there or self.renames_junctions else named
         if junctions(named) == turned:
             return None
         # With new junctions, only the id tells it from the other direction or carriageway.
