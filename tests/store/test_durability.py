@@ -287,3 +287,30 @@ def test_trips_count_once_a_map_has_their_road_unless_they_are_impossible(start,
     store = start() if restart else store
     store.set_map(city)
     assert list(shown(store)) == list(shown(start())) == [ROAD]
+
+
+def test_equal_trips_are_sampled_apart_on_arrival_and_when_learned_again(start):
+    """A box that logs whole minutes and seconds. A third of its cars meet a red light."""
+    random, days = Random(1), [MORNING - timedelta(n) for n in range(134)]
+    trips = [
+        Observation(1, day.replace(minute=n % 5), "rain", 14 + wait_s)
+        for day in days
+        if day.weekday() < 5
+        for n in range(200)
+        for wait_s in [random.randint(10, 50) * (random.random() < 1 / 3)]
+    ]
+    store = start()
+    store.add([trips])
+    assert shown(store)[ROAD].seconds < 17
+    erase(store, until=days[-5])
+    assert shown(store)[ROAD].seconds < 17
+
+
+def test_trips_from_a_clock_that_was_ahead_give_way_to_real_ones(start):
+    ahead = MORNING + timedelta(weeks=520)
+    add(start(today=ahead.date()), 190, 200, 210, time=ahead)
+    store = start()
+    for weeks in range(4):
+        day = MORNING - timedelta(weeks=weeks)
+        store.add([[trip(55 + n, time=day, id=f"{weeks}-{n}") for n in range(10)]])
+    assert shown(store)[ROAD].seconds == pytest.approx(60, rel=0.1)

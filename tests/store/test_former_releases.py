@@ -4,6 +4,7 @@ import json
 import shutil
 import sqlite3
 import tarfile
+import time
 from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
@@ -136,3 +137,12 @@ def test_the_trips_that_grow_most_fit_in_the_stated_room(former, start, stop, da
     assert start().count == 10_030
     stop()
     assert (data / FILE_NAME).stat().st_size < conversion.ROOM * before
+
+
+def test_a_backup_from_before_the_upgrade_shares_nothing(former, start, tmp_path):
+    time.sleep(0.02)  # the kernel stamps files by a clock that moves in ticks
+    for folder in filter(Path.exists, (tmp_path / "data", tmp_path / "keys")):
+        shutil.copytree(folder, tmp_path / "restored" / folder.name)
+    for _ in ("converted", "again"):
+        store = start(tmp_path / "restored/data", stamp=tmp_path / "restored/keys/controls-stamp")
+        assert not shown(store) and "restored" in store.warnings[0]

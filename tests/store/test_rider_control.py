@@ -256,7 +256,8 @@ def test_controls_outlast_a_removed_store(store, start, stop, data):
     stop()
     replace_store(data)
     store = start()
-    assert not add(store, 55, 60, 65, segment=2) and store.wishes == wishes
+    assert not add(store, 55, 60, 65, segment=2)
+    assert replace(store.wishes, serial=wishes.serial, gap_at=0) == wishes  # the loss is noted
 
 
 def test_a_store_takes_its_controls_to_a_folder_that_has_others(store, start, stop, data, tmp_path):

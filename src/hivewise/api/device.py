@@ -1,13 +1,15 @@
 """What an app reads and sets on its own device, apart from questions."""
 
 import datetime as dt
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 
 from hivewise.model.areas import Area
 from hivewise.model.context import Days, Weather
 from hivewise.routing.interface import Kind
+
+MAX_AREAS: Final = 100
 
 
 class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -26,6 +28,13 @@ class Switches(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     share: bool | None = None
     relay: bool | None = None
     suspended: bool | None = None
+
+
+class AreaChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Changes to the private areas, made together. Those that it does not name stay."""
+
+    add: list[Area] = []
+    remove: list[Area] = []
 
 
 class Erasure(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

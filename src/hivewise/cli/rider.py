@@ -1,8 +1,10 @@
 """The rider's controls: `hivewise shared`, `private`, `erase` and `control`."""
 
-from typing import Annotated, Final
+from collections import Counter
+from typing import Annotated, Any, Final
 
 import typer
+from typer.core import TyperCommand
 
 from hivewise.api.device import Erasure, Withheld
 from hivewise.cli.connect import (
@@ -14,6 +16,7 @@ from hivewise.cli.connect import (
     print_json,
 )
 from hivewise.cli.status import describe_controls
+from hivewise.files.numbers import integer
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
 
@@ -35,6 +38,18 @@ Moment = Annotated[
     str | None,
     typer.Option(metavar="DATE[THH:MM]", help="On the city's clock. A date alone is included."),
 ]
+
+
+class Strict(TyperCommand):
+    """Refuses an option that is given twice, where only the last would count."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        given = Counter(self.make_parser(ctx).parse_args(args=list(args))[2])
+        for option, times in given.items():
+            if times > 1 and not option.multiple and option.name not in ("config", "api", "token"):
+                names = "/".join(option.opts + option.secondary_opts)
+                ctx.fail(f"{names} was given {times} times; run one command for each")
+        return super().parse_args(ctx, args)
 
 
 def _areas(
@@ -110,7 +125,9 @@ def private(
 
 def erase(
     id: Annotated[list[str] | None, typer.Option(help="May be repeated.")] = None,
-    segment: Annotated[list[int] | None, typer.Option(help="May be repeated.")] = None,
+    segment: Annotated[
+        list[str] | None, typer.Option(metavar="ID", help="May be repeated.")
+    ] = None,
     area: Circle = None,
     area_lon_lat: PlaceCircle = None,
     since: Moment = None,
@@ -128,7 +145,8 @@ def erase(
         if len(areas := _areas(area, area_lon_lat)) > 1:
             raise ValueError("give --area or --area-lon-lat, not both")
         period = period_edge(since, ends=False), period_edge(until, ends=True)
-        erasure = Erasure(id or None, segment or None, next(iter(areas), None), *period, everything)
+        segments = [integer(text, "segment") for text in segment] if segment else None
+        erasure = Erasure(id or None, segments, next(iter(areas), None), *period, everything)
         erased = client.erase_fully(erasure)
     if erased.pending:
         typer.echo(

@@ -7,8 +7,8 @@ import logging
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Final, TypeVar
 from zoneinfo import ZoneInfo
@@ -16,7 +16,16 @@ from zoneinfo import ZoneInfo
 import msgspec
 
 import hivewise
-from hivewise.api.device import Controls, Erased, Erasure, Shared, Status, Switches, Withheld
+from hivewise.api.device import (
+    AreaChanges,
+    Controls,
+    Erased,
+    Erasure,
+    Shared,
+    Status,
+    Switches,
+    Withheld,
+)
 from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, Unavailable
 from hivewise.files.maps import read_map
@@ -33,7 +42,7 @@ from hivewise.node.runtime.desk import Desk
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.peering import Peering
 from hivewise.node.store.archive import Archive
-from hivewise.node.store.store import Receipt, StoreError
+from hivewise.node.store.store import Receipt, StoreError, StoreUnwritable
 from hivewise.pki.certs import CertificateError, Credentials, date_text
 from hivewise.routing import interface as routing
 
@@ -72,6 +81,12 @@ class Device:
         self.desk.withheld = self._withheld_answer
         self._hooks = hooks
         self._changing = asyncio.Lock()
+        self._moving = asyncio.Lock()
+        """Held to join, and by a suspension to leave: that cannot wait for `_changing`."""
+        self._suspensions = 0
+        """How many have yet to reach the store."""
+        self._trips_turn = asyncio.Lock()
+        """Keeps observations and erasures in the order in which they came."""
         self._store_changed = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -110,16 +125,41 @@ class Device:
             raise BadRequest("after a restore, a phone relays only once sharing is turned on again")
         if changes.relay:
             self.peering.check_may_relay()
-        async with self._changing:
-            if changes.suspended:  # first, since the store may be busy with a long erase
-                await self.peering.leave()
+        async with self._away() if changes.suspended else nullcontext(), self._changing:
             relayed = self.controls.relay
             await self._change(partial(self._store.switch, changes))
             if self.desk.router is None:
                 await self._join()
             elif self.controls.relay != relayed:
                 self.peering.allow_relay(not relayed)
-        return self.controls
+            self._check_saved()
+            return self.controls
+
+    @asynccontextmanager
+    async def _away(self) -> AsyncIterator[None]:
+        """Leaves at once, since the store may be busy with a long erase.
+
+        The block does not wait for that to begin, or a later control could overtake it.
+        """
+
+        async def leave() -> None:
+            async with self._moving:
+                await self.peering.leave()
+
+        self._suspensions += 1
+        leaving = asyncio.create_task(leave())
+        try:
+            yield
+        finally:
+            self._suspensions -= 1
+            await leaving
+
+    def _check_saved(self) -> None:
+        if error := self._store.unsaved:
+            raise StoreUnwritable(
+                f"{error}. The change is in force, and will be saved once the disk allows;"
+                " if the node restarts before that, make it again"
+            )
 
     def init(self) -> None:
         """Tells a hub that its network is new, so that it need not label its first answers."""
@@ -137,8 +177,9 @@ class Device:
 
     async def observe(self, observations: Sequence[Observation], city: CityMap) -> Receipt:
         """`city` is the map that the node had when the call began."""
-        if (today := self.config.city_today()) != self._store.today:
-            await self._change(partial(self._store.tend, today))
+        async with self._trips_turn:
+            if (today := self.config.city_today()) != self._store.today:
+                await self._change(partial(self._store.tend, today))
         receipt = await self.archive.add(observations, city)
         if receipt.conflict is None:
             self._hooks.acknowledged(observations)
@@ -152,6 +193,12 @@ class Device:
 
     async def set_private_areas(self, areas: Sequence[Area]) -> None:
         await self._change(partial(self._store.set_private_areas, areas))
+        self._check_saved()
+
+    async def change_private_areas(self, changes: AreaChanges) -> list[Area]:
+        areas = await self._change(partial(self._store.change_private_areas, changes))
+        self._check_saved()
+        return areas
 
     async def erase_trips(self, erasure: Erasure) -> Erased:
         city = self.city
@@ -161,7 +208,9 @@ class Device:
                 raise error
             return self._store.erase(erasure)
 
-        return await self._change(erase)
+        async with self._trips_turn:
+            await self.archive.catch_up()
+            return await self._change(erase)
 
     async def withheld(self) -> list[Withheld]:
         return await self.archive.call(self._store.withheld)
@@ -274,8 +323,9 @@ class Device:
         )
 
     async def _join(self) -> None:
-        if not self._store.wishes.suspended:
-            await self.peering.join(self.controls.relay)
+        async with self._moving:
+            if not (self._store.wishes.suspended or self._suspensions):
+                await self.peering.join(self.controls.relay)
 
     async def _change(self, work: Callable[[], _Result]) -> _Result:
         try:

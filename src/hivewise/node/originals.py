@@ -28,6 +28,25 @@ def is_original(path: Path) -> bool:
         return False
 
 
+def is_as_written(path: Path) -> bool:
+    """For a file that has no note: whether its last change was a write.
+
+    A copy that keeps the modification time has a later change time. One that does not passes.
+    """
+    try:
+        status = path.stat()
+    except OSError:
+        return False
+    return status.st_ctime_ns == status.st_mtime_ns
+
+
+def has_note(path: Path) -> bool:
+    try:
+        return _note(path).stat().st_size > 0
+    except OSError:
+        return False
+
+
 def _note(path: Path) -> Path:
     return path.with_name(f"{path.name}.original")
 

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice
 from typing import Final, Self, TypeAlias, TypeVar
@@ -23,6 +22,7 @@ from hivewise.node.config import Config
 from hivewise.node.hooks import Hooks
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, Store
+from hivewise.node.threads import Worker
 
 GROUP: Final = 5000
 """A commit takes in further batches until it has this many observations."""
@@ -38,7 +38,7 @@ _Waiting: TypeAlias = tuple[Sequence[Observation], CityMap, asyncio.Future[Recei
 
 
 class Archive:
-    def __init__(self, worker: ThreadPoolExecutor, store: Store) -> None:
+    def __init__(self, worker: Worker, store: Store) -> None:
         self.store = store
         """Only its properties may be used from the loop."""
         self.model = store.publish_to(self._queue)
@@ -60,7 +60,7 @@ class Archive:
             freshness = Freshness(
                 zone, config.today, time_lapse=hooks.time_lapse, hide_ends=config.hide_ends
             )
-        worker = ThreadPoolExecutor(1, "store")
+        worker = Worker("store")
         stamp = config.credentials / "controls-stamp"
         opening = partial(
             Store, calendar=config.calendar, zone=zone, freshness=freshness, stamp=stamp
@@ -122,8 +122,7 @@ class Archive:
 
     async def set_map(self, city: CityMap) -> None:
         """Observations that came before it are stored first, as their ids are the last map's."""
-        if self._waiting:
-            await asyncio.wait([self._waiting[-1][2]])
+        await self.catch_up()
         await self.change(partial(self.store.set_map, city))
 
     async def add(self, observations: Sequence[Observation], city: CityMap) -> Receipt:
@@ -135,6 +134,11 @@ class Archive:
         if self._committing is None:
             self._committing = asyncio.create_task(self._commit_all())
         return await asyncio.shield(receipt)
+
+    async def catch_up(self) -> None:
+        """Returns once the batches that wait now are stored or refused."""
+        if self._waiting:
+            await asyncio.wait([self._waiting[-1][-1]])
 
     async def _commit_all(self) -> None:
         while self._waiting:

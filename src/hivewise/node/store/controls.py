@@ -1,8 +1,8 @@
 """What the rider has asked for, in files of its own: it outlasts a store that is replaced.
 
 There are two copies, padded and overwritten in place, so a change needs no room on the disk and a
-power cut spoils at most one. Where even that fails, an empty file marks that the copies are out of
-date, and the next start shares nothing.
+power cut spoils at most one. Where even that fails, an empty file or the stamp marks that the
+copies are out of date, and the next start shares nothing.
 
 Nor does it after a restore, since a backup cannot know what was asked for after it. The exception
 is a stamp, kept outside the data folder, that was not restored and shows that nothing has changed.
@@ -10,6 +10,7 @@ is a stamp, kept outside the data folder, that was not restored and shows that n
 
 import os
 import secrets
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import blake2b
@@ -20,7 +21,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hivewise.model.areas import Area, Landmarks
-from hivewise.node.originals import is_original, note_original
+from hivewise.node.originals import has_note, is_as_written, is_original, note_original
 from hivewise.node.store.database import StoreError, explained, sealed, unsealed
 from hivewise.node.store.erasing import Pinned
 from hivewise.pki.disk import sync_folder
@@ -35,6 +36,7 @@ class Wishes(msgspec.Struct, frozen=True):
     secret: bytes = b""
     """The key for versions, waits and fingerprints. It also identifies this folder's stores."""
     serial: int = 0
+    """It follows the clock, so that it also rises past the changes that a restore has undone."""
     share: bool = True
     relay: bool | None = None
     suspended: bool = False
@@ -49,14 +51,25 @@ class Wishes(msgspec.Struct, frozen=True):
     """Of the areas, as they were on the map on which each was made."""
     lost: bool = False
     """Whether sharing is off because the rider's latest wishes are not known."""
-    noted: bool = False
-    """Whether the copies were written with a note of originality. Earlier releases wrote none."""
+    erased_at: int = 0
+    """The serial of the last erasure. The next two are serials as well."""
+    gap_at: int = 0
+    """When trips last went missing. No erasure since could take their fingerprints."""
+    trusted_from: int = 0
+    """A store from before this may have erased trips that no fingerprint will find."""
 
 
 class _Stamp(msgspec.Struct, frozen=True):
     folder: bytes
     serial: int
     withholds: bool
+    suspended: bool = False
+    erased_at: int = 0
+
+    @staticmethod
+    def of(wishes: Wishes) -> "_Stamp":
+        withholds = not wishes.share or bool(wishes.areas)
+        return _Stamp(_name(wishes), wishes.serial, withholds, wishes.suspended, wishes.erased_at)
 
 
 class ControlFiles:
@@ -74,25 +87,52 @@ class ControlFiles:
         """`in_store` is the store's own copy, which is of use if the store came without these."""
         found = [_read(path, Wishes) for path in self._copies]
         own = max(filter(None, found), key=lambda wishes: wishes.serial, default=None)
-        wishes = _reconciled(own, in_store)
+        are_own, is_marked = any(map(_is_own, self._copies)), self._no_share.exists()
+        wishes = _reconciled(own, in_store, are_own and not is_marked)
+        stamp = _read(self._stamp, _Stamp) if self._stamp else None
         spoilt = own is None and all(map(Path.exists, self._copies))
-        if spoilt or self._no_share.exists() or self._may_be_outdated(wishes):
+        are_copies = bool(wishes.secret) and not are_own
+        is_outdated = spoilt or is_marked or self._may_be_outdated(wishes, stamp, are_copies)
+        if is_outdated:
             wishes = replace(wishes, share=False, lost=True)
+        if stamp is not None and (stamp.folder != _name(wishes) or stamp.serial > wishes.serial):
+            erased_at = max(wishes.erased_at, stamp.erased_at)
+            wishes = replace(
+                wishes,
+                serial=max(wishes.serial, stamp.serial),
+                suspended=wishes.suspended or stamp.suspended,
+                erased_at=erased_at,
+                trusted_from=erased_at,
+            )
         if self._suspended.exists():
             wishes = replace(wishes, suspended=True)
         self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
-        if found != [self.wishes] * 2 or self._no_share.exists() or not self.wishes.noted:
+        if is_outdated:
+            self.note_gap()
+        elif found != [self.wishes] * 2:
             self.change(self.wishes)
         elif not all(map(is_original, self._copies)):
             self._save()
-        elif self._stamp and not is_original(self._stamp):
+        elif self._stamp and not (is_original(self._stamp) and stamp == _Stamp.of(self.wishes)):
             self._keep_stamp()
 
     def change(self, wishes: Wishes) -> None:
         """Never raises. `unsaved` tells whether the disk refused."""
-        lost = wishes.lost and not wishes.share
-        self.wishes = replace(wishes, serial=self.wishes.serial + 1, lost=lost, noted=True)
+        serial = max(self._next_serial(), wishes.gap_at, wishes.erased_at)
+        self.wishes = replace(wishes, serial=serial, lost=wishes.lost and not wishes.share)
         self._save()
+
+    def note_gap(self) -> None:
+        """Trips have gone missing, and may come back with another copy of the store."""
+        self.change(replace(self.wishes, gap_at=self._next_serial()))
+
+    def erasing(self, wishes: Wishes) -> Wishes:
+        """The wishes, as they are to be changed for a new erasure."""
+        trusted_from = max(wishes.trusted_from, wishes.gap_at)
+        return replace(wishes, erased_at=self._next_serial(), trusted_from=trusted_from)
+
+    def _next_serial(self) -> int:
+        return max(self.wishes.serial + 1, time.time_ns() // 1000)
 
     def _save(self) -> None:
         try:
@@ -103,18 +143,21 @@ class ControlFiles:
                 self._suspended.unlink(missing_ok=True)
                 sync_folder(self._folder)
             self.unsaved = None
-            self._keep_stamp()
         except StoreError as error:
             self.unsaved = error
             self._mark(self._no_share, *[self._suspended] * self.wishes.suspended)
+        self._keep_stamp()
 
     def retry(self) -> None:
         if self.unsaved is not None:
             self.change(self.wishes)
 
+    def exist(self) -> bool:
+        return any(map(Path.exists, self._copies))
+
     def store_lost(self) -> None:
-        """A damaged store of format 1 takes the only copy of the controls with it."""
-        if not any(map(Path.exists, self._copies)):
+        """A store of format 1 has the only copy of the controls, and is damaged or restored."""
+        if not self.exist():
             self._mark(self._no_share)
 
     def fingerprint(self, content: bytes) -> bytes:
@@ -141,20 +184,21 @@ class ControlFiles:
             self._fingerprints.unlink(missing_ok=True)
 
     def _keep_stamp(self) -> None:
-        wishes = self.wishes
-        withholds = not wishes.share or bool(wishes.areas)
         if self._stamp:
             with suppress(OSError):  # its folder may be read-only
-                _write(self._stamp, _Stamp(_name(wishes), wishes.serial, withholds), 0)
+                _write(self._stamp, _Stamp.of(self.wishes), 0)
 
-    def _may_be_outdated(self, wishes: Wishes) -> bool:
-        are_copies = wishes.noted and not any(map(is_original, self._copies))
-        if self._stamp is None or (stamp := _read(self._stamp, _Stamp)) is None:
+    def _may_be_outdated(self, wishes: Wishes, stamp: _Stamp | None, are_copies: bool) -> bool:
+        if self._stamp is None or stamp is None:
             return are_copies
         if stamp.folder != _name(wishes):
             return are_copies or stamp.withholds
-        is_current = is_original(self._stamp) and os.access(self._stamp, os.W_OK)
-        return wishes.serial < stamp.serial or (are_copies and not is_current)
+        vouches = (
+            stamp.serial == wishes.serial
+            and _is_own(self._stamp)
+            and os.access(self._stamp, os.W_OK)
+        )
+        return wishes.serial < stamp.serial or (are_copies and not vouches)
 
     def _mark(self, *marks: Path) -> None:
         with suppress(OSError):
@@ -163,12 +207,21 @@ class ControlFiles:
             sync_folder(self._folder)
 
 
-def _reconciled(own: Wishes | None, in_store: Wishes | None) -> Wishes:
+def _is_own(path: Path) -> bool:
+    """Release 0.4.0 wrote no notes, and a kill may come between a new file and its first."""
+    return is_original(path) if has_note(path) else is_as_written(path)
+
+
+def _reconciled(own: Wishes | None, in_store: Wishes | None, own_is_latest: bool) -> Wishes:
     if own is None or in_store is None:
         return own or in_store or Wishes()
     if own.secret == in_store.secret:
-        return replace(in_store, pending=own.pending) if in_store.serial > own.serial else own
-    # The store is from another folder or an earlier format. Neither is the later, so both hold.
+        if in_store.serial <= own.serial:
+            return own
+        if not own_is_latest:
+            return replace(in_store, pending=own.pending)
+    # The store is from another folder, an earlier format or a past that a restore has undone.
+    # Neither is the later, so both hold.
     return replace(
         own,
         share=own.share and in_store.share,

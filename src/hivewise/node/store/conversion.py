@@ -90,8 +90,7 @@ def _adds_up(path: Path, how: str) -> bool | None:
 
 
 def _convert(old: Database, found: int) -> None:
-    size = old.select("PRAGMA page_count")[0][0] * old.select("PRAGMA page_size")[0][0]
-    needed = int(ROOM * size) + _LEAST_ROOM_BYTES
+    needed = int(ROOM * old.size()) + _LEAST_ROOM_BYTES
     advice = (
         f"converting it from format {found} to {FORMAT} needs {needed / 1e6:,.1f} MB free."
         " Nothing was changed, so the release that wrote it can still open it"

@@ -17,6 +17,7 @@ from zlib import crc32
 
 import msgspec
 
+from hivewise.node.originals import is_as_written
 from hivewise.node.store import journal
 from hivewise.node.store.scrub import scrub
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
@@ -124,7 +125,7 @@ class Database:
         if connection := self._connection or self._stand_in:
             return connection
         try:
-            return self._open()
+            return self.open()
         except StoreUnwritable:
             if not self.path.exists():
                 self._stand_in = _empty_store(":memory:")
@@ -137,7 +138,8 @@ class Database:
                 raise
             return self._stand_in
 
-    def _open(self) -> sqlite3.Connection:
+    def open(self) -> sqlite3.Connection:
+        """The connection to the file itself, which is made if it is missing."""
         if self._connection is None:
             with explained(self.path):
                 if not self.path.exists():
@@ -168,6 +170,12 @@ class Database:
         if uses_log or journal.committed(self._journal, header) is None:
             _remove(self._journal)
 
+    def is_restored_format_1(self) -> bool:
+        """Call it first. Later formats have files of controls, which show a restore themselves."""
+        with explained(self.path):
+            is_first = self.path.exists() and int.from_bytes(self._header()[_FORMAT_FIELD]) == 1
+        return is_first and not any(map(is_as_written, (self.path, self.log)))
+
     def check(self) -> int:
         """Raises unless the file is a sound store of a known format, which it returns."""
         found: int = self.select("PRAGMA user_version")[0][0]
@@ -178,10 +186,13 @@ class Database:
             sql for (sql,) in self.select("SELECT sql FROM sqlite_master")
         }:
             raise StoreDamaged(self.path, "its tables are not those of a store")
-        small = found < FORMAT or self.path.stat().st_size <= _CHECKED_BYTES
+        small = found < FORMAT or self.size() <= _CHECKED_BYTES
         if small and (verdict := self.select("PRAGMA quick_check(1)")[0][0]) != "ok":
             raise StoreDamaged(self.path, " ".join(verdict.split()))
         return found
+
+    def size(self) -> int:
+        return int(self.select("PRAGMA page_count")[0][0] * self.select("PRAGMA page_size")[0][0])
 
     def select(self, sql: str, *values: object) -> list[Row]:
         with explained(self.path):
@@ -227,7 +238,7 @@ class Database:
         It is `on_any_file` if it writes nothing from memory, so that the file may have changed.
         """
         try:
-            with explained(self.path), self._open() as connection:
+            with explained(self.path), self.open() as connection:
                 if not on_any_file and self.has_changed():
                     raise StoreUnwritable(f"another program has changed {self.path}; try again")
                 connection.execute("BEGIN EXCLUSIVE")
@@ -243,7 +254,7 @@ class Database:
     def scrub(self) -> None:
         """Blanks the file's unused bytes, which keep copies of deleted rows."""
         with explained(self.path):
-            page_bytes = self._open().execute("PRAGMA page_size").fetchone()[0]
+            page_bytes = self.open().execute("PRAGMA page_size").fetchone()[0]
             self.close()  # its cache holds the same bytes, and would write them back
             scrub(self.path, page_bytes)
 

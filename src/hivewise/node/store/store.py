@@ -15,7 +15,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from hivewise.api.device import Erased, Erasure, Switches, Withheld
+from hivewise.api.device import MAX_AREAS, AreaChanges, Erased, Erasure, Switches, Withheld
 from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
@@ -74,6 +74,10 @@ class Store:
         self._database, self._controls = Database(folder), ControlFiles(folder, stamp)
         self._tally = Tally(folder)
         try:
+            if self._database.is_restored_format_1():
+                self._controls.store_lost()
+            if not (self._controls.exist() or self._database.path.exists()):
+                self._database.open()  # with no room, a first start ends before it leaves a mark
             self._open(city, today, calendar)
         except BaseException as error:
             if isinstance(error, StoreDamaged):
@@ -87,6 +91,8 @@ class Store:
             self._controls.load(state.wishes if state else None)
         if state is not None and (rows := count_trips(self._database)) != state.count:
             state = self._recounted(state, rows)
+        if state is not None and self._may_have_erased_trips(state):
+            self._stop_sharing()
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
             is_new = state is not None and state.map_digest != city.digest
             known = Roads(self._database, city).described().values() if is_new else ()
@@ -100,6 +106,8 @@ class Store:
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
         elif (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
             _log.warning("the store is older than the rider's last erasure, which is done again")
+        else:  # it may be ahead, if it is from a past that a restore has undone
+            state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
         state = replace(state, wishes=replace(wishes, pending=()))
         self._private = private = PrivateRoads(city, wishes)
         freshness = self._freshness
@@ -110,7 +118,18 @@ class Store:
         if (pending := tuple(map(self._pinned, wishes.pending))) != wishes.pending:
             self._wish(replace(wishes, pending=pending))  # an earlier release kept their filters
         self._tend(today)
-        self._follow_tally()
+        if self._follow_tally():
+            self._controls.note_gap()
+            self._wish(self.wishes)
+            self._stored.save()
+
+    def _may_have_erased_trips(self, state: State) -> bool:
+        """Whether the store may have some that doing the erasures again would miss."""
+        is_old = state.wishes.serial < self.wishes.trusted_from
+        return is_old and state.count > 0 and state.emptied >= self.wishes.emptied
+
+    def _stop_sharing(self) -> None:
+        self._controls.change(replace(self.wishes, share=False, lost=True))
 
     def _follow_file(self) -> None:
         """Starts again from a file that has changed, so that no trip counts that is not there."""
@@ -128,7 +147,7 @@ class Store:
         """Another program changed the trips, or the file is pieced together from two moments."""
         _log.warning("the store has %d trips, not %d; learning them again", rows, state.count)
         if self.wishes.erased:  # whatever the state says, some of those may be back
-            self._controls.change(replace(self.wishes, share=False, lost=True))
+            self._stop_sharing()
         with suppress(StoreUnwritable), self._database.transaction(on_any_file=True):
             index_again(self._database)
         return replace(state, count=rows, revision=0)
@@ -226,6 +245,10 @@ class Store:
                 raise error.with_traceback(None)
         added = self._stored.add(batches)
         self._follow_tally()
+        if self._stored.model.misdated():
+            with suppress(StoreError):  # the trips are stored, and `tend` tries again
+                self._stored.relearn_due()
+                self._stored.save()
         return added
 
     def tend(self, today: date) -> None:
@@ -272,6 +295,17 @@ class Store:
         self._review(self.today)
         self._stored.save()
 
+    def change_private_areas(self, changes: AreaChanges) -> list[Area]:
+        """Returns the list. Raises ValueError, having changed nothing, as `set_private_areas`."""
+        for area in changes.remove:
+            if area not in self.wishes.areas:
+                raise ValueError(f"no private area is exactly that circle, {area}")
+        kept = [area for area in self.wishes.areas if area not in changes.remove]
+        if len(areas := list(dict.fromkeys(kept + changes.add))) > MAX_AREAS:
+            raise ValueError(f"a device may have at most {MAX_AREAS} private areas")
+        self.set_private_areas(areas)
+        return areas
+
     def set_map(self, city: CityMap) -> None:
         """If it raises, the last map is still in force."""
         self._stored.follow(city)
@@ -285,6 +319,7 @@ class Store:
             self._follow_file()
         city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
         erasing.check(erasure, city, roads, self._zone)
+        wishes = self._controls.erasing(wishes)
         before, by_area, erasure = self.count, erasure.area, self._pinned(erasure)
         if erasure.everything:
             if self.erased_ids is not None:
@@ -309,9 +344,11 @@ class Store:
     def close(self) -> None:
         self._database.close()
 
-    def _follow_tally(self) -> None:
-        if (state := self._stored.state).emptied == self.wishes.emptied:
-            self._tally.follow(state.emptied, state.count + state.erased)
+    def _follow_tally(self) -> bool:
+        """Whether that shows that trips have gone missing."""
+        state = self._stored.state
+        is_current = state.emptied == self.wishes.emptied
+        return is_current and self._tally.follow(state.emptied, state.count + state.erased)
 
     def _wish(self, wishes: Wishes) -> None:
         self._controls.change(wishes)
@@ -335,7 +372,8 @@ class Store:
             if stored.state.erased < self.wishes.erased:
                 self._erase_again()
             while self.wishes.pending:
-                self._delete(self._matching(self.wishes.pending[0]))
+                erasure = self.wishes.pending[0]
+                self._delete(self._matching(erasure), by_id=erasure.ids is not None)
                 erased = stored.state.erased
                 self._wish(replace(self.wishes, erased=erased, pending=self.wishes.pending[1:]))
             if stored.state.scrub_due:
@@ -377,19 +415,26 @@ class Store:
         if not erased:
             self._wish(replace(self.wishes, share=False, lost=True))
             self._review(self.today)
-        found = (
-            [trip for trip in trips if controls.fingerprint(trip.content()) in erased]
-            for trips in table.scan()
-        )
+
+        def was_erased(trip: Trip) -> bool:
+            names = trip.content(), trip.numbered_content()
+            return any(controls.fingerprint(name) in erased for name in names)
+
+        found = (list(filter(was_erased, trips)) for trips in table.scan())
         self._stored.delete(found, lambda _: self.wishes.erased)
 
-    def _delete(self, found: Iterable[list[Trip]]) -> None:
+    def _delete(self, found: Iterable[list[Trip]], by_id: bool) -> None:
+        """Only ids tell equal trips apart. The fingerprint must then spare those that stay."""
         erased, ids = self._stored.state.erased, list[str]()
 
         def record(trips: list[Trip]) -> int:
             nonlocal erased
             if trips:
-                self._controls.keep_fingerprints(erased, map(Trip.content, trips))
+                stay = self._stored.table.contents_like(trips) if by_id else set()
+                names = (
+                    t.numbered_content() if t.content() in stay else t.content() for t in trips
+                )
+                self._controls.keep_fingerprints(erased, names)
                 erased += len(trips)
             if self.erased_ids is not None:
                 ids.extend(trip.id for trip in trips if trip.id)

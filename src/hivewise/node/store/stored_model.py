@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, split
+from hivewise.model.history import day_of
 from hivewise.model.holdback import HoldBack
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import is_possible
@@ -243,7 +244,8 @@ class StoredModel:
 
     def relearn_due(self) -> None:
         today = self.model.today.toordinal()
-        if due := {context for context, day in self._relearn_on.items() if day <= today}:
+        due = {context for context, day in self._relearn_on.items() if day <= today}
+        if due := due | self.model.misdated():
             self._apply(self._relearned(due, self.state, {}), saved=False)
 
     def delete(self, found: Iterable[list[Trip]], record: Callable[[list[Trip]], int]) -> int:
@@ -260,6 +262,8 @@ class StoredModel:
                 self.table.delete(trips)
                 record(trips)
                 count += len(trips)
+                if not all(map(Trip.content, trips)):  # it may have counted in any context
+                    latest |= {context: [] for context in self.model.cells.keys() - latest.keys()}
                 held.forget({trip.number for trip in trips})
                 for number, o in observations(trips):
                     if number not in unlearned:
@@ -347,9 +351,7 @@ class StoredModel:
     def _sample(self, o: Observation) -> Timed:
         """The shift chooses its context. Its time stays, and keeps the trips in their order."""
         context = self.ends.found.shifted(o).context_in(self.state.calendar)
-        time, seconds = o.time, o.seconds
-        day = time.toordinal()
-        return context, day + (time.hour + (time.minute + time.second / 60) / 60) / 24, seconds
+        return context, day_of(o.time, o.repeat), o.seconds
 
     def _write(self, change: _Change, *, anew: bool = False) -> _Change:
         """Inside a transaction. The log starts `anew` to forget, or once it is mostly stale."""

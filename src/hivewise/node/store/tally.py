@@ -40,17 +40,17 @@ class Tally:
             " import them again"
         ]
 
-    def follow(self, emptied: int, total: int) -> None:
+    def follow(self, emptied: int, total: int) -> bool:
         """At a start, and after a commit of new trips, so that it is never ahead of the store.
 
         `total` counts erased trips too, so it falls only by a loss, or when `emptied` rises.
-        Writing it needs no room.
+        Returns whether it fell by a loss. Writing it needs no room.
         """
         if (emptied, total) == (self._emptied, self._total):
-            return
+            return False
         if self._emptied not in (None, emptied):
-            self._missing = 0
-        elif total < self._total:
+            self._total = self._missing = 0
+        if is_loss := total < self._total:
             self._missing = self._total - total + (self._missing if self.warnings else 0)
             self._noticed_at = time.time()
         is_new, self._emptied, self._total = not self._total, emptied, total
@@ -64,3 +64,4 @@ class Tally:
                 os.close(descriptor)
             if is_new:
                 sync_folder(self.path.parent)
+        return is_loss

@@ -93,6 +93,10 @@ class Trip(msgspec.Struct, gc=False):
         """As it would be stored if it were sent with another id for its road."""
         return Trip.of(replace(self.observation(), segment=segment))
 
+    def numbered_content(self) -> bytes:
+        """Tells it from its equals in every copy of the store, whatever ids it had in each."""
+        return self.content() + self.number.to_bytes(8)
+
     def observation(self) -> Observation:
         time = datetime.min + self.time * _MICROSECOND
         return Observation(
@@ -131,11 +135,14 @@ class TripTable:
             admission.changed[number].generation = generations[o.segment]
         self._drop_keys(admission.former_keys)
         put_trips(self._database, admission.changed.values(), KEY_TABLES[0])
+        self._database.put(KEY_TABLES[0], admission.plain_keys)
         return receipts, admission.new
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
-        self._drop_keys(_keys([trip for trip in trips if trip.content()]))
+        sound = [trip for trip in trips if trip.content()]
+        plain = [(_id_key(id), t.number) for t in sound if t.id for id in _unsourced(t.id)]
+        self._drop_keys(_keys(sound) + plain)
 
     def last_number(self) -> int:
         return self._database.select("SELECT max(number) FROM trips")[0][0] or 0
@@ -149,8 +156,14 @@ class TripTable:
                 self._database.select(f"DELETE FROM {table}")
 
     def named(self, ids: Iterable[str]) -> list[Trip]:
+        """A trip that was sent both with its source and without has a key for each id."""
         names = {name for id in ids for name in (id, hashed_id(id))}
-        return [trip for trip in self._with_keys(map(_id_key, names)) if trip.id in names]
+        found = self._with_keys(map(_id_key, names))
+        return [t for t in found if t.id and not names.isdisjoint((t.id, *_unsourced(t.id)))]
+
+    def contents_like(self, trips: Iterable[Trip]) -> set[bytes]:
+        """Includes the content of each of those that has an equal in the table."""
+        return {t.content() for t in self._with_keys({t.key() for t in trips if t.content()})}
 
     def numbered(self, numbers: Sequence[int]) -> list[Trip]:
         return self._read(self._database.where_in("SELECT * FROM trips WHERE number IN", numbers))
@@ -198,13 +211,15 @@ class _Admission:
         self.new: list[Numbered] = []
         self.former_keys: list[tuple[int, int]] = []
         """Those of ids that were replaced."""
+        self.plain_keys: list[tuple[int, int]] = []
+        """Those of ids that were sent with no source, for trips that are stored with one."""
         self._numbers = count(last_number + 1)
         self._named: dict[str, set[bytes]] = {}
         self._equal: dict[bytes, list[Trip]] = {}
         self._repeats: set[tuple[bytes, int]] = set()
         self._by_id: dict[tuple[bytes, str], Trip] = {}
-        self._sourced: set[tuple[bytes, str]] = set()
-        """The ids that stored trips would have without their source."""
+        self._sourced: dict[tuple[bytes, str], int] = {}
+        """The ids that stored trips would have without their source, and their numbers."""
         self._taken: dict[tuple[bytes, str], int] = {}
         """How many of the equal trips are known to have this label already."""
         for trip in sorted(known, key=lambda trip: trip.number):
@@ -218,7 +233,8 @@ class _Admission:
                     if trip.id:
                         self._named[trip.id] = contents
                         self._by_id[content, trip.id] = trip
-                        self._sourced.update((content, id) for id in _unsourced(trip.id))
+                        for id in _unsourced(trip.id):
+                            self._sourced.setdefault((content, id), trip.number)
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
         contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
@@ -251,7 +267,8 @@ class _Admission:
         label = "id" if o.id else "repeat" if o.repeat else "sent"
         if o.id in self._named or (label == "repeat" and (content, o.repeat) in self._repeats):
             return
-        if (content, o.id) in self._sourced:
+        if o.id and (number := self._sourced.get((content, o.id))):
+            self.plain_keys.append((_id_key(o.id), number))
             return
         if same := (o.id and self._renamed(o.id, content)) or self._without(label, content):
             self._label(o, same, content)
@@ -261,9 +278,11 @@ class _Admission:
     def _renamed(self, id: str, content: bytes) -> Trip | None:
         """The stored trip that has this id with no source, or hashed. It takes the whole id."""
         plain = _unsourced(id)
-        for former in (*plain, *map(hashed_id, (id, *plain))):
+        hashed = ((hashed_id(name), name) for name in (id, *plain))
+        for former, name in (*zip(plain, plain, strict=True), *hashed):
             if trip := self._by_id.pop((content, former), None):
                 self.former_keys.append((_id_key(former), trip.number))
+                self.plain_keys.append((_id_key(name), trip.number))
                 return trip
         return None
 

@@ -1,0 +1,189 @@
+"""No order of backups, restores and losses undoes a control, or erases more than was asked."""
+
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from hivewise.api.device import AreaChanges, Switches
+from hivewise.model.areas import Area
+from hivewise.node.store import controls
+from hivewise.node.store.database import FILE_NAME, KEY_TABLES, stored_ids
+from tests.store.trips import (
+    OTHER_ROAD,
+    ROAD,
+    add,
+    erase,
+    files_limited_to,
+    replace_store,
+    sharing,
+    shown,
+    trip,
+)
+
+HOME, WORK, SHOP = (Area(1000.0 * n, 0, 10) for n in (1, 2, 9))
+
+
+@pytest.fixture
+def phone(start, stop, data, tmp_path):
+    """It shares segments 1 and 2, and has a stamp."""
+
+    class Phone:
+        def start(self):
+            return start(stamp=tmp_path / "keys/stamp")
+
+        def back_up(self, name):
+            stop()
+            for folder in ("data", "keys"):
+                shutil.copytree(tmp_path / folder, tmp_path / name / folder)
+
+        def restore(self, name, *folders):
+            stop()
+            for folder in folders:
+                (tmp_path / folder).rename(tmp_path / f"former-{os.urandom(4).hex()}")
+                shutil.copytree(tmp_path / name / folder, tmp_path / folder)
+            return self.start()
+
+        def put_back_store(self, name):
+            stop()
+            replace_store(data, (tmp_path / name / "data" / FILE_NAME).read_bytes())
+            return self.start()
+
+    (tmp_path / "keys").mkdir()
+    store = Phone().start()
+    for segment in (1, 2):
+        add(store, 55, 60, 65, segment=segment)
+    return Phone()
+
+
+@pytest.mark.parametrize("first", [["data"], ["data", "keys"]])
+def test_a_second_backup_is_trusted_no_more_than_the_first(phone, first):
+    phone.back_up("monday")
+    for _ in range(3):
+        phone.start().set_private_areas([SHOP])
+    phone.back_up("tuesday")
+    phone.start().set_private_areas([HOME])
+    assert not shown(phone.restore("monday", *first))
+    assert not shown(phone.restore("tuesday", "data"))
+
+
+def test_a_store_from_an_undone_past_overrides_no_later_control(phone):
+    phone.back_up("monday")
+    for _ in range(5):
+        erase(store := phone.start())
+    add(store, 55, 60, 65)
+    phone.back_up("tuesday")
+    sharing(phone.restore("monday", "data", "keys")).set_private_areas([HOME])
+    store = phone.put_back_store("tuesday")
+    assert not shown(store) and store.wishes.areas == (HOME,)
+    assert erase(store).erased == 3 and not store.count
+
+
+def test_a_suspension_outlasts_a_restore_of_the_data(phone):
+    phone.back_up("monday")
+    phone.start().switch(Switches(suspended=True))
+    assert phone.restore("monday", "data").wishes.suspended
+
+
+def test_the_stamp_tells_of_controls_that_a_failed_disk_refused(phone, data, monkeypatch):
+    def write(path, *rest, write=controls._write):
+        if path.parent == data:
+            raise OSError(30, "Read-only file system")
+        write(path, *rest)
+
+    store = phone.start()
+    with monkeypatch.context() as patch:
+        patch.setattr(controls, "_write", write)
+        patch.setattr(controls.ControlFiles, "_mark", lambda *_: None)
+        patch.setattr(store._stored, "save", lambda: None)
+        store.switch(Switches(share=False, suspended=True))
+    store = phone.start()
+    assert not shown(store) and store.wishes.suspended
+
+
+def test_an_erase_while_the_store_was_lost_is_not_undone_by_its_return(phone, stop, data):
+    phone.back_up("monday")
+    replace_store(data)
+    erase(store := phone.start(), segments=[1])
+    assert add(store, 55, 60, 65, segment=3)
+    phone.back_up("tuesday")
+    assert phone.put_back_store("tuesday").wishes.share
+    store = phone.put_back_store("monday")
+    assert not shown(store) and "sharing is off" in store.warnings[0]
+    erase(sharing(store), segments=[1])
+    assert list(shown(phone.start())) == [OTHER_ROAD]
+
+
+def test_a_lost_store_returns_to_sharing_if_nothing_was_erased_meanwhile(phone, data):
+    phone.back_up("monday")
+    replace_store(data)
+    phone.start()
+    assert len(shown(phone.put_back_store("monday"))) == 2
+
+
+@pytest.mark.parametrize(("copy", "left"), [("before", []), ("after", [OTHER_ROAD])])
+def test_an_erase_outlasts_a_wipe_and_the_return_of_the_store(phone, data, copy, left):
+    phone.back_up("before")
+    erase(phone.start(), segments=[1])
+    phone.back_up("after")
+    shutil.rmtree(data)
+    phone.start()
+    assert list(shown(phone.put_back_store(copy))) == left
+
+
+@pytest.mark.parametrize("gone", [["van1"], ["van2"], ["van1", "van2"]])
+def test_an_erase_by_id_that_is_done_again_spares_equal_trips(phone, data, gone):
+    phone.start().add([[trip(70, 3, id=van) for van in ("van1", "van2")]])
+    phone.back_up("monday")
+    for van in gone:
+        erase(phone.start(), ids=[van])
+    expected = stored_ids(data)
+    store = phone.put_back_store("monday")
+    assert stored_ids(data) == expected and not store.warnings
+
+
+@pytest.mark.parametrize("ids", [("t", "van/t"), ("van/t", "t")])
+def test_a_trip_is_erased_by_either_id_that_it_was_sent_with(start, stop, data, ids):
+    for id in ids:
+        start().add([[trip(60, id=id), trip(70, id="bus/t")]])
+    assert erase(start(), ids=["t"]).erased == 1 and stored_ids(data) == {"bus/t"}
+    erase(start(), segments=[1])
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection:
+        assert not any(connection.execute(f"SELECT * FROM {t}").fetchall() for t in KEY_TABLES)
+
+
+def test_an_erased_trip_whose_row_is_damaged_shapes_no_answer(phone, stop, data):
+    stop()
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
+        connection.execute("UPDATE trips SET sent_as = 3 WHERE id = 'trip-1-55'")
+    assert erase(store := phone.start(), ids=["trip-1-55"]).erased == 1
+    assert list(shown(store)) == list(shown(phone.start())) == [OTHER_ROAD]
+
+
+def test_a_kill_before_the_first_note_is_no_restore(start, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(controls, "note_original", lambda _: 1 / 0)
+        start()
+    assert add(start(), 55, 60, 65)
+
+
+def test_a_disk_that_fills_as_everything_is_erased_does_not_stop_a_start(phone):
+    store = phone.start()
+    with files_limited_to(33_000):
+        erase(store)
+        assert phone.start().count == 0
+    assert list(add(phone.start(), 55, 60, 65)) == [ROAD]
+
+
+def test_a_change_of_areas_keeps_the_others_and_is_all_or_nothing(phone):
+    store = phone.start()
+    store.change_private_areas(AreaChanges(add=[HOME]))
+    assert store.change_private_areas(AreaChanges(add=[WORK, HOME])) == [HOME, WORK]
+    with pytest.raises(ValueError, match="exactly that circle"):
+        store.change_private_areas(AreaChanges(remove=[HOME, SHOP]))
+    with pytest.raises(ValueError, match="at most 100"):
+        store.change_private_areas(AreaChanges([Area(1000, 0, 11 + n) for n in range(99)]))
+    assert store.change_private_areas(AreaChanges(remove=[HOME])) == [WORK]
+    assert list(shown(phone.start())) == [ROAD]
