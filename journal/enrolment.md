@@ -23,8 +23,8 @@ greater of the last one plus 1, and Unix seconds.
 That makes a restored authority's list win, which would drop every box enrolled since the backup and
 give their seats away. Nodes cannot refuse such a list: a box that was switched off for good is struck
 without trace, so a loss looks the same, and the new box would hold the list anyway. So the authority
-must notice. Its ledger keeps the inode and change time of the `revoked.pem` that it last wrote, and no
-copy has those. Until `ca recover` has read a hub's list, it changes no seat.
+must notice. Its ledger keeps the inode and change time of a file that each change makes anew, and no
+copy has those ([why not `revoked.pem`](bugs/55-restored-authority-unseen.md)). Until `ca recover` has read a hub's list, it changes no seat.
 
 A move to another disk looks the same, and costs one command. A rollback of a whole disk image is not
 seen. A dropped box then says so in its status, and `ca recover` merges the two lists.

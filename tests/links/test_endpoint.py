@@ -120,3 +120,17 @@ def test_a_peer_that_is_heard_but_acknowledges_nothing_is_suspect_until_it_does(
     mend()
     pair.run(3)
     assert pair.ann.events[2:] == ["recovered"] and pair.bob.heard == [Note(0)]
+
+
+def test_the_link_of_a_caller_who_has_vanished_ends_once_it_is_probed():
+    pair = Pair()
+
+    def probe(silent_s):
+        pair.network.call(pair.devices["bob"], lambda bob: bob.endpoint.probe_callers(silent_s))
+        pair.run(30)
+        return list(pair.bob.endpoint.links)
+
+    pair.run(60)
+    assert probe(30) == ["ann"]
+    pair.kill("ann")
+    assert (probe(600), probe(30)) == (["ann"], [])

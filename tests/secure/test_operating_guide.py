@@ -253,7 +253,7 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     eventually(lambda: not machines.neighbours("van-1"))
     eventually(lambda: not json.loads(machines.get("van-1", "/v1/status"))["ready"])
 
-    metrics = machines.get("fog-a", "/metrics")
+    metrics = machines.get("fog-a", "/metrics") + machines.get("van-1", "/metrics")
     assert all(name in metrics for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]))
     assert list(machines.unread) == ["Watch it", "What it costs"]  # which have no commands
     assert not any("Traceback" in machines.log(name) for name in NODES)

@@ -13,6 +13,7 @@ import time
 import pytest
 from typer.testing import CliRunner
 
+from hivewise.api.errors import Unavailable
 from hivewise.cli.app import app
 from hivewise.node.config import ConfigError, load_config
 from hivewise.node.hooks import Hooks
@@ -127,7 +128,7 @@ async def test_a_relay_hears_of_revoked_phones_before_it_is_a_hub(town):
     assert relay.device.status().role == "leaf"
 
 
-async def test_a_box_that_is_no_hub_ends_no_wait(town, monkeypatch):
+async def test_a_box_that_is_no_hub_takes_no_init_and_ends_no_wait(town, monkeypatch):
     resolve = socket.getaddrinfo
 
     def getaddrinfo(host, *given, **named):
@@ -136,10 +137,12 @@ async def test_a_box_that_is_no_hub_ends_no_wait(town, monkeypatch):
         return resolve(host, *given, **named)
 
     monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
-    await town.start("box", advertise="box.test:7400")
+    box, _ = await town.start("box", advertise="box.test:7400")
     line = ["wait", "--seconds", "0", "--config", str(town.folder / "box/node.toml")]
     waited = await asyncio.to_thread(CliRunner().invoke, app, line)
     assert waited.exit_code == 1 and "is no hub; cannot resolve" in waited.output
+    with pytest.raises(Unavailable, match="cannot resolve"):
+        box.device.init()
 
 
 async def test_look_ups_that_hang_hold_up_no_write(town, monkeypatch):

@@ -101,6 +101,12 @@ class Endpoint(Shared, Generic[L]):
             self.on_link(link.name, False)
             self.owner.unlinked(link)
 
+    def probe_callers(self, silent_s: float) -> None:
+        """So that the links of callers who have vanished end."""
+        for link in list(self.links.values()):
+            if not link.session.dialled and self.agenda.now > link.heard_at + silent_s:
+                link.probe()
+
     def cork(self) -> None:
         self.corked = True
 

@@ -120,7 +120,11 @@ def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | N
     gc.set_threshold(10_000, 10, 20)
     if config.kind == "fog":
         use_huge_pages()
-    run_loop(main())
+    try:
+        run_loop(main())
+    finally:
+        for handler in logging.root.handlers:  # the caller may end the process abruptly
+            handler.flush()
 
 
 @contextmanager

@@ -84,6 +84,7 @@ def log_to_stderr() -> None:
     """Leaves alone a program that has set up logging itself."""
     if logging.root.handlers:
         return
+    logging.captureWarnings(True)
     handler = Unblocking(2)
     handler.addFilter(Bounded())
     logging.basicConfig(

@@ -44,6 +44,7 @@ ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
 """Incoming handshakes at once. A phone that volunteers meets the same crowd with less memory."""
 _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
+_SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
 
 _log = logging.getLogger(__name__)
@@ -283,6 +284,11 @@ class Peering:
             return
         with self._driver:
             self._hubs.age()
+            if (
+                isinstance(endpoint := self.wire.listener, Endpoint)
+                and router.status().role == "leaf"
+            ):
+                endpoint.probe_callers(_SILENT_CALLER_S)  # a hub watches its own
             self._remember(router.memory())
             if clock() > self._check_paths_at and not router.status().ready:
                 self._check_paths_at = clock() + _CHECK_PATHS_EVERY_S
