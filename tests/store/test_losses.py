@@ -76,6 +76,23 @@ def test_an_app_may_copy_its_own_store_and_another_program_read_it(start, data, 
     assert after_a_kill(start, data).count == 3
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="others have no locks of a descriptor's own")
+def test_no_reader_gets_into_a_commit_during_which_the_app_copies_its_store(start, data, tmp_path):
+    script = "import sqlite3, sys; sqlite3.connect(sys.argv[1], 0).execute('SELECT * FROM trips')"
+    store, said = start(), []
+
+    def meddle(statement):
+        if statement == "COMMIT":
+            shutil.copy(data / FILE_NAME, tmp_path)
+            command = [sys.executable, "-c", script, data / FILE_NAME]
+            said.append(subprocess.run(command, capture_output=True, text=True).stderr)
+
+    store._database.connection.set_trace_callback(meddle)
+    add(store, 55)
+    assert "database is locked" in said[0]
+    other_program(data, "SELECT * FROM trips")
+
+
 def test_a_reader_left_open_while_everything_is_erased_sees_the_new_store(start, data):
     add(store := start(), 55)
     with closing(sqlite3.connect(data / FILE_NAME)) as reader:

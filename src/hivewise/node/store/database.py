@@ -9,7 +9,7 @@ import errno
 import os
 import sqlite3
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any, Final, TypeVar
@@ -19,6 +19,7 @@ import msgspec
 
 from hivewise.node.originals import is_as_written
 from hivewise.node.store import journal
+from hivewise.node.store.locking import readers_kept_out
 from hivewise.node.store.scrub import scrub
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
@@ -232,16 +233,20 @@ class Database:
         self.connection.executemany(f"DELETE FROM {table} WHERE {where}", rows)
 
     @contextmanager
-    def transaction(self, *, on_any_file: bool = False) -> Iterator[None]:
+    def transaction(
+        self, *, on_any_file: bool = False, wait_s: float = _READER_WAIT_S
+    ) -> Iterator[None]:
         """All or nothing, and in the file, past the reach of a power cut, once the block ends.
 
         It is `on_any_file` if it writes nothing from memory, so that the file may have changed.
         """
         try:
-            with explained(self.path), self.open() as connection:
+            with explained(self.path), ExitStack() as lock, self.open() as connection:
                 if not on_any_file and self.has_changed():
                     raise StoreUnwritable(f"another program has changed {self.path}; try again")
+                connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
                 connection.execute("BEGIN EXCLUSIVE")
+                lock.enter_context(readers_kept_out(self.path))
                 yield
         except StoreError:
             if self._connection is not None:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from contextlib import contextmanager, suppress
 from datetime import date
 from math import inf
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -34,6 +34,9 @@ from hivewise.node.store.roads import Followed
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Numbered, Receipt, Trip, TripTable, observations
+
+_COPY_WAIT_S: Final = 5.0
+"""New trips wait this long for a reader, such as a backup. What the node retries waits less."""
 
 _log = logging.getLogger(__name__)
 
@@ -127,7 +130,7 @@ class StoredModel:
             self.table.tidy()
         held, ends = self._held(), self.ends
         try:
-            with self._database.transaction():
+            with self._database.transaction(wait_s=_COPY_WAIT_S):
                 receipts, new = self.table.admit(batches)
                 if not new:
                     return receipts, self.model.learn((), self.model.version)
