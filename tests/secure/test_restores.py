@@ -213,25 +213,50 @@ def rekey(authority, name, role):
     return Device(authority, name, role=role)
 
 
-def test_revoking_a_name_whose_later_key_may_be_lost_fails(authority, box):
+@pytest.mark.parametrize("recovered", [False, True])
+def test_revoking_a_name_shuts_out_a_key_that_it_got_since_the_backup(
+    network, authority, box, recovered
+):
     Device(authority, "van", role="phone")
     restored = backup(authority)
     van = rekey(authority, "van", "phone")
-    restored.recover(bulletin(authority))
-    with pytest.raises(CertificateError, match=r"may lack a later one.*--key"):
-        restored.revoke("van")
-    assert knowing(box, restored.revoke(keys=[van.request])).fault(identity(van)) is Fault.REVOKED
-    authority.revoke("van")
-    authority.revoke("van")  # a whole ledger knows that there is nothing more to do
+    if recovered:
+        restored.recover(bulletin(authority))
+    fog, phone = (
+        network.add(box.credentials(revoked=authority.revocations())),
+        network.add(van.credentials()),
+    )
+    network.link(phone, fog)
+    for item in knowing(box, restored.revoke("van")).missing(b"", hub=True):
+        fog.wire.revocations.accept(item)
+    assert fog.inboxes[0].losses == 1
+    phone.wire.dial(fog.address)
+    network.run(DIAL_TIMEOUT_S)
+    assert len(fog.sessions) == 1 and "van is revoked" in phone.wire.revocations.warnings()[0]
+    assert network.restart(fog).wire.revocations.fault(identity(van)) is Fault.REVOKED
 
 
-def test_recovery_names_the_devices_that_the_copy_may_have_revoked_in_vain(authority, box):
-    for name in ("van", "bus"):
-        Device(authority, name, role="phone")
+def test_a_name_that_a_copy_has_revoked_can_be_enrolled_at_once_and_revoked_again(authority, box):
+    restored = backup(authority)
+    gone = [Device(authority, "van", role="phone")]
+    restored = Authority(restored.folder, lambda at=time.time(): at)  # noqa: B008
+    for _ in range(3):
+        van = Device(restored, "van", role="phone")
+        assert knowing(box, restored.revocations()).fault(identity(van)) is None
+        gone.append(van)
+        hub = knowing(box, restored.revoke("van"))
+        assert {hub.fault(identity(each)) for each in gone} == {Fault.REVOKED}
+    assert hub.fault(identity(box)) is None
+
+
+def test_a_ledger_renews_no_key_that_another_copy_revoked_by_its_name(authority, box):
+    Device(authority, "van", role="phone")
     restored = backup(authority)
     rekey(authority, "van", "phone")
-    restored.revoke("van", "bus")
-    assert restored.recover(bulletin(authority), bulletin(restored)) == ["van"]
+    restored.revoke("van")
+    authority.recover(bulletin(restored))
+    with pytest.raises(CertificateError, match="revoked"):
+        authority.renew("van")
 
 
 def test_a_box_with_a_new_key_keeps_its_seat_until_that_key_is_revoked(authority, box):

@@ -28,6 +28,7 @@ from hivewise.pki.identity import (
     REVOKED_FILE,
     CertificateError,
     Identity,
+    Listed,
     date_text,
     read_identities,
 )
@@ -290,14 +291,8 @@ def recover(
     with _authority(authority) as signer:
         if bool(sources) == nothing_lost:
             raise BadRequest("give either a hub's data folder or --nothing-lost")
-        in_vain = signer.recover(*(read_bulletin(each, signer.roots) for each in sources or ()))
+        signer.recover(*(read_bulletin(each, signer.roots) for each in sources or ()))
         typer.echo(f"Recovered. Hubs on the list: {len(signer.hubs().names)}.")
-    for name in in_vain:
-        typer.echo(
-            f"warning: {name} may still be in: the key that this copy revoked had been revoked "
-            "before. If it has a later one, revoke that with --key, or the name with --ban",
-            err=True,
-        )
     _say_how_to_spread(authority)
 
 
@@ -314,8 +309,9 @@ def show(
             devices = ca.Authority(folder).issued()
         else:
             own = Credentials.load(folder)
-            devices = [(own.identity, not own.revoked.isdisjoint(own.identity.marks))]
-            fault = own.fault(own.identity, now, own.revoked)
+            listed = Listed(own.revoked)
+            devices = [(own.identity, listed.shuts_out(own.identity))]
+            fault = own.fault(own.identity, now, listed)
         roots = read_identities((folder / AUTHORITY_FILE).read_bytes())
     rows = [_row("authority", root, False, now) for root in roots]
     rows += [_row("device", device, revoked, now) for device, revoked in devices]

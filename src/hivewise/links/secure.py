@@ -33,7 +33,7 @@ from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls, lone_handshake, make_context
 from hivewise.links.wire import DIAL_TIMEOUT_S, LATE_REPLY_S, MAX_PACKET, Address, Listener
 from hivewise.pki.certs import Credentials
-from hivewise.pki.identity import DAY_S, CertificateError, Fault, Identity
+from hivewise.pki.identity import DAY_S, CertificateError, Fault, Identity, Listed
 from hivewise.pki.revocations import KnownRevocations
 
 REVIEW_S: Final = 60.0
@@ -279,12 +279,11 @@ class SecureWire:
     # Upkeep
 
     def _end_revoked(self, serials: frozenset[int]) -> None:
-        for session in [
-            s for s in self._sessions.values() if serials.intersection(s.identity.marks)
-        ]:
+        listed = Listed(serials)
+        for session in [s for s in self._sessions.values() if listed.shuts_out(s.identity)]:
             self.count("revoked", session.address, session.name)
             session.end(tell_peer=True)
-        if serials.intersection(self.credentials.identity.marks):
+        if listed.shuts_out(self.credentials.identity):
             self.events.log_afresh()
             self._warn_of_own_certificate()
 

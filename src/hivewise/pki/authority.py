@@ -258,13 +258,9 @@ class Authority:
             Seating(ledger).retire(names, switched_off)
         return self.hubs()
 
-    def recover(self, *bulletins: Bulletin) -> list[str]:
-        """After a restore: take up what hubs hold. With nothing, the folder was only moved.
-
-        Returns the names that the copy has revoked, but that may have a key which it never knew.
-        """
+    def recover(self, *bulletins: Bulletin) -> None:
+        """After a restore: take up what hubs hold. With nothing, the folder was only moved."""
         with self._open() as ledger:
-            in_vain = ledger.revoked_in_vain(bulletins)
             ledger.recover(bulletins)
             Seating(ledger).take_up([each.hubs for each in bulletins])
             if bulletins and (successor := self._successor(ledger)) is not None:
@@ -272,7 +268,6 @@ class Authority:
                     heir.bar(marks := ledger.marks())
                     heir.revoke_marked(marks)
                     heir.sign_anew()
-        return in_vain
 
     def warnings(self) -> list[str]:
         """What the operator has yet to do."""
@@ -303,11 +298,18 @@ class Authority:
         *,
         first: bool,
         days: int = DEVICE_DAYS,
+        starts_after: int = 0,
     ) -> x509.Certificate:
         """By itself this leaves no row in the ledger, so the device could never be revoked."""
         now, last = self._clock(), self.identity.expires_at
         if now >= last:
             raise CertificateError(f"the authority expired {date_text(last)}; create a new one")
+        if starts_after >= now:
+            raise CertificateError(
+                f"{name} was revoked on {date_text(starts_after + BACKDATE_S)}, which is still to "
+                "come by this machine's clock; correct that, or choose another name"
+            )
+        now = max(now, starts_after + BACKDATE_S + 1)
         fields = [*subject_of(name), x509.NameAttribute(ROLE_FIELD, role)]
         if first:
             fields.append(x509.NameAttribute(FIRST_FIELD, "first"))
@@ -334,7 +336,14 @@ class Authority:
         known = ledger.knows(name)
         if not known and name.startswith(ALIAS_MARK):
             raise CertificateError(f"a name cannot start with {ALIAS_MARK}, which marks an alias")
-        certificate = self.sign(name, key, role, first=not known and ledger.whole, days=days)
+        certificate = self.sign(
+            name,
+            key,
+            role,
+            first=not known and ledger.whole,
+            days=days,
+            starts_after=ledger.revoked_until(name),
+        )
         pem = certificate.public_bytes(_PEM)
         ledger.record(Identity.of(certificate), public, pem)
         return pem

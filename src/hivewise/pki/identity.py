@@ -2,7 +2,7 @@
 
 import hashlib
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from enum import IntEnum
@@ -31,6 +31,9 @@ ROLE_FIELD: Final = x509.NameOID.ORGANIZATIONAL_UNIT_NAME
 FIRST_FIELD: Final = x509.NameOID.GENERATION_QUALIFIER
 """Only in the subject of the first certificate that an authority signs for a name."""
 _NAME: Final = re.compile(r"[^\s\x00-\x1f\ud800-\udfff]+")
+_TIMES: Final = 10**10
+_NAMES: Final = 10**30
+"""A dated mark is a 1, 30 digits for the name and 10 for the time. No other mark is as long."""
 _UNREADABLE: Final = (
     *(ValueError, TypeError, KeyError, UnsupportedAlgorithm),
     *(x509.InvalidVersion, x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
@@ -83,9 +86,10 @@ class Identity(NamedTuple):
         )
 
     @property
-    def marks(self) -> tuple[int, int, int]:
-        """The entries of a revocation list that would shut it out."""
-        return self.serial, key_mark(self.alias_key), name_mark(self.name)
+    def marks(self) -> tuple[int, int, int, int]:
+        """What to look for in `Listed`, to see whether it is shut out."""
+        dated = dated_mark(self.name, self.valid_from)
+        return self.serial, key_mark(self.alias_key), name_mark(self.name), dated
 
     def untimely(self, unix_s: float) -> Fault | None:
         if unix_s > self.expires_at:
@@ -116,6 +120,42 @@ def key_mark(alias_key: bytes) -> int:
 
 def name_mark(name: str) -> int:
     return int.from_bytes(hashlib.sha256(b"name " + name.encode()).digest()[:16])
+
+
+def dated_mark(name: str, valid_from: float = _TIMES - 1) -> int:
+    """Stands for every certificate of this name that starts no later, whatever its key."""
+    return (_NAMES + name_mark(name) % _NAMES) * _TIMES + max(int(valid_from), 0)
+
+
+def date_in(mark: int) -> int:
+    return mark % _TIMES
+
+
+class Listed:
+    """The entries of revocation lists. A dated one also holds the earlier marks of its name."""
+
+    def __init__(self, entries: Collection[int]) -> None:
+        self._entries = entries
+        self._dated: dict[int, int] = {}
+        self.added(entries)
+
+    def added(self, entries: Iterable[int]) -> None:
+        """Call it when the collection has grown."""
+        for entry in entries:
+            if _NAMES <= (name := entry // _TIMES) < 2 * _NAMES:
+                self._dated[name] = max(entry, self._dated.get(name, 0))
+
+    def find(self, mark: int) -> int | None:
+        if mark in self._entries:
+            return mark
+        entry = self._dated.get(mark // _TIMES, -1) if self._dated else -1
+        return entry if entry >= mark else None
+
+    def __contains__(self, mark: object) -> bool:
+        return isinstance(mark, int) and self.find(mark) is not None
+
+    def shuts_out(self, identity: Identity) -> bool:
+        return any(mark in self for mark in identity.marks)
 
 
 def read_identities(pem: bytes) -> list[Identity]:

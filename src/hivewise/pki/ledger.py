@@ -24,7 +24,10 @@ from hivewise.pki.identity import (
     REVOKED_FILE,
     CertificateError,
     Identity,
+    Listed,
     alias_key,
+    date_in,
+    dated_mark,
     key_mark,
     name_mark,
     read_identities,
@@ -58,9 +61,6 @@ _RESTORED: Final = (
     "this authority's folder is a copy, so it may lack boxes and revocations. Give it a hub's "
     "data folder, or a copy, with `hivewise ca recover CA DATA`; if the authority was only "
     "moved, run `hivewise ca recover CA --nothing-lost`"
-)
-_IF_LOST: Final = (
-    "give its request or certificate with --key, or shut out the name itself with --ban"
 )
 
 
@@ -225,14 +225,24 @@ class Ledger:
             self._add_mark(name_mark(name), True, self._signer.authority.expires_at, self.now)
         elif not self.knows(name):
             raise CertificateError(
-                f"no device was enrolled as {name!r}. If the ledger has lost it, {_IF_LOST}"
+                f"no device was enrolled as {name!r}. If the ledger has lost it, give its "
+                "request or certificate with --key, or shut out the name itself with --ban"
             )
-        elif not (self.whole or self.has_key(name) or self.is_banned(name)):
-            raise CertificateError(
-                f"the key that this ledger has for {name} is revoked already, but the ledger was "
-                f"restored, and may lack a later one. If the device has one, {_IF_LOST}"
-            )
+        elif not self.whole:
+            self._revoke_unknown_keys(name)
         self._revoke(name, self.now)
+
+    def _revoke_unknown_keys(self, name: str) -> None:
+        """The name may have got a key since the backup, so all that it has had until now goes."""
+        starts = max(self.now - BACKDATE_S, self.revoked_until(name) + 1)
+        of_hubs = (
+            not self.has_key(name)
+            or self.role_of(name) != "phone"
+            or name in HubList(self.hubs).seat_of
+        )
+        self._add_mark(
+            dated_mark(name, starts), of_hubs, self._signer.authority.expires_at, self.now
+        )
 
     def revoke_key(self, public_key: bytes, claimed_name: str) -> str | None:
         """Returns the name that is left without a key in force, if any."""
@@ -259,17 +269,20 @@ class Ledger:
         for mark in marks:
             self._add_mark(mark, False, 0.0, self.now)
 
-    def revoke_marked(self, marks: set[int]) -> list[str]:
-        """Returns the names of the devices that these shut out."""
+    def revoke_marked(self, marks: set[int]) -> None:
         query = "SELECT name, serial, public_key FROM issued WHERE revoked_at IS NULL"
-        names = {
-            name: None
-            for name, serial, key in (self._db.execute(query) if marks else ())
-            if marks.intersection((int(serial), key_mark(alias_key(key)), name_mark(name)))
-        }
-        for name in names:
-            self._revoke(name, self.now)
-        return list(names)
+        listed = Listed(marks)
+        for name, serial, key in self._db.execute(query).fetchall() if marks else ():
+            exact = marks.intersection((int(serial), key_mark(alias_key(key)), name_mark(name)))
+            if exact or (
+                dated_mark(name, 0) in listed and any(map(listed.shuts_out, self._in_force(name)))
+            ):
+                self._revoke(name, self.now)
+
+    def revoked_until(self, name: str) -> int:
+        """No certificate of this name may start at or before this time."""
+        query = "SELECT max(mark) FROM revoked WHERE mark BETWEEN ? AND ?"
+        return date_in(int(self._one(query, str(dated_mark(name, 0)), str(dated_mark(name))) or 0))
 
     def sign_anew(self) -> None:
         """Entries keep their order, so that nodes need pass on only the end of each series."""
@@ -284,9 +297,12 @@ class Ledger:
         lists = [der for key, each in series.items() for der in self._signer.series(*key, each)]
         self._set(lists=msgspec.msgpack.encode(lists), dropped_until=dropped_until, unwritten=1)
 
-    def _revoke(self, name: str, at: float) -> None:
+    def _in_force(self, name: str) -> list[Identity]:
         rows = self._db.execute(f"SELECT certificate FROM issued WHERE {_IN_FORCE}", (name,))
-        self._list([read_identities(pem)[0] for (pem,) in rows], at)
+        return [read_identities(pem)[0] for (pem,) in rows]
+
+    def _revoke(self, name: str, at: float) -> None:
+        self._list(self._in_force(name), at)
         self._db.execute(f"UPDATE issued SET revoked_at = ? WHERE {_IN_FORCE}", (at, name))
 
     def _list(self, certificates: list[Identity], at: float) -> None:
@@ -374,21 +390,6 @@ class Ledger:
 
     def warnings(self) -> list[str]:
         return [_RESTORED] * self.restored
-
-    def revoked_in_vain(self, bulletins: Sequence[Bulletin]) -> list[str]:
-        """The names that this copy has revoked, whose keys had been revoked since the backup."""
-        own = {
-            (int(mark), until)
-            for mark, until in self._db.execute("SELECT mark, until FROM revoked")
-        }
-        lists = [each for bulletin in bulletins for each in bulletin.lists]
-        lost = {mark for each in lists for mark in each.serials if (mark, each.until) not in own}
-        return [
-            name
-            for name in dict.fromkeys(self.to_retire)
-            if not self.is_banned(name)
-            and any(key_mark(alias_key(key)) in lost for key in self.keys_of(name))
-        ]
 
     def recover(self, bulletins: Sequence[Bulletin]) -> None:
         self.restored = False

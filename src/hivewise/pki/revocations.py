@@ -27,6 +27,7 @@ from hivewise.pki.identity import (
     CertificateError,
     Fault,
     Identity,
+    Listed,
     date_text,
 )
 
@@ -40,12 +41,14 @@ class _Series:
         self.id = zlib.crc32(f"{self.issuer} {self.of_hubs} {self.until}".encode())
         self.lists: dict[int, bytes] = {}
         """A signed list that holds each serial number, in the order in which they came."""
+        self.listed = Listed(self.lists)
         self.checksum = 0
 
     def add(self, signed: RevocationList) -> None:
         self.checksum ^= _checksum(set(signed.serials).difference(self.lists))
         # This lets go of any shorter list that the new one extends.
         self.lists.update(dict.fromkeys(signed.serials, signed.der))
+        self.listed.added(signed.serials)
 
     def beyond(self, count: int, checksum: int) -> list[bytes]:
         """What a peer with this count and checksum lacks. One that has more will tell us first."""
@@ -84,7 +87,7 @@ class KnownRevocations:
         self.prune()
 
     def __contains__(self, serial: object) -> bool:
-        return any(serial in series.lists for series in self._series.values())
+        return any(serial in series.listed for series in self._series.values())
 
     def __len__(self) -> int:
         return sum(len(series.lists) for series in self._series.values())
@@ -118,10 +121,10 @@ class KnownRevocations:
     def proof(self, identity: Identity) -> bytes:
         """The shortest signed list that revokes this certificate, or nothing."""
         found = (
-            series.lists[mark]
+            series.lists[entry]
             for mark in identity.marks
             for series in self._series.values()
-            if mark in series.lists
+            if (entry := series.listed.find(mark)) is not None
         )
         return min(found, key=len, default=b"")
 
