@@ -48,6 +48,7 @@ _NEGATIVE_IDS = {"ignore_unknown_options": True}  # or a segment such as -5 is t
 for panel, commands in _PANELS.items():
     for command in commands:
         settings = _NEGATIVE_IDS if command in (ask.ask, ask.trip) else None
-        app.command(rich_help_panel=panel, context_settings=settings)(command)
+        strict = rider.Strict if command in (rider.private, rider.erase, rider.control) else None
+        app.command(cls=strict, rich_help_panel=panel, context_settings=settings)(command)
 app.add_typer(ca.app, name="ca", no_args_is_help=True, rich_help_panel="Operate")
 app.add_typer(lab.app, name="lab", no_args_is_help=True, rich_help_panel="Try it")
