@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 from hivewise import BadRequest, BlockingClient, Client, Unavailable
-from hivewise.api.asker import MAX_UNHEARD
+from hivewise.api.asker import CONNECT_S, MAX_UNHEARD
 from hivewise.api.line import CALLS_OF_A_KIND
 from tests.client.test_desk import GOOD, frame, open_stream, replies
 from tests.client.town import answered, eventually, trips
@@ -141,7 +141,7 @@ async def test_a_callback_that_is_cancelled_costs_no_other_question_its_reply(si
 
     async with Client(silent, "token") as client:
         client.submit(1, "08:10", "rain", cancelled, deadline_ms=100)
-        reply = await asyncio.wait_for(client.ask(1, "08:10", "rain"), 20)
+        reply = await asyncio.wait_for(client.ask(1, "08:10", "rain"), CONNECT_S - 1)
     assert (reply.reason, len(failures)) == ("unavailable", 1)
 
 

@@ -114,8 +114,8 @@ async def test_idle_connections_are_closed_one_after_another_on_a_loop_like_uvlo
         loop, "call_later", lambda s, *a, **k: call_later(s, *a, **k) if s else loop.call_soon(*a)
     )
     listener = connections.Listener(("127.0.0.1", 0), asyncio.Protocol)
-    for _ in range(2):
-        reader, writer = await asyncio.open_connection(*listener.socket.getsockname())
+    crowd = [await asyncio.open_connection(*listener.socket.getsockname()) for _ in range(60)]
+    for reader, writer in crowd:
         assert await asyncio.wait_for(reader.read(), 20) == b""
         writer.close()
     listener.close()
