@@ -184,6 +184,7 @@ class BlockingClient:
     withheld = _blocking(Client.withheld)
     private_areas = _blocking(Client.private_areas)
     set_private_areas = _blocking(Client.set_private_areas)
+    change_private_areas = _blocking(Client.change_private_areas)
     erase = _blocking(Client.erase)
     erase_fully = _blocking(Client.erase_fully)
     control = _blocking(Client.control)

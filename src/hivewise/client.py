@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 
 from hivewise.api.device import (
+    AreaChanges,
     Controls,
     Erased,
     Erasure,
@@ -276,6 +277,13 @@ class Client:
     async def set_private_areas(self, areas: Iterable[Area]) -> list[Area]:
         """Replaces the list, and withdraws whatever was published inside the new areas."""
         return await self._call("PUT", "private-areas", list[Area], list(areas))
+
+    async def change_private_areas(
+        self, *, add: Iterable[Area] = (), remove: Iterable[Area] = ()
+    ) -> list[Area]:
+        """Keeps the others, even one that another caller adds meanwhile. Returns them all."""
+        changes = AreaChanges(list(add), list(remove))
+        return await self._call("PATCH", "private-areas", list[Area], changes)
 
     async def erase(
         self,

@@ -1,6 +1,5 @@
 """Addresses are never guessed, and a socket's passing errors stop nothing."""
 
-import asyncio
 import errno
 import logging
 import socket
@@ -72,12 +71,12 @@ def test_a_wrong_setting_is_named(tmp_path, text, cause):
 async def test_a_seed_whose_name_does_not_resolve_yet_is_waited_for(town, box, monkeypatch):
     port, names = int(box[0].peer.split(":")[1]), {}
 
-    async def getaddrinfo(host, port, **_):
+    def getaddrinfo(host, port, *_, **__):
         if host not in names:
             raise socket.gaierror(socket.EAI_AGAIN, "no name server")
         return [(socket.AF_INET, socket.SOCK_DGRAM, 0, "", (names[host], port))]
 
-    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", getaddrinfo)
+    monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
     node, phone = await town.start("phone", seeds=(f"seed.test:{port}",))
     assert (await http(f"{node.api}/readyz"))[0] == 503  # and it has not founded a network
     assert (await http(f"{node.api}/healthz"))[0] == 200

@@ -8,6 +8,8 @@ import msgspec
 from msgspec.structs import asdict
 
 from hivewise.api.device import (
+    MAX_AREAS,
+    AreaChanges,
     Controls,
     Erased,
     Erasure,
@@ -33,7 +35,6 @@ from hivewise.node.device import Device
 from hivewise.node.http import bodies
 
 MAX_OBSERVATIONS: Final = 100_000
-MAX_AREAS: Final = 100
 
 
 class Upload(NamedTuple):
@@ -159,6 +160,11 @@ async def set_private_areas(device: Device, areas: list[Area]) -> list[Area]:
     return areas
 
 
+async def change_private_areas(device: Device, changes: AreaChanges) -> list[Area]:
+    """Add and remove private areas, keep the others, and return them all."""
+    return await device.change_private_areas(changes)
+
+
 async def erase(device: Device, erasure: WrittenErasure) -> Erased:
     """Erase observations from the disk, and withdraw their contexts from the network."""
     try:
@@ -206,6 +212,7 @@ CALLS: Final = (
     Call("GET", "/v1/withheld", withheld, None, list[Withheld]),
     Call("GET", "/v1/private-areas", private_areas, None, list[Area]),
     Call("PUT", "/v1/private-areas", set_private_areas, _Areas, list[Area]),
+    Call("PATCH", "/v1/private-areas", change_private_areas, AreaChanges, list[Area]),
     Call("POST", "/v1/erase", erase, WrittenErasure, Erased, max_body_bytes=1 << 20),
     Call("PATCH", "/v1/controls", control, Switches, Controls),
     Call("POST", "/v1/notify", notify, Notice, Status),
