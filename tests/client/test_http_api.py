@@ -29,6 +29,7 @@ BODIES = {
     "trip": {"segments": [1, 2], "time": "08:10", "weather": "rain", "deadline_ms": 2000},
     "observe": [ONE],
     "set_private_areas": [{"x": 9000, "y": 0, "radius_m": 50}],
+    "change_private_areas": {"add": [{"x": 9500, "y": 0, "radius_m": 50}]},
     "erase": {"segments": [2]},
     "control": {"share": True},
 }
