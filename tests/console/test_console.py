@@ -17,9 +17,12 @@ from hivewise.api.meanings import REASONS
 from hivewise.api.replies import Reply, Step
 from hivewise.cli.show import describe_reply
 from hivewise.lab.console import serve
+from hivewise.lab.console import show as show_module
 from hivewise.lab.console.journey import describe, hops_of
+from hivewise.lab.console.layout import Layout
 from hivewise.lab.console.narration import about_labels
-from hivewise.lab.console.show import FRESH_S
+from hivewise.lab.console.show import FRESH_S, Show
+from hivewise.lab.console.survey import Survey
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
 from hivewise.lab.world import write_world
@@ -255,6 +258,83 @@ async def test_the_figures_and_the_words_are_explained(page):
 async def test_no_end_to_labels_is_promised_that_is_past_or_unknown(reason, since_s, ending):
     said = about_labels(Counter({reason: 49, "expert_lost": 1}), 100, since_s)
     assert said.startswith("50% of replies") and said.endswith(ending)
+
+
+@pytest.mark.long
+async def test_a_page_that_comes_just_as_the_load_ends_gets_a_load(console, monkeypatch):
+    cluster, _ = console
+    survey = Survey(cluster)
+    show, refresh = Show(cluster, Layout(cluster.world), survey), survey.refresh_some
+
+    async def then_a_page_comes():
+        await asyncio.gather(refresh(), asyncio.sleep(0.3))
+        monkeypatch.setattr(show_module, "WATCHED_S", 60)
+        show.state("08:10", "clear")
+
+    async def watched_for_a_moment():
+        monkeypatch.setattr(show_module, "WATCHED_S", 0.1)
+        await refresh()
+        show.state("08:10", "clear")
+
+    survey.refresh_all, survey.refresh_some = watched_for_a_moment, then_a_page_comes
+    monkeypatch.setattr(gc, "collect", lambda: None)
+    show.state("08:10", "clear")
+    running = asyncio.create_task(show.run())
+    async with asyncio.timeout(30):
+        while not any(second["rate"] for second in list(show._seconds)[2:]):
+            await asyncio.sleep(0.1)
+    running.cancel()
+    await asyncio.gather(running, return_exceptions=True)
+    await survey.close()
+
+
+async def test_a_city_that_refuses_most_questions_says_that_first():
+    assert about_labels(Counter(catching_up=3), 100, 40, 97).startswith("97% of questions are ref")
+
+
+async def test_a_second_click_says_that_it_asks_about_the_other_direction(page):
+    ids, place = await road_at(page, known=True)
+    for words in ("^Segment", "^The other direction")[: len(ids)]:
+        await page.click("#map", position=place)
+        await expect(page.locator("#asked")).to_have_text(re.compile(words))
+    assert len(ids) == 2
+
+
+async def test_the_nearest_green_road_is_green_at_the_time_that_was_asked(page):
+    await road_at(page, known=True)
+    script = """() => {
+        Object.assign(document.getElementById("time"), { value: "3:00" });
+        Object.assign(document.getElementById("weather"), { value: "snow" });
+        document.getElementById("question").requestSubmit();
+    }"""
+    await page.evaluate(script)
+    await expect(page.locator("#headline")).to_have_text("No answer")
+    assert await page.locator("#nearest").is_hidden()
+
+
+async def test_in_a_partition_an_answer_is_the_best_in_reach(page):
+    async def parted(route):
+        told = await (await route.fetch()).json()
+        told["reply"] |= {"degraded": False}
+        await route.fulfill(json=told | {"parted": True, "meaning": None})
+
+    await page.route("**/api/ask", parted)
+    await page.click("#ask")
+    await expect(page.locator("#meaning")).to_contain_text("no device on its side of the cut")
+
+
+async def test_a_plot_names_presses_that_come_close_together(page):
+    script = """async () => {
+        const { plot } = await import("/static/plot.js");
+        const figure = document.body.appendChild(document.querySelector("#load").cloneNode(true));
+        const [drawn, pens] = [[], CanvasRenderingContext2D.prototype];
+        const { fillText } = pens;
+        pens.fillText = (text) => drawn.push(text);
+        plot(figure, { unit: "", series: [] })([{ note: "partition" }, { note: "heal" }]);
+        pens.fillText = fillText;
+        return drawn;
+    }"""
+    assert "partition, heal" in await page.evaluate(script)
 
 
 @pytest.mark.parametrize("page", [PHONE], ids=["390x720"], indirect=True)

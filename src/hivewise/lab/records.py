@@ -6,6 +6,7 @@ Each node has a `Recorder`, each client a `ReplyLog`, and whoever directs the ru
 
 import csv
 from collections.abc import Callable, Iterable, Sequence
+from hashlib import file_digest, sha256
 from pathlib import Path
 from struct import Struct
 from typing import Any, Final, NamedTuple, TypeAlias
@@ -50,6 +51,8 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
 
     format: int = FORMAT
     world: str
+    world_digest: str = ""
+    """So that a run is not judged against a world that was since generated again."""
     links: str = "city"
     lease_ms: int = 1000
     hold_back: bool = False
@@ -60,6 +63,15 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     outages: list[Outage] = []
     extra: dict[str, Any] = {}
     """Anything else worth keeping, such as the seed. It is copied into the report."""
+
+
+def world_digest(folder: Path) -> str:
+    digest = sha256()
+    for name in ("segments", "devices", "observations", "questions", "events"):
+        if (path := folder / f"{name}.csv").exists():
+            with path.open("rb") as file:
+                digest.update(name.encode() + file_digest(file, "sha256").digest())
+    return digest.hexdigest()[:16]
 
 
 class Acknowledged(msgspec.Struct, tag=True):

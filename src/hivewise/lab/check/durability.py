@@ -22,6 +22,11 @@ def check(run: Run, observed: Observed) -> Findings:
         return {}
     disks = run.read("disks.csv", {"device": str, "id": str})
     disks = disks.with_columns(device=run.devices(disks["device"], "disks.csv"))
+    # A log that is imported again with a source has its ids renamed to SOURCE/ID.
+    renamed = disks
+    while len(renamed := renamed.filter(pl.col("id").str.contains("/", literal=True))):
+        renamed = renamed.with_columns(pl.col("id").str.replace("^[^/]*/", ""))
+        disks = pl.concat([disks, renamed])
     if nameless := observed.acks["id"].null_count():
         run.unchecked.append(f"durability of {nameless:,} observations: they have no id")
     named = observed.acks.drop_nulls("id")

@@ -82,11 +82,17 @@ class Offers:
         self._rank()
 
     @cached_property
-    def changed_s(self) -> Floats:
-        """When each row's figures ended. A restart writes the same row again, and ends none."""
-        same = self.replaces & (np.roll(self.until_s, 1) == self.at_s)
+    def repeats(self) -> Bools:
+        """The rows that change no figure, as those that a restart writes again."""
+        same: Bools = self.replaces & (np.roll(self.until_s, 1) == self.at_s)
         for figures in self.figures.values():
             same &= continues(np.nan_to_num(figures))
+        return same
+
+    @cached_property
+    def changed_s(self) -> Floats:
+        """When each row's figures ended."""
+        same = self.repeats
         ends_s: Floats = self.until_s[np.roll(~same, -1)][np.cumsum(~same) - 1]
         return ends_s
 
@@ -187,7 +193,8 @@ class Offers:
         replied_s = said["replied_s"].fill_null(inf).to_numpy() + CLOCK_ERROR_S
         turn = search(np.sort(self.at_s), replied_s, side="right") - 1
         newest = self._models.latest(models, turn)
-        early = np.flatnonzero((newest < 0) & (models >= 0))
+        # A machine that was lost may have taken the first record with it.
+        early = np.flatnonzero((newest < 0) & (models >= 0) & self._run.lost_records[devices])
         newest[early] = self._models.latest(models[early], np.full(len(early), inf))
         holdings = self._run.holdings(devices, contexts, take(self.at_s, newest, inf))
         rows = self._by_turn.latest(holdings, take(self._turn, newest, -1))
@@ -204,4 +211,7 @@ class Offers:
             if name in spans:
                 same |= crowd & (spans[name][0] <= given) & (given <= spans[name][1])
             rows = np.where(same, rows, -1)
+        for name, column in {"count": self.count, **self.spreads}.items():
+            offered, given = take(column, rows, np.nan), said[name].to_numpy()
+            rows = np.where(np.isclose(offered, given) | np.isnan(offered + given), rows, -1)
         return np.where(take(self.confidence, rows, 0) > 0, rows, -1)

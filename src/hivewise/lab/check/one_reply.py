@@ -1,10 +1,12 @@
 """Promise 1: exactly one reply, in time, whose tags tell the truth."""
 
 from math import inf
+from typing import get_args
 
 import numpy as np
 import polars as pl
 
+from hivewise.api.replies import Reason
 from hivewise.lab.check import repeats
 from hivewise.lab.check.findings import Finding, Findings, found, listed
 from hivewise.lab.check.lookup import Bools, take
@@ -29,12 +31,16 @@ def check(run: Run, offers: Offers, scores: Scores) -> Findings:
 
 
 def _well_formed(run: Run, scores: Scores) -> Bools:
-    explained = scores.replies["reason"].fill_null("").ne("").to_numpy()
+    explained = scores.replies["reason"].is_in(get_args(Reason)).fill_null(False).to_numpy()
     answer = scores.answered & (scores.says("degraded", "false") | scores.labelled & explained)
     first = run.devices(scores.replies["path"].str.split_exact(" ", 0).struct[0])
     answer &= first == scores.asked.asker
+    low_s, seconds, high_s = map(scores.column, ("low_s", "seconds", "high_s"))
+    answer &= (low_s > 0) & (low_s <= seconds) & (seconds <= high_s) & (high_s < inf)
+    answer &= np.isfinite(scores.column("age_ms"))
+    named = scores.replies["id"].fill_null("").ne("").to_numpy()
     refusal = scores.says("outcome", "refusal") & explained
-    return np.asarray((answer | refusal) & (scores.wait_s >= -CLOCK_ERROR_S))
+    return np.asarray((answer | refusal) & named & (scores.wait_s >= -CLOCK_ERROR_S))
 
 
 def _is_vouched(run: Run, scores: Scores) -> Bools:

@@ -11,7 +11,7 @@ import polars as pl
 
 from hivewise.lab.check.lookup import Bools, position
 from hivewise.lab.check.timeline import Timeline
-from hivewise.lab.records import FORMAT, RunInfo
+from hivewise.lab.records import FORMAT, RunInfo, world_digest
 from hivewise.lab.world import Event, Floats, Ints, World, read_world
 from hivewise.model.context import DAYS, SLOTS, WEATHERS, describe_slot
 
@@ -39,6 +39,11 @@ class Run:
         self.info = self._read_info()
         if world is None:
             world = folder / self.info.world
+            if world.is_dir() and self.info.world_digest not in ("", world_digest(world)):
+                raise CheckError(
+                    f"{world} has changed since this run played it; generate it as it was, or name"
+                    " the right world with --world"
+                )
         self.world = world if isinstance(world, World) else read_world(world)
         self.names = [device.name for device in self.world.devices]
         self.is_fog = self.world.is_fog

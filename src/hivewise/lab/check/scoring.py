@@ -15,7 +15,7 @@ _REQUIRED: Final = {"question": int, "replied_s": float}
 _OPTIONAL: Final = {
     **dict.fromkeys(("id", "outcome", "path", "node", "degraded", "reason", "vouched_by"), str),
     **dict.fromkeys((*FIGURES, "age_ms", "consensus_seconds", "consensus_experts"), float),
-    **dict.fromkeys(("consensus_low_s", "consensus_high_s"), float),
+    **dict.fromkeys(("consensus_low_s", "consensus_high_s", "count", "variance", "entropy"), float),
     "model_version": int,
 }
 

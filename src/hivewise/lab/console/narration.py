@@ -10,6 +10,8 @@ from hivewise.api.replies import Reason
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, TRUST_S, UNAIDED_S
 
 _NOTICEABLE: Final = 0.03
+_MANY_REFUSED: Final = 0.25
+"""Some roads are known to nobody, so a calm city refuses a few questions too."""
 _WAITS: Final[dict[Reason, list[tuple[float, str]]]] = {
     "catching_up": [
         (TRUST_S, "whoever was out of touch may have missed a surer device"),
@@ -31,10 +33,19 @@ def about_trouble(killed: Sequence[str], cut_off: int, healed: bool, raining: bo
     return " ".join(said) or "Every device is in reach. Phones keep asking about random roads."
 
 
-def about_labels(labels: Counter[Reason], replies: int, since_s: float | None) -> str:
+def about_labels(
+    labels: Counter[Reason], replies: int, since_s: float | None, refused: int = 0
+) -> str:
     """`since_s` is the time since a button broke or mended something, and None during a cut."""
     if not replies:
         return ""
+    said = _about_labels(labels, replies, since_s)
+    if refused / replies <= max(_MANY_REFUSED, labels.total() / replies):
+        return said
+    return f"{refused / replies:.0%} of questions are refused. {said}"
+
+
+def _about_labels(labels: Counter[Reason], replies: int, since_s: float | None) -> str:
     if (share := labels.total() / replies) < _NOTICEABLE:
         return f"{'Hardly any' if share else 'No'} answer is marked degraded."
     reason = labels.most_common(1)[0][0]

@@ -89,8 +89,9 @@ class Show:
             gc.collect()
             gc.freeze()
             async with asyncio.TaskGroup() as group:
-                group.create_task(self._keep_asking())
-                group.create_task(self._keep_scoring())
+                asking = group.create_task(self._keep_asking())
+                await self._keep_scoring()
+                asking.cancel()  # they end together, or a page that came between would get no load
             self._watched.clear()
 
     def state(self, clock: str, weather: Weather) -> dict[str, Any]:
@@ -124,10 +125,11 @@ class Show:
     def _story(self) -> list[str]:
         labels = sum((tally.labels for tally in self._latest), Counter[Reason]())
         replies = sum(len(tally.waits_ms) for tally in self._latest)
+        refused = sum(tally.refused for tally in self._latest)
         (button, at), cut_off = self._trouble, len(self._west) * self._parted
         return [
             about_trouble(self._killed, cut_off, button == "heal", self._raining),
-            about_labels(labels, replies, None if cut_off else time.monotonic() - at),
+            about_labels(labels, replies, None if cut_off else time.monotonic() - at, refused),
         ]
 
     def _known(self, clock: str, weather: Weather) -> list[float] | None:
@@ -154,7 +156,12 @@ class Show:
         wait_ms = round((time.monotonic() - started) * 1000)
         question = {"segment": str(segment), "time": f"{when:%H:%M}", "weather": weather}
         told = describe(reply, asker, partial(self._cluster.resolve, segment=segment))
-        return told | {"question": question, "wait_ms": wait_ms, "best": best}
+        return told | {
+            "question": question,
+            "wait_ms": wait_ms,
+            "best": best,
+            "parted": self._parted,
+        }
 
     async def press(self, button: Button, seen: Seen) -> None:
         """A press that waited, as in the socket of a frozen process, must not act later."""
@@ -193,7 +200,7 @@ class Show:
         """Goes round the world's own questions."""
         questions = self._world.questions
         rate = min(_MAX_RATE, _RATE_A_DEVICE * len(self._world.devices), len(questions))
-        while time.monotonic() < self._watched_until:
+        while True:
             askers = self._askers()
             for turn in range(self._rng.poisson(rate / _TICKS_A_SECOND) if askers else 0):
                 row, asker = next(self._rows), askers[self._rng.integers(len(askers))]

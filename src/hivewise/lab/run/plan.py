@@ -11,7 +11,7 @@ from typing import Any, Final, Literal
 import msgspec
 
 from hivewise.lab.citylinks import Links
-from hivewise.lab.records import Outage, RunInfo
+from hivewise.lab.records import Outage, RunInfo, world_digest
 from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.world import Device, read_roll
 from hivewise.lab.world.cast import Cast
@@ -100,6 +100,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     ) -> RunInfo:
         return RunInfo(
             world=str(world_dir.absolute()),
+            world_digest=world_digest(world_dir),
             links=self.links,
             lease_ms=self.lease_ms,
             hold_back=self.hold_back,

@@ -14,7 +14,7 @@ from hivewise.api.questions import DEADLINE_MS
 from hivewise.lab.citylinks import Links
 from hivewise.lab.merge import merge
 from hivewise.lab.names import Names
-from hivewise.lab.records import NodeRow, ReplyLog, RunInfo, RunLog, Tapes
+from hivewise.lab.records import NodeRow, ReplyLog, RunInfo, RunLog, Tapes, world_digest
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.feed import Feed
 from hivewise.lab.sim.network import Network
@@ -162,6 +162,7 @@ class _Run:
         log.info(
             RunInfo(
                 world=str(world_dir.resolve()),
+                world_digest=world_digest(world_dir),
                 links=self.links,
                 lease_ms=self.lease_ms,
                 hold_back=self.hold_back,

@@ -68,6 +68,7 @@ export const map = new CityMap($("map"), city, { onRoad: askAbout, onHover: show
 let state = null;
 let questions = 0;
 let pressing = false;
+let turned = false;
 
 function showTip({ device, road, confidence }, point) {
   const tip = $("tip");
@@ -81,7 +82,8 @@ function showTip({ device, road, confidence }, point) {
   Object.assign(tip.style, { left: `${left}px`, top: `${top}px` });
 }
 
-function askAbout(segment) {
+function askAbout(segment, isOpposite) {
+  turned = isOpposite;
   $("segment").value = segment;
   $("question").requestSubmit();
 }
@@ -95,14 +97,17 @@ function dropReply() {
 
 async function ask() {
   const [segment, time, weather] = ["segment", "time", "weather"].map((id) => $(id).value);
-  const number = dropReply();
+  const [number, isOpposite] = [dropReply(), turned];
+  turned = false;
   const told = await call("ask", { segment, time, weather }).catch((error) => error);
+  const unknown = !told.best && told.reply?.outcome === "refusal";
+  const then = unknown && (await call("state", { time, weather }).catch(() => null));
   if (number !== questions) return;
-  const nearest = !told.best && told.reply?.outcome === "refusal" && map.nearestKnown(told.question.segment);
+  const nearest = then && map.nearestKnown(told.question.segment, then.known);
   Object.assign($("nearest"), { hidden: !nearest, onclick: () => askAbout(nearest.id) });
   if (told instanceof Error) return showFailure({ segment, time, weather }, told.message);
   map.follow(told.question.segment, told.stops.map(({ name }) => name), told.hops);
-  showReply(told);
+  showReply(told, isOpposite);
 }
 
 async function refresh() {

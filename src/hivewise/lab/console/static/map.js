@@ -52,11 +52,12 @@ export class CityMap {
     this.#query = { ...this.#flight(hops, calm ? -Infinity : performance.now()), stops: this.#named(stops) };
   }
 
-  nearestKnown(segment) {
+  // `confidences` are those of the question's time, which the map may not be showing yet.
+  nearestKnown(segment, confidences) {
     const middle = (road) => between(...this.#ends(road));
     const { roads } = this.city;
     const from = middle(roads.find(({ id }) => id === segment));
-    const known = roads.filter(({ id }, n) => this.#known(n) && id !== segment);
+    const known = roads.filter(({ id }, n) => confidences?.[n] && id !== segment);
     return known.sort((a, b) => distance(from, middle(a)) - distance(from, middle(b)))[0];
   }
 
@@ -136,12 +137,18 @@ export class CityMap {
     };
     canvas.onclick = (event) => {
       const road = dragged < CLICK_PX && this.#roadAt(at(event));
-      if (road) onRoad(road.id);
+      if (road) onRoad(road.id, this.#isOpposite(road));
     };
     canvas.onwheel = (event) => {
       event.preventDefault();
       move(at(event), at(event), 1.0015 ** -event.deltaY);
     };
+  }
+
+  // Whether a road lies on the same line as the one that was last asked about.
+  #isOpposite(road) {
+    const middle = (one) => between(...this.#ends(one));
+    return Boolean(this.#road) && road !== this.#road && distance(middle(road), middle(this.#road)) < 0.01;
   }
 
   #deviceAt(point) {

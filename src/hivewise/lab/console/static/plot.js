@@ -27,14 +27,16 @@ export function plot(figure, { unit, top, series, round = Math.round }) {
       stroke(pen, [[[LEFT, y(level)], [width, y(level)]]], "line");
       pen.fillText(level, LEFT - 8, y(level) + 4);
     }
-    let clearFrom = 0;
+    // A label with no room of its own joins the next one, so that no press goes unnamed.
+    const labels = [];
     seconds.forEach(({ note }, n) => {
       if (!note) return;
       stroke(pen, [[[x(n), TOP], [x(n), y(0)]]], "faint", 1, 0.6);
-      if (x(n) - pen.measureText(note).width < clearFrom) return;
-      pen.fillText(note, x(n), TOP - 4);
-      clearFrom = x(n) + 6;
+      let text = note;
+      while (labels.length && x(n) - pen.measureText(text).width < labels.at(-1).right + 6) text = `${labels.pop().text}, ${text}`;
+      labels.push({ text, right: x(n) });
     });
+    for (const { text, right } of labels) pen.fillText(text, right, TOP - 4);
     series.forEach(({ name, colour: ink }, s) => {
       const steps = values[s].slice(1).map((value, n) => [[x(n), y(values[s][n])], [x(n + 1), y(value)]]);
       stroke(pen, steps.filter((step) => step.flat().every(Number.isFinite)), ink, 1.75);

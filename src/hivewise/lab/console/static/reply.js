@@ -4,8 +4,8 @@ import { $, count, element } from "./paint.js";
 
 const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
-function show({ segment, time, weather }, { headline, label = "", meaning, facts = {}, stops = [] }) {
-  $("asked").textContent = `Segment ${segment} at ${time}, ${weather}`;
+function show({ segment, time, weather }, { headline, label = "", meaning, facts = {}, stops = [], turned }) {
+  $("asked").textContent = `${turned ? "The other direction: segment" : "Segment"} ${segment} at ${time}, ${weather}`;
   $("headline").textContent = headline;
   $("label").textContent = label;
   $("label").className = label.split(" ")[0];
@@ -23,7 +23,7 @@ export function showFailure(question, message) {
   show(question, { headline: "Not asked", meaning: message });
 }
 
-export function showReply({ question, reply, answered_by, vouched_by, stops, meaning, worth_a_retry, wait_ms, best }) {
+export function showReply({ question, reply, answered_by, vouched_by, stops, meaning, worth_a_retry, wait_ms, best, parted }, turned) {
   const answered = reply.outcome === "answer";
   const { nearby, consensus } = reply;
 
@@ -38,11 +38,11 @@ export function showReply({ question, reply, answered_by, vouched_by, stops, mea
     label: !answered ? "refused" : reply.degraded ? "degraded" : "vouched for",
     meaning: meaning
       ? `${sentence(meaning)}${worth_a_retry ? " Worth a retry." : ""}`
-      : `${vouched_by ?? "A hub"} vouches that no device is much surer.`,
+      : `${vouched_by ?? "A hub"} vouches that no device${parted ? " on its side of the cut" : ""} is much surer.`,
     facts: {
       "80% of trips": answered && `${reply.low_s} to ${reply.high_s} s`,
       "Answered by": answered && `${answered_by}, from about ${count(reply.count, "trip")}`,
-      Confidence: answered && `${reply.confidence} (best on offer: ${Math.max(best, reply.confidence)})`,
+      Confidence: answered && `${reply.confidence} (best ${parted ? "in reach" : "on offer"}: ${Math.max(best, reply.confidence)})`,
       "Best remembered": reply.best_confidence > reply.confidence && reply.best_confidence,
       "Pooled time": consensus?.experts > 1 && `${consensus.seconds} s, from ${count(consensus.experts, "device")}`,
       Repeated: reply.age_ms && `from ${reply.age_ms < 2000 ? `${reply.age_ms} ms` : `${Math.round(reply.age_ms / 1000)} s`} ago`,
@@ -50,5 +50,6 @@ export function showReply({ question, reply, answered_by, vouched_by, stops, mea
       Wait: `${wait_ms} ms, ${count(stops.length - 1, "hop")}`,
     },
     stops: stops.map(stop),
+    turned,
   });
 }
