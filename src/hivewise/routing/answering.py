@@ -62,7 +62,7 @@ class Answering:
             self._turn_at = now + MAX_DEADLINE_S
             self._carried.turn()
         self._carried.new[query_id] = True
-        return self.admit(query_id, ASK)
+        return self.admit(query_id ^ ask.salt, ASK)
 
     def _may_have_had(self, ask: Ask) -> bool:
         """Whether an earlier copy may have come before a restart, which would make this a second

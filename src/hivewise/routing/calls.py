@@ -76,6 +76,7 @@ class Call:
     ) -> None:
         self.agenda = agenda
         self.id, self.context, self.zone = query_id, context, zone
+        self.salt = 0
         self.deadline, self.hops_left = deadline, hops_left
         self.visited = visited
         """Every other node that was sent it."""
@@ -133,6 +134,7 @@ class Call:
             query = (Query if self.known is None else InformedQuery)(
                 self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited, explain
             )
+            query.salt = self.salt
             if isinstance(query, InformedQuery):
                 query.answer = self.known
             if self.avoid:

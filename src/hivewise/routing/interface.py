@@ -163,7 +163,7 @@ class Router(Protocol):
     ) -> None:
         """Calls `done` once, perhaps at once, and at the latest `deadline_s` from now.
 
-        The id is random and below 2**63. The segment is on the map.
+        The id is below 2**63, and need not be unique. The segment is on the map.
         """
 
     def published(self, contexts: Iterable[Context]) -> None:

@@ -48,6 +48,8 @@ Seats: TypeAlias = Annotated[bytes, Meta(max_length=SEATS // 8)]
 """A bit for each seat."""
 Folded: TypeAlias = Annotated[bytes, Meta(max_length=8)]
 """A bit for each seat modulo 64, so that a heartbeat's size is fixed. It errs toward labels."""
+Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+"""The bits in which a query's id differs from its app's, under which visits are recorded."""
 Hops: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_HOP_LIMIT)]
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Path: TypeAlias = Annotated[list[str], Meta(max_length=MAX_HOP_LIMIT + 1)]
@@ -169,6 +171,7 @@ class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
 
 class Query(Message, tag=1):
     id: int
+    """Drawn by the asker's node, since apps may choose the same ids as each other."""
     segment: int
     slot: Slot
     left_ms: Milliseconds
@@ -178,6 +181,7 @@ class Query(Message, tag=1):
     explain: bool = False
     avoid: Seats = b""
     """Hubs that are left to the asker's try on another side of a cut."""
+    salt: Salt = 0
 
 
 class InformedQuery(Query, tag=28):
@@ -245,6 +249,7 @@ class Ask(Message, tag=4):
     """How long after the first copy this one was sent."""
     for_home: bool = False
     """Whether the expert is a volunteer and its own home. No rival for its seat is sent it."""
+    salt: Salt = 0
 
 
 class AskReply(Message, tag=5):

@@ -6,6 +6,7 @@ labels.py   the rule for labels
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from random import Random
 from typing import Any, Final
 
 from msgspec import MsgspecError, msgpack
@@ -58,8 +59,8 @@ def _recall(host: Host) -> m.Memory:
 
 class Peer:
     __slots__ = (
-        "_host", "_last_memory", "_ready", "_started_at", "_visited", "answering", "asking",
-        "deputy", "homes", "hub", "links", "summary",
+        "_host", "_last_memory", "_ready", "_salts", "_started_at", "_visited", "answering",
+        "asking", "deputy", "homes", "hub", "links", "summary",
     )  # fmt: skip
     homes: Homes
     asking: Asking
@@ -71,6 +72,7 @@ class Peer:
         self._last_memory: bytes | None = None
         self.links = Links(host)
         self.summary = OwnSummary(host)
+        self._salts = Random(self.summary.incarnation)
         self.answering = Answering(host, self.summary)
         self.hub: Hub | None = None
         self.deputy: Deputy | None = None
@@ -240,10 +242,13 @@ class Peer:
     ) -> None:
         if (visited := self._visited) is not None:
             visited(query_id, None)
+        # Replies are matched and repeated by id alone, so no app's choice may make two the same.
+        salt = self._salts.getrandbits(63)
+        query_id ^= salt
         if self.hub is None:
-            self.asking.ask(query_id, context, deadline_s, hop_limit, done, explain)
+            self.asking.ask(query_id, salt, context, deadline_s, hop_limit, done, explain)
         else:
-            self.hub.serving.ask(query_id, context, deadline_s, hop_limit, done, explain)
+            self.hub.serving.ask(query_id, salt, context, deadline_s, hop_limit, done, explain)
 
     def published(self, contexts: Iterable[Context]) -> None:
         if zones := self.summary.published(contexts):

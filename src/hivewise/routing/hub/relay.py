@@ -87,6 +87,7 @@ class Serving:
     def ask(
         self,
         query_id: int,
+        salt: int,
         context: Context,
         deadline_s: float,
         hop_limit: int,
@@ -97,7 +98,7 @@ class Serving:
         query = Served(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
-        query.done = done
+        query.done, query.salt = done, salt
         self._begin(query, None)
 
     def on_query(self, link: Neighbour, message: Query) -> None:
@@ -126,6 +127,7 @@ class Serving:
                 visited,
                 message.explain,
             )
+            query.salt = message.salt
             if message.avoid:
                 query.avoid = unpack_seats(message.avoid)
             if isinstance(message, InformedQuery) and message.answer and is_sound(message.answer):
@@ -140,9 +142,9 @@ class Serving:
         kept = self._zone_of.get(message.segment) in self._keeper.zones
         self.delegable += kept and not link.deputy
         if link.member is not None or link.deputy:
-            return self._answering.admit(message.id, PASSED_ON)
+            return self._answering.admit(message.id ^ message.salt, PASSED_ON)
         self._shares.note(link.name)
-        return self._answering.admit(message.id, NEW if kept else RELAYED)
+        return self._answering.admit(message.id ^ message.salt, NEW if kept else RELAYED)
 
     def _begin(self, query: Served, origin: Neighbour | None) -> None:
         now = query.began_at = self._agenda.now

@@ -73,6 +73,7 @@ class Asking:
     def ask(
         self,
         query_id: int,
+        salt: int,
         context: Context,
         deadline_s: float,
         hop_limit: int,
@@ -84,7 +85,7 @@ class Asking:
         question = self.pending[query_id] = Question(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
-        question.asking, question.done = self, done
+        question.asking, question.done, question.salt = self, done, salt
         question.known = self._answering.own(context)
         if not hop_limit:
             self.finish(question, refusal("hop_limit"))

@@ -140,6 +140,7 @@ class Leases:
         ask = Ask(
             fetch.nonce, context >> 8, context & 255, self._layout, query, not fetch.urgent, first
         )
+        ask.salt = starter.salt if live and starter is not None else 0
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
         ask.patient = any(call.deadline > agenda.now + PAGING_S / 2 for call in calls)
         ask.resent_ms = in_ms(agenda.now - fetch.sent_at) + 1 if fetch.tries > 1 else 0
