@@ -4,9 +4,9 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.params import REST_S
+from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed
+from tests.sim.town import agent_of, any_seed, keepers, named, revoke
 
 pytestmark = any_seed
 ROAD = Story.context(7)
@@ -29,3 +29,56 @@ def test_experts_that_come_back_with_less_hide_no_offer_that_they_held_back(seed
         story.start(name)
     poor = [one for one in story.load(["f0", "f1"], [ROAD], 2, 20) if one.node != "rider"]
     assert poor and not {one.outcome.reason for one in poor} & {None, "unknown"}
+
+
+def with_a_dissenter(seed, kind="phone"):
+    """Returns the story, and a keeper that holds the opinion of `bob` but is not its agent."""
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(8))
+    story.phone("ann", {ROAD: 0.9}, dialable=False)
+    story.add("bob", kind, {ROAD: 0.8}, seconds=180, dialable=kind == "fog")
+    story.settle()
+    story.run(ACTIVE_S + GRACE_S)
+    agent = "bob" if kind == "fog" else agent_of(story, "bob")
+    keeper = next(name for name in keepers(story, ROAD) if name != agent)
+    held = story.devices[keeper].router.hub.keeper.table.rows[ROAD].entries[1][2]
+    told_at = held.told_at
+    story.run_until(lambda: held.told_at > told_at, ACTIVE_S)  # the worst moment
+    assert story.load([keeper], [ROAD], 4, 1)[-1].outcome.reason == "disputed"
+    return story, keeper, agent
+
+
+def assert_bob_is_forgotten(story, keeper):
+    story.load([keeper], [ROAD], 4, GRACE_S - 0.4)
+    replies = [one.outcome for one in story.load([keeper], [ROAD], 4, 2)]
+    assert {(one.consensus.experts, one.reason == "disputed") for one in replies} == {(1, False)}
+
+
+def test_a_box_that_erases_after_a_quick_restart_stops_voting(seed):
+    story, keeper, _ = with_a_dissenter(seed, "fog")
+    story.kill("bob")
+    story.models["bob"].publish({ROAD: 0})
+    story.start("bob")
+    assert_bob_is_forgotten(story, keeper)
+
+
+@pytest.mark.parametrize("how", ["suspended", "revoked"])
+def test_a_phone_that_goes_after_its_agent_s_quick_restart_stops_voting(seed, how):
+    story, keeper, agent = with_a_dissenter(seed)
+    story.start(agent)
+    story.run(1)
+    story.leave("bob") if how == "suspended" else revoke(story, "bob", at=keeper)
+    assert_bob_is_forgotten(story, keeper)
+
+
+@pytest.mark.parametrize("how", ["wiped", "erased"])
+def test_a_phone_that_restarts_with_less_at_another_home_stops_voting(seed, how):
+    story, keeper, agent = with_a_dissenter(seed)
+    story.ask("bob", ROAD)  # so that its agent has just heard it
+    story.run(1)
+    story.sever(["bob"], [agent])
+    story.kill("bob")
+    story.models["bob"].publish({ROAD: 0})
+    story.wipe("bob") if how == "wiped" else story.start("bob")
+    story.run_until(lambda: set(story.status("bob").neighbours) & {*named(story, "f")}, GRACE_S)
+    assert_bob_is_forgotten(story, keeper)

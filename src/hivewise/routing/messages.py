@@ -368,6 +368,10 @@ class OtherHomes(Message, tag=49):
     """The listed hubs that it has had, and would look for. It needs no word of any other."""
 
 
+class Restarted(Message, tag=50):
+    """This device has run before, and some hub may still be agent for that run."""
+
+
 class Advise(Message, tag=12):
     """Asks which homes to have."""
 
@@ -587,8 +591,16 @@ class Handover(Message, tag=19):
     standing: Ranks = []
 
 
+class NewRuns(Message, tag=51):
+    """These devices have restarted. Sent twice to every hub, and not answered."""
+
+    phones: list[Count]
+    """Each as a short checksum of its name, which many share."""
+    sender: bool = False
+
+
 Routable: TypeAlias = (
-    Ask | AskReply | Deliver | Delivered | Check | CutOffs | Reopen | CatchUp | Handover
+    Ask | AskReply | Deliver | Delivered | Check | CutOffs | Reopen | CatchUp | Handover | NewRuns
 )
 
 
@@ -605,7 +617,7 @@ ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
     Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver, CallBack, CalledBack,
-    Watching, OtherHomes,
+    Watching, OtherHomes, Restarted,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""

@@ -175,7 +175,7 @@ class Deputies:
         }
         unsure = [number for number in keeper.zones if number not in post.copied]
         due = [number for number in unsure if keeper.sure(keeper.zones[number])]
-        unbroken = m.pack_seats(mesh.unbroken if mesh.prompt else 0)
+        unbroken = m.pack_seats(mesh.telling())
         link.send(
             m.Orders(duty.clock_ms, keeper.range, unsure, mesh.trust.steady, unbroken, mesh.load)
         )

@@ -22,6 +22,7 @@ from hivewise.routing.hub.membership.directory import Directory
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.hub.membership.volunteers import Volunteers
+from hivewise.routing.hub.new_runs import NewRuns
 from hivewise.routing.hub.relay import Serving
 from hivewise.routing.interface import MAX_DEADLINE_S, Host
 from hivewise.routing.neighbour import Neighbour
@@ -49,6 +50,7 @@ class Hub:
         self.keeper = keeper = Keeper(host, mesh, paths)
         self._catching_up = CatchingUp(host, mesh, paths, keeper)
         self.agent = Agent(host, mesh, paths)
+        self._new_runs = NewRuns(host, links, mesh, paths, self.agent.registrations)
         self._reaching = reaching = Reaching(host, mesh, paths, links.all, answering)
         self.leases = leases = Leases(host, reaching, keeper.table)
         consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
@@ -92,6 +94,7 @@ class Hub:
             m.Duty: self._deputies.on_duty,
             m.Loan: self._deputies.on_loan,
             m.Heartbeat: self.mesh.on_heartbeat,
+            m.Restarted: self._new_runs.on_restarted,
             m.Routed: self._on_routed,
             m.Summary: partial(self._put_off, self.agent.on_summary, False),
             m.Advise: partial(self._put_off, self.adviser.on_advise, True),
@@ -229,6 +232,8 @@ class Hub:
             self.leases.on_reply(message)
         elif isinstance(message, m.Delivered):
             self.agent.on_delivered(origin, message)
+        elif isinstance(message, m.NewRuns):
+            self._new_runs.on_new_runs(origin, message)
         else:
             repeated = isinstance(message, m.Deliver | m.Check | m.CatchUp)
             self._agenda.chore(partial(self._repair, origin, message), repeated)
@@ -278,6 +283,7 @@ class Hub:
             self.keeper.start_unsure_over()
         self.keeper.tick()
         self.agent.tick()
+        self._new_runs.tick()
         self.riders.tick()
         self._deputies.tick(self.serving.delegable)
         self.adviser.deputised = bool(self._deputies.all)

@@ -37,9 +37,10 @@ _FIRST_HOME_S: Final = PROBE_S - PATIENCE_S
 
 class Homes:
     __slots__ = (
-        "_agenda", "_agents", "_due", "_edition", "_host", "_links", "_met_at", "_questions",
-        "_returning", "_saved", "_split_at", "_step_up", "_summary", "_tend_at", "_timer", "_trust",
-        "all", "deputies", "joined", "on_home", "placement", "search", "watch",
+        "_agenda", "_agents", "_due", "_edition", "_herald", "_heralded", "_host", "_links",
+        "_met_at", "_questions", "_returning", "_saved", "_split_at", "_step_up", "_summary",
+        "_tend_at", "_timer", "_trust", "all", "deputies", "joined", "on_home", "placement",
+        "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -66,6 +67,9 @@ class Homes:
         """In this spell of asking."""
         self._split_at = self._met_at = inf
         self._edition = -1
+        self._herald: Neighbour | None = None
+        self._heralded = host.settings.newcomer
+        """The home that it has told of its restart, and whether there is no more need to."""
         self._tend_at = -inf
         """Until then a tick has nothing to do but see that a beacon has come."""
         self._timer: Timer | None = host.agenda.at(now, self._tick)
@@ -356,6 +360,8 @@ class Homes:
             watch.judge(bool(apart) or self.search.kept_out)
         if not live:
             return self._look_for_a_home()
+        if not self._heralded:
+            self._tell_of_restart(live)
         returning, placement = self._returning, self.placement
         if returning.found(live):
             placement.go_back()
@@ -395,6 +401,15 @@ class Homes:
         # Advice that is merely due waits until the radio wakes.
         due = min(due, placement.ask_at) if watch.active or placement.has_cause else due
         return min(due, self._trust.active_until) if watch.active else due
+
+    def _tell_of_restart(self, live: list[Home]) -> None:
+        """To one home, and to another if that one goes silent before it has heard."""
+        if self._herald is not None and self._herald.usable:
+            self._heralded = self._herald.delivered
+        else:
+            for link in [home.link for home in live if home.link.member is not None][:1]:
+                self._herald = link
+                link.send(m.Restarted())
 
     def _look_for_a_home(self) -> float:
         now, since, stopgap = self._agenda.now, self.search.alone_at, self.placement.stopgap()

@@ -16,7 +16,7 @@ from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.labels import judge, near
 from hivewise.routing.messages import MAX_REFERRED, Referral, Reply, in_ms, pack
 from hivewise.routing.neighbour import public_name
-from hivewise.routing.params import LAST_RESORT_S, LEASE_S, OPINION_S, REFRESH_S, SPREAD_S
+from hivewise.routing.params import LAST_RESORT_S, LEASE_S, OPINION_S
 
 OPINIONS: Final = 3
 _RENEW_FROM: Final = 0.7
@@ -375,11 +375,9 @@ class Consulting:
 
     def _stands(self, holding: Holding, at: float) -> bool:
         """Whether the expert was asked lately, or else its agent would have told of a change."""
-        now, mesh = self._agenda.now, self._mesh
         if holding.asked_at < holding.changed_at:
             return False
-        reported = mesh.prompt and now < holding.told_at + REFRESH_S + SPREAD_S
-        watched = reported and mesh.has_unbroken_contact(holding.agent)
+        watched = self._mesh.would_tell(holding.agent, holding.told_at)
         return watched or at < holding.asked_at + OPINION_S
 
     # The reply

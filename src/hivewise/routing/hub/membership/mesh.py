@@ -24,11 +24,15 @@ from hivewise.routing.params import (
     HEARTBEATS_A_SECOND,
     OVERDUE_S,
     PRESENT_S,
+    REFRESH_S,
+    SPREAD_S,
 )
 from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE, VOLUNTEERS, Ring, layout_of, seats_in
 
 TICK_S: Final = HEARTBEAT_S / 4
 _LATELY_S: Final = 1.75 * EPOCH_S
+_REPORTED_S: Final = REFRESH_S + SPREAD_S
+"""An agent that still has an expert has reported it again by then."""
 
 
 class Mesh:
@@ -61,6 +65,8 @@ class Mesh:
         self.load = self.phones = self.owed = 0
         self.troubled = False
         """These four are this hub's own, for its heartbeats."""
+        self.restarted_at: dict[int, float] = {}
+        """When each hub last said that it had restarted, and so forgotten its phones."""
         self.changes = 0
         """Rises whenever the ways toward some zone may have changed."""
         self.on_keepers: Callable[[list[tuple[int, int]]], None] = lambda gained: None
@@ -271,9 +277,17 @@ class Mesh:
     def _trust(self, link: Neighbour) -> None:
         link.trusted = link.steady and self.has_unbroken_contact(link.seat)
 
-    @property
-    def unbroken(self) -> int:
-        return max(self._unbroken, 0)
+    def would_tell(self, agent: int, told_at: float) -> bool:
+        """Whether an agent would have told of any change since that report."""
+        lately = self._agenda.now < told_at + _REPORTED_S
+        same_run = told_at > self.restarted_at.get(agent, -inf)
+        return self.prompt and lately and same_run and self.has_unbroken_contact(agent)
+
+    def telling(self) -> int:
+        """The agents of which that holds for every recent report."""
+        since = self._agenda.now - _REPORTED_S
+        new = sum([1 << seat for seat, at in self.restarted_at.items() if at > since])
+        return max(self._unbroken, 0) & ~new if self.prompt else 0
 
     def has_unbroken_contact(self, seat: int) -> bool:
         return seat >= 0 and self._unbroken > 0 and bool(self._unbroken >> seat & 1)
