@@ -6,10 +6,10 @@ from hivewise.model.context import Context
 from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import MAX_DEADLINE_S, NO_QUERY, Answer, Host
 from hivewise.routing.messages import MAX_BESIDE, Ask, AskReply, unpack
-from hivewise.routing.neighbour import public_name
+from hivewise.routing.neighbour import Neighbour, public_name
+from hivewise.routing.other_maps import OtherMap, number_of
 from hivewise.routing.pressure import ASK, OPINION, Load
 from hivewise.routing.recent import Recent
-from hivewise.routing.ring import layout_of
 from hivewise.routing.summary import OwnSummary
 
 _ALIKE: Final = 7
@@ -21,8 +21,8 @@ _IN_FLIGHT_S: Final = 1.0
 
 class Answering:
     __slots__ = (
-        "_carried", "_estimates", "_host", "_layout", "_name", "_started_at", "_summary",
-        "_turn_at", "_visited", "alias_key", "load",
+        "_carried", "_estimates", "_host", "_map", "_name", "_started_at", "_summary", "_turn_at",
+        "_unknown_map", "_visited", "alias_key", "load",
     )  # fmt: skip
 
     def __init__(self, host: Host, summary: OwnSummary) -> None:
@@ -32,7 +32,8 @@ class Answering:
         self._visited = None if host.observer is None else host.observer.visited
         self.alias_key = b"" if settings.kind == "fog" else settings.alias_key
         self.load = Load(host.agenda, settings.capacity)
-        self._layout = layout_of(host.city)
+        self._map = number_of(host.city)
+        self._unknown_map = OtherMap(host.city)
         self._started_at = self._turn_at = host.agenda.now
         self._carried: Recent[bool] = Recent()
         """The queries whose asks have come here. A resend is no second visit."""
@@ -71,19 +72,28 @@ class Answering:
         running_s = self._host.agenda.now - self._started_at
         return ask.resent_ms > 0 and running_s < ask.resent_ms / 1000 + _IN_FLIGHT_S
 
-    def answer(self, ask: Ask) -> AskReply:
+    def answer(self, ask: Ask, link: Neighbour | None) -> AskReply:
+        """`link` is to the hub that brought it, whose map is nearly always its keeper's."""
         if not self.admit_ask(ask):
             unsure = ask.query is not None and self._may_have_had(ask)
             return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent" if unsure else "busy")
-        return self.reply_to(ask)
+        if ask.map == self._map:
+            return self.reply_to(ask)
+        other = self._unknown_map if link is None or link.other_map is None else link.other_map
+        segment = other.find(ask.road)
+        if segment is None and other.number != ask.map:
+            # The keeper's landmarks might show the road, and it would hold "no answer" for minutes.
+            return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")
+        answer = None if segment is None else self.own(segment << 8 | ask.slot)
+        # It cannot tell which of its answers share the keeper's zone, so any change ends the lease.
+        return AskReply(ask.nonce, self._summary.stamp, answer, [], ask.keeper)
 
     def reply_to(self, ask: Ask) -> AskReply:
-        context, summary = ask.segment << 8 | ask.slot, self._summary
+        """For a keeper with this node's map."""
+        context = ask.segment << 8 | ask.slot
         answer = self.own(context)
         beside = self._beside(context) if ask.first and answer is not None else []
-        stamp = summary.stamp
-        if ask.layout == self._layout:
-            stamp = summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
+        stamp = self._summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
         return AskReply(ask.nonce, stamp, answer, beside, ask.keeper)
 
     def _beside(self, context: Context) -> list[tuple[int, int, int, Estimate]]:

@@ -135,6 +135,8 @@ class Call:
                 self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited, explain
             )
             query.salt = self.salt
+            if link.other_map is not None:
+                query.road = link.other_map.describe(context >> 8)
             if isinstance(query, InformedQuery):
                 query.answer = self.known
             if self.avoid:

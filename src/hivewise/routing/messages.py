@@ -33,6 +33,7 @@ MAX_EPOCHS: Final = 4
 MAX_REFERRED: Final = 6
 MAX_STOPS: Final = 9
 MAX_CHECKED: Final = 16
+MAX_LANDMARKS: Final = 64
 MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
 
@@ -83,6 +84,18 @@ def unpack_seats(packed: bytes) -> int:
 
 class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pass
+
+
+class Road(Part, frozen=True):
+    """A segment as the sender's map has it. On another map its id may name another road."""
+
+    segment: int
+    from_node: int
+    to_node: int
+    x: float
+    y: float
+    length_m: float
+    geographic: bool
 
 
 class Member(Part, frozen=True):
@@ -182,6 +195,8 @@ class Query(Message, tag=1):
     avoid: Seats = b""
     """Hubs that are left to the asker's try on another side of a cut."""
     salt: Salt = 0
+    road: Road | None = None
+    """Unless the receiver is known to have the same map."""
 
 
 class InformedQuery(Query, tag=28):
@@ -230,8 +245,8 @@ class Ask(Message, tag=4):
     nonce: int
     segment: int
     slot: Slot
-    layout: Count
-    """Of the keeper's map. An expert with another cannot tell which answers share the zone."""
+    map: Count
+    """The keeper's. An expert with another goes by `road`, and not by `segment`."""
     query: int | None = None
     """The query that started it and waits for it, of which it is then a hop."""
     opinion: bool = False
@@ -250,6 +265,7 @@ class Ask(Message, tag=4):
     for_home: bool = False
     """Whether the expert is a volunteer and its own home. No rival for its seat is sent it."""
     salt: Salt = 0
+    road: Road | None = None
 
 
 class AskReply(Message, tag=5):
@@ -281,6 +297,13 @@ class Hello(Message, tag=6):
     member: Member | None = None
 
 
+class Landmarks(Message, tag=52):
+    """A sample of the sender's map, for a peer with another. It shows a change of coordinates."""
+
+    map: Count
+    roads: Annotated[list[Road], Meta(max_length=MAX_LANDMARKS)]
+
+
 class Goodbye(Message, tag=7):
     pass
 
@@ -305,6 +328,8 @@ class Summary(Message, tag=9):
     """The version that this home should hold from an earlier link, if this only adds to it."""
     shown: list[Zone] = []
     """Where keepers may have its offers from another agent."""
+    roads: list[Road] = []
+    """Those of these offers, if the home has another map."""
 
 
 class SummaryAck(Message, tag=10):
@@ -617,7 +642,7 @@ ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
     Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver, CallBack, CalledBack,
-    Watching, OtherHomes, Restarted,
+    Watching, OtherHomes, Restarted, Landmarks,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""

@@ -8,6 +8,7 @@ from hivewise.links.shared import Shared
 from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
 from hivewise.routing.messages import Hello, Member
+from hivewise.routing.other_maps import OtherMap
 
 UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
@@ -28,8 +29,8 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "gap_s",
-        "hello", "late", "layout", "leaving", "linked", "load", "load_at", "member", "phones",
-        "retest_at", "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
+        "hello", "late", "layout", "leaving", "linked", "load", "load_at", "member", "other_map",
+        "phones", "retest_at", "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -38,6 +39,8 @@ class Neighbour(Link):
         # Written by `Links`
         self.hello: Hello | None = None
         self.layout = -1
+        self.other_map: OtherMap | None = None
+        """Set unless it is known to have this node's map."""
         self.member: Member | None = None
         """Set if it says that it is a hub, and its certificate allows that."""
         # Written by the node's role

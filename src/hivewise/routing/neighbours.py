@@ -7,8 +7,9 @@ import msgspec
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Goodbye, Hello, Member, Revoked
+from hivewise.routing.messages import Goodbye, Hello, Landmarks, Member, Revoked
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.other_maps import OtherMaps
 from hivewise.routing.ring import layout_of
 
 _GATHER_S: Final = 0.5
@@ -37,7 +38,9 @@ class Role(Protocol):
 
 
 class Links:
-    __slots__ = ("_host", "_replaced", "_telling", "all", "endpoint", "member", "role", "willing")
+    __slots__ = (
+        "_host", "_replaced", "_telling", "all", "endpoint", "maps", "member", "role", "willing",
+    )  # fmt: skip
     role: Role
 
     def __init__(self, host: Host) -> None:
@@ -51,6 +54,7 @@ class Links:
         if host.observer is not None:
             self.endpoint.on_link = host.observer.linked
         self.all = self.endpoint.links
+        self.maps = OtherMaps(host.city)
         self.member: Member | None = None
         """This node's own, while it is a hub."""
         self.willing = settings.address is not None and (settings.relay or settings.kind == "fog")
@@ -122,6 +126,7 @@ class Links:
             link.rtt_s, link.fault = old.rtt_s, old.fault  # a new link makes no slow peer fast
         link.twice = phones == 2  # a resend there would take a third of the deadline
         link.window = link.window if phones else _FOG_WINDOW
+        link.other_map = self.maps.unknown
         link.send(self._hello())
         self.role.linked(link)
 
@@ -142,6 +147,10 @@ class Links:
         hello.willing &= role != "phone" and hello.address is not None
         own = member is not None and (member.name, member.alias_key) == (link.name, link.alias_key)
         news = link.hello is not None and link.hello.revocations != hello.revocations
+        if hello.map == self._host.city.digest:
+            link.other_map = None
+        elif link.hello is None:  # a node that loads another map ends its links
+            link.send(self.maps.landmarks())
         link.hello, link.member = hello, member if own and role != "phone" else None
         link.layout = hello.layout
         if items := self._lacks(link):
@@ -150,6 +159,10 @@ class Links:
         elif news:
             link.send(self._hello())  # so that it sends what this node lacks
         self.role.greeted(link)
+
+    def on_landmarks(self, link: Neighbour, landmarks: Landmarks) -> None:
+        if link.other_map is not None:
+            link.other_map = self.maps.with_landmarks(landmarks)
 
     def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
         link.leaving = True

@@ -153,6 +153,7 @@ class Peer:
         links = self.links
         common: dict[type, Callable[[Neighbour, Any], None]] = {
             m.Hello: links.on_hello,
+            m.Landmarks: links.on_landmarks,
             m.Goodbye: links.on_goodbye,
             m.Revoked: links.on_revoked,
         }
@@ -222,8 +223,10 @@ class Peer:
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
         if link.member is None:
             return
-        link.cast(self.answering.answer(ask), ask.keeper is not None and ask.query is not None)
-        zone = self._host.city.zone_of.get(ask.segment)
+        link.cast(
+            self.answering.answer(ask, link), ask.keeper is not None and ask.query is not None
+        )
+        zone = self._host.city.zone_of.get(ask.segment) if link.other_map is None else None
         if ask.keeper is not None and not ask.opinion and zone is not None:
             detours = self.summary.detours[zone] = self.summary.detours.get(zone, 0) + 1
             if detours == _DETOURS:

@@ -13,7 +13,7 @@ from functools import lru_cache
 from typing import Final
 from zlib import crc32
 
-from hivewise.model.citymap import LINE, ZONES, CityMap
+from hivewise.model.citymap import LINE, ZONES, CityMap, junctions
 from hivewise.pki.hublist import HubList
 from hivewise.routing.messages import Range
 from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS, ROSTER_HUBS
@@ -72,9 +72,13 @@ _LAYOUTS: Final[dict[str, int]] = {}
 
 
 def layout_of(city: CityMap) -> int:
-    """Equal for maps that put the same segments in the same zones."""
+    """Equal for maps that put the same segments in the same zones, between the same junctions.
+
+    Hubs pass offers to each other by id, so they must agree on this much.
+    """
     if city.digest not in _LAYOUTS:
-        _LAYOUTS[city.digest] = crc32(repr(sorted(city.zone_of.items())).encode())
+        roads = [(n, zone, *junctions(city.segments[n])) for n, zone in city.zone_of.items()]
+        _LAYOUTS[city.digest] = crc32(repr(sorted(roads)).encode())
     return _LAYOUTS[city.digest]
 
 

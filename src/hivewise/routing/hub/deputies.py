@@ -26,7 +26,6 @@ from hivewise.routing.labels import Tenure
 from hivewise.routing.neighbour import Neighbour, public_name
 from hivewise.routing.next_hop import FULL
 from hivewise.routing.params import EPOCH_S, GRACE_S, PRESENT_S
-from hivewise.routing.ring import layout_of
 
 _MOST: Final = 6
 """Each is sent every report and every answer that the hub takes in."""
@@ -61,7 +60,6 @@ class Deputies:
         self._agenda, self._settings, self._zone_of = host.agenda, host.settings, host.city.zone_of
         self._mesh, self._keeper, self._catching_up = mesh, keeper, catching_up
         self._leases, self._riders, self._answering = leases, riders, answering
-        self._layout = layout_of(host.city)
         self.all: dict[Neighbour, _Post] = {}
         self._fellows: dict[Neighbour, _Post] = {}
         """Hubs that have deputies of their own."""
@@ -130,6 +128,7 @@ class Deputies:
             for link in self._riders.willing
             if link.hello and link.usable and link.hello.capacity >= least
             if link not in self.all and link.name not in self._refused
+            if link.other_map is None  # its copy and its loans go by ids
         ]
         last = self._labelling if self._choosy else set[str]()
         return sorted(free, key=lambda one: (one[0].name in last, -one[1]))
@@ -156,7 +155,7 @@ class Deputies:
 
     def on_duty(self, link: Neighbour, duty: m.Duty) -> None:
         now, keeper, mesh = self._agenda.now, self._keeper, self._mesh
-        if link.seat >= 0:
+        if link.seat >= 0 and link.other_map is None:  # loans go by ids
             self._fellows[link] = _Post(0, now)
             self._fellows[link].offset_s = duty.clock_ms / 1000 - now
         if (post := self.all.get(link)) is None:
@@ -231,7 +230,7 @@ class Deputies:
             return
         for _, _, holding in row.entries[: OPINIONS + 1]:
             if holding.expert.name == self._settings.name:
-                ask = m.Ask(0, context >> 8, context & 255, self._layout, first=True)
+                ask = m.Ask(0, context >> 8, context & 255, 0, first=True)
                 zone = self._zone_of[ask.segment]
                 self._leases.hold_own(holding, context, zone, self._answering.reply_to(ask))
             if context in holding.answers:
@@ -245,7 +244,8 @@ class Deputies:
             self._lend(self._serving + fellows, fetch.holding, fetch.context, fetch.first)
 
     def on_loan(self, link: Neighbour, loan: m.Loan) -> None:
-        holding = self._leases.borrow(loan) if link.seat >= 0 and self._serving else None
+        wanted = link.seat >= 0 and link.other_map is None and self._serving
+        holding = self._leases.borrow(loan) if wanted else None
         if holding is not None:
             self._send(self._serving, holding, loan.zone, loan.answers)
 

@@ -109,10 +109,21 @@ class Serving:
             link.recast(body)
         elif (waiting := self.pending.get(query_id)) is not None:
             link.cast((waiting.origin is link and self._interim(waiting)) or Working(query_id))
-        elif not self._admit(link, message):
+        elif message.road is None or link.other_map is None:
+            self._take(link, message, message.segment)
+        elif (segment := link.other_map.find(message.road)) is not None:
+            self._take(link, message, segment)
+        elif link.other_map.number is not None:  # else a resend may find the road
+            self._take(link, message, None)
+
+    def _take(self, link: Neighbour, message: Query, segment: int | None) -> None:
+        """`segment` is the road's id on this hub's map."""
+        agenda, query_id = self._agenda, message.id
+        zone = None if segment is None else self._zone_of.get(segment)
+        if not self._admit(link, message, zone in self._keeper.zones):
             self.busy += 1
             self._send(link, Reply(query_id, max(self._load.percent, 100), None, "busy"))
-        elif (zone := self._zone_of.get(message.segment)) is None:
+        elif segment is None or zone is None:
             self._send(link, Reply(query_id, self._load.percent, None, "no_route"))
         else:
             self.served += 1
@@ -120,7 +131,7 @@ class Serving:
             query = Served(
                 agenda,
                 query_id,
-                message.segment << 8 | message.slot,
+                segment << 8 | message.slot,
                 zone,
                 agenda.now + min(message.left_ms / 1000, MAX_DEADLINE_S) - agenda.waited_s,
                 min(message.hops_left, MAX_HOP_LIMIT - len(visited)),
@@ -138,8 +149,7 @@ class Serving:
                 self.on_deputy_query(link, query.context)
             self._begin(query, link)
 
-    def _admit(self, link: Neighbour, message: Query) -> bool:
-        kept = self._zone_of.get(message.segment) in self._keeper.zones
+    def _admit(self, link: Neighbour, message: Query, kept: bool) -> bool:
         self.delegable += kept and not link.deputy
         if link.member is not None or link.deputy:
             return self._answering.admit(message.id ^ message.salt, PASSED_ON)

@@ -207,7 +207,7 @@ class Hub:
 
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
         if link.member is not None:
-            link.cast(self._answering.answer(ask))
+            link.cast(self._answering.answer(ask, link))
 
     def _on_ask_reply(self, link: Neighbour, reply: m.AskReply) -> None:
         if reply.keeper is not None:

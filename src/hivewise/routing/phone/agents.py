@@ -3,8 +3,10 @@
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Agenda
-from hivewise.routing.messages import MAX_HOMES, SummaryAck
+from hivewise.routing.messages import MAX_HOMES, Summary, SummaryAck
 from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, UNSEEN, Home
 from hivewise.routing.ring import FIRST_LISTED
@@ -37,8 +39,13 @@ class Agents:
         for part in summary.parts(zones) if agents else ():
             message = summary.message(part, 1, first=False)
             for home in agents:
-                home.sent, home.sent_stamp = message.version, summary.stamp
-                home.link.send(message)
+                self._send(home, message)
+
+    def _send(self, home: Home, message: Summary) -> None:
+        home.sent, home.sent_stamp = message.version, self._summary.stamp
+        if (other := home.link.other_map) is not None:
+            message = replace(message, roads=other.roads_of(message.zones))
+        home.link.send(message)
 
     def _begin(self, home: Home) -> None:
         summary, former = self._summary, self._former.get(home.link.name)
@@ -47,9 +54,7 @@ class Agents:
         zones = [zone for zone, changed in summary.stamps.items() if changed > stamp]
         parts = summary.parts(zones)
         for number, part in enumerate([*parts, []] if base and zones else parts):
-            message = summary.message(part, 1 if number else base, first=not number)
-            home.sent, home.sent_stamp = message.version, summary.stamp
-            home.link.send(message)
+            self._send(home, summary.message(part, 1 if number else base, first=not number))
 
     def on_ack(self, home: Home, ack: SummaryAck) -> None:
         name = home.link.name

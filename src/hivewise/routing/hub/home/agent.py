@@ -20,7 +20,6 @@ from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.params import EPOCH_S, GRACE_S, PROBE_S, REFRESH_S, REST_S, SPREAD_S
 from hivewise.routing.pressure import RoundTrip
-from hivewise.routing.ring import layout_of
 
 _GATHER_S: Final = 0.02
 """Changes wait this long for others that can share their packets."""
@@ -81,13 +80,15 @@ class Agent:
                 link.send(m.SummaryAck(0, [], 0))
             return
         r.link, r.version, r.acked = link, summary.version, []
-        if link is not None and link.hello and link.hello.layout != layout_of(self._city):
-            zones = r.place(zones, self._city)
+        if link is not None and link.other_map is not None:
+            zones = r.place(link.other_map.translated(zones, summary.roads), self._city)
         for zone in summary.shown:  # whatever this agent shows there replaces what another did
             if zone in self._city.place_of and zone not in r.offers:
                 r.shown.setdefault(zone, UNKNOWN)
         for zone, stamp, offers in zones:
-            if zone in self._city.place_of and (stamp != r.stamps.get(zone) or not summary.base):
+            # With another map, several parts of a summary may add to one zone under one stamp.
+            changed = stamp != r.stamps.get(zone) or offers != r.offers.get(zone)
+            if zone in self._city.place_of and (changed or not summary.base):
                 self._take_zone(r, zone, stamp, offers, _RECENT_S)
         if summary.homes != r.homes or not summary.zones:
             # Keepers can do without a new home, and see for themselves that an old one has died.

@@ -53,7 +53,7 @@ class Registration:
         self.offers: dict[int, Offers] = {}
         self.stamps: dict[int, int] = {}
         self.as_sent: dict[int, Offers] | None = None
-        """By the phone's own zones, if it has another map."""
+        """By the phone's own zones but this hub's ids, if it has another map."""
         self.cut_offs: dict[int, ZoneCutOffs] = {}
         """Those that its offers were last held to."""
         self.shown: dict[int, Offers] = {}

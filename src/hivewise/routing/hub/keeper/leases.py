@@ -25,8 +25,8 @@ from hivewise.routing.hub.keeper.reaching import Reaching, Route
 from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.messages import Ask, AskReply, Loan, in_ms
 from hivewise.routing.neighbour import public_name
+from hivewise.routing.other_maps import describe, number_of
 from hivewise.routing.recent import Recent
-from hivewise.routing.ring import layout_of
 
 HELD_FOR_CAPACITY: Final = 40
 MAX_HELD: Final = 400_000
@@ -76,7 +76,7 @@ class Leases:
     def __init__(self, host: Host, reaching: Reaching, table: OfferTable) -> None:
         self._agenda, self._random = host.agenda, host.random
         self._reaching, self._table = reaching, table
-        self._zone_of, self._layout = host.city.zone_of, layout_of(host.city)
+        self._city, self._zone_of, self._map = host.city, host.city.zone_of, number_of(host.city)
         self.resume: Callable[[Call, Reason | None], None] = lambda call, failure: None
         """Is given each waiter when its ask has been answered, is late or has failed."""
         self.on_end: Callable[[Fetch], None] = lambda fetch: None
@@ -138,8 +138,9 @@ class Leases:
         query = starter.id if live and starter is not None else None
         first = fetch.first = context not in fetch.holding.answers
         ask = Ask(
-            fetch.nonce, context >> 8, context & 255, self._layout, query, not fetch.urgent, first
+            fetch.nonce, context >> 8, context & 255, self._map, query, not fetch.urgent, first
         )
+        ask.road = describe(self._city, context >> 8)  # the expert's map is not known here
         ask.salt = starter.salt if live and starter is not None else 0
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
         ask.patient = any(call.deadline > agenda.now + PAGING_S / 2 for call in calls)

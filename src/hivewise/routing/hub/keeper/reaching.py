@@ -199,7 +199,7 @@ class Reaching:
     def as_home(self, keeper: int, ask: Ask) -> None:
         answering = self._answering
         if (ask.expert, ask.alias_key) == (self._name, answering.alias_key):
-            self._paths.send(keeper, answering.answer(ask))
+            self._paths.send(keeper, answering.answer(ask, None))
             return
         link, admitted = self._links.get(ask.expert), answering.admit_ask(ask)
         if link is None or not link.usable or link.alias_key != ask.alias_key:

@@ -15,7 +15,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING
 from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRACE_S, SPREAD_S
-from hivewise.routing.ring import FIRST_LISTED, layout_of, seats_in
+from hivewise.routing.ring import FIRST_LISTED, seats_in
 
 _STRONGER: Final = 1.5
 """A phone must have this many times a hub's capacity to relieve it, which moves its offers."""
@@ -25,7 +25,6 @@ _STANDBYS_S: Final = 300.0
 class Volunteers:
     def __init__(self, host: Host, mesh: Mesh) -> None:
         self._agenda, self._hubs, self._mesh = host.agenda, host.hubs, mesh
-        self._layout = layout_of(host.city)
         self._vacant_since: dict[int, float] = {}
         self._offered: dict[int, float] = {}
         """Until when each seat is held for the phone that was last offered it."""
@@ -45,7 +44,7 @@ class Volunteers:
         members = mesh.directory.members
         hubs = [members[seat] for seat in seats_in(mesh.present & mesh.directory.known)]
         fog = any(not hub.alias_key for hub in hubs)
-        alike = [link for link in willing if link.layout == self._layout]
+        alike = [link for link in willing if link.other_map is None]
         phones = {link.hello.address: link for link in alike if link.hello and link.hello.address}
         if now >= self._named_at + SPREAD_S / 2:
             self._name_standbys(phones)
@@ -67,8 +66,8 @@ class Volunteers:
         box = mesh.link_to(mesh.seat + FIRST_LISTED)
         relieves = box is not None and mesh.trust.steady and not box.steady
         # All hubs label while any has another map, and the operator cannot update a rider's phone.
-        layouts = {link.layout for link in mesh.peers if link.seat >= FIRST_LISTED}
-        outdated = bool(layouts) and self._layout not in layouts
+        alike = {link.other_map is None for link in mesh.peers if link.seat >= FIRST_LISTED}
+        outdated = alike == {False}
         return outdated or (self._is_a_boxs(mesh.seat, fog) and not relieves)
 
     def _fill(self, hubs: list[m.Member], fog: bool, phones: dict[Address, Neighbour]) -> None:

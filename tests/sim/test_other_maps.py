@@ -1,0 +1,100 @@
+"""Between nodes with different maps no reply is for another road, and none is lost needlessly."""
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.citymap import ZONE_M, CityMap
+from hivewise.model.context import SLOTS, context_of
+from hivewise.routing.params import GRACE_S, REST_S
+from hivewise.routing.peer import Peer
+from tests.sim.test_deputies import HOT, city, deputies, rush
+from tests.sim.town import any_seed, named
+
+pytestmark = any_seed
+ROADS = list(grid_city().segments.values())
+ROAD, OTHER = Story.context(7), Story.context(248)
+RENUMBERED = CityMap(replace(road, segment=255 - road.segment) for road in ROADS)
+"""Roads 7 and 248 have each other's ids."""
+WITHOUT_THE_ROAD = {
+    "longer": [replace(r, length_m=5000.0) if r.segment == 7 else r for r in ROADS],
+    "moved": [replace(r, y=r.y + 100) if r.segment == 7 else r for r in ROADS],
+    "turned round": [replace(r, from_node=8, to_node=7) if r.segment == 7 else r for r in ROADS],
+}
+
+
+def town(seed, boxes=12, **maps):
+    """`van` knows its own ids 7 and 8, and `rider` only asks."""
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(boxes))
+    knows = {ROAD: 0.8, Story.context(8): 0.8}
+    story.phone("van", knows, dialable=False, city=maps.get("van"))
+    story.phone("rider", dialable=False, city=maps.get("rider"))
+    story.settle()
+    return story
+
+
+def replies(story, askers, road):
+    return {(one.outcome.answer is not None, one.outcome.reason) for one in
+            story.load(askers, [road], 20, 1)}  # fmt: skip
+
+
+@pytest.mark.parametrize("who", ["van", "rider"])
+def test_a_road_is_followed_to_its_id_on_the_other_map(seed, who):
+    story = town(seed, **{who: RENUMBERED})
+    assert replies(story, ["rider"], OTHER) == {(True, None)}
+    assert replies(story, ["rider"], ROAD) == {(False, "unknown")}
+
+
+@pytest.mark.parametrize("change", WITHOUT_THE_ROAD)
+@pytest.mark.parametrize(("who", "reason"), [("van", "unknown"), ("rider", "no_route")])
+def test_an_id_that_names_another_road_there_is_refused(seed, who, reason, change):
+    story = town(seed, **{who: CityMap(WITHOUT_THE_ROAD[change])})
+    assert replies(story, ["rider"], ROAD) == {(False, reason)}
+    assert replies(story, ["rider"], Story.context(8)) == {(True, None)}
+
+
+def test_a_hub_with_another_length_for_a_road_takes_no_answer_for_the_old_one(seed):
+    """A change of length alone goes to the boxes in batches, so they differ for a while."""
+    story = town(seed, boxes=4)
+    story.remap("f0", CityMap(WITHOUT_THE_ROAD["longer"]))
+    story.run(GRACE_S)
+    assert not any(answered for answered, _ in replies(story, ["f0"], ROAD))
+    assert all(answered for answered, _ in replies(story, ["f0"], Story.context(8)))
+
+
+def test_a_resting_phone_with_another_origin_is_answered_on_its_first_question(seed):
+    story = town(seed, rider=CityMap(replace(road, x=road.x + 100_000) for road in ROADS))
+    story.run_until(lambda: not story.status("rider").neighbours, REST_S)
+    assert story.ask("rider", ROAD).node == "van"
+
+
+def test_on_an_even_grid_roads_that_are_all_elsewhere_are_in_doubt(seed):
+    even = [replace(road, length_m=250.0) for road in ROADS]
+    story = Story(Peer, seed=seed, city=CityMap(even))
+    story.fog("f0", {ROAD: 0.8})
+    story.phone("rider", relay=False, city=CityMap(replace(r, x=r.x + 250) for r in even))
+    story.settle()
+    assert replies(story, ["rider"], ROAD) == {(False, "no_route")}
+
+
+def test_every_offer_of_a_large_summary_arrives_from_another_map(seed):
+    """The last road of each of its zones is in the hubs' next one."""
+    roads = [replace(r, x=r.segment // 4 * ZONE_M + (495 if r.segment % 4 == 3 else 250), y=0)
+             for r in ROADS[:64]]  # fmt: skip
+    story = Story(
+        Peer, seed=seed, links="none", city=CityMap(replace(r, x=r.x + 10) for r in roads)
+    )
+    story.fog("f0")
+    knows = {context_of(road, slot): 0.5 for road in range(64) for slot in range(SLOTS)}
+    story.phone("van", knows, relay=False, city=CityMap(roads))
+    story.settle()
+    assert story.status("f0").gauges["contexts_kept"] == len(knows)
+
+
+def test_a_phone_with_another_map_is_no_deputy(seed):
+    moved = CityMap(replace(r, x=r.x + 20, length_m=r.length_m + 1) for r in ROADS)
+    story = city(seed, city=moved)
+    asked = rush(story, 5)
+    assert not deputies(story) and "unknown" not in {one.outcome.reason for one in asked}
+    assert story.load(named(story, "s"), [HOT], 1, 3)[-1].node == "expert"
