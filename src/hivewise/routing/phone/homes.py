@@ -178,6 +178,7 @@ class Homes:
             self._add(link)
 
     def greeted(self, link: Neighbour) -> None:
+        self.search.took_call(link.session.address)
         if link.member is not None and link.hello is not None:
             self.joined |= self.search.known().quorate
             self.watch.remember(self._add(link))

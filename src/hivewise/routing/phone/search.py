@@ -35,7 +35,7 @@ class Search:
     __slots__ = (
         "_ahead_heard_at", "_answered", "_called_at", "_dials", "_host", "_hub_heard_at",
         "_kept_out", "_links", "_missed_at", "_ping_at", "_pinged", "_round_s", "_standby_dials",
-        "_usual_dials", "_usual_heard_at", "alone_at", "roster", "usual",
+        "_untaken", "_usual_dials", "_usual_heard_at", "alone_at", "roster", "usual",
     )  # fmt: skip
 
     def __init__(self, host: Host, links: Links, roster: bytes) -> None:
@@ -50,6 +50,8 @@ class Search:
         self._ping_at = self._hub_heard_at = -inf
         self._pinged, self._round_s, self._missed_at = 0, PING_S, inf
         self._kept_out: dict[Address, Backoff] = {}
+        self._untaken: dict[Address, int] = {}
+        """The calls to each of those since one was last taken."""
         self._dials, self._standby_dials = Backoff(-inf), Backoff(-inf)
         self._usual_dials = Backoff(-inf, PATIENCE_S)
         self._called_at: dict[Address, float] = {}
@@ -96,8 +98,16 @@ class Search:
 
     @property
     def kept_out(self) -> bool:
-        """Whether a hub that its homes miss answers, and yet has not taken this phone's call."""
-        return any(backoff.pause_s > 2 * SEARCH_S for backoff in self._kept_out.values())
+        """Whether a hub that its homes miss answers, and yet has not taken this phone's calls.
+
+        Anything at its address answers pings. What has taken a call, or has a certificate that no
+        phone may accept, is not that hub.
+        """
+        wire = self._host.wire
+        return any(calls > 1 and not wire.is_barred(to) for to, calls in self._untaken.items())
+
+    def took_call(self, address: Address) -> None:
+        self._untaken.pop(address, None)
 
     def for_missing_hubs(self, missing: list[Address]) -> float:
         """One that answers has usually just returned, which its homes will soon say. If it does not
@@ -108,11 +118,13 @@ class Search:
         now, random = self._host.agenda.now, self._host.random
         if self._kept_out:
             self._kept_out = {to: one for to, one in self._kept_out.items() if to in missing}
+            self._untaken = {to: calls for to, calls in self._untaken.items() if to in missing}
         if self._answered:
             self._answered = {to: at for to, at in self._answered.items() if to in missing}
             if (called := self._dial_one(PING_S)) is not None:
                 backoff = self._kept_out.setdefault(called, Backoff(-inf, SEARCH_S))
-                backoff.allows(now, random, USUAL_KEEP_ALIVE_S)
+                counts = backoff.allows(now, random, USUAL_KEEP_ALIVE_S)
+                self._untaken[called] = self._untaken.get(called, 0) + counts
         if not missing:
             self._dials, self._missed_at = Backoff(-inf, PING_S), inf
             return inf
