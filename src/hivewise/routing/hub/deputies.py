@@ -16,10 +16,9 @@ from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.home.riders import Riders
 from hivewise.routing.hub.keeper.catching_up import CatchingUp
-from hivewise.routing.hub.keeper.consulting import OPINIONS
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
-from hivewise.routing.hub.keeper.offers import Holding
+from hivewise.routing.hub.keeper.offers import EXPERTS, Holding
 from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure
@@ -228,7 +227,7 @@ class Deputies:
         row = self._keeper.table.rows.get(context)
         if row is None:
             return
-        for _, _, holding in row.entries[: OPINIONS + 1]:
+        for _, _, holding in row.entries[:EXPERTS]:
             if holding.expert.name == self._settings.name:
                 ask = m.Ask(0, context >> 8, context & 255, 0, first=True)
                 zone = self._zone_of[ask.segment]

@@ -10,6 +10,7 @@ from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
 from hivewise.routing.hub.keeper.offers import EXPERTS, Expert, Holding, OfferTable, Row
+from hivewise.routing.hub.keeper.panels import challengers, is_in_doubt
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Answer, Host, Reason
@@ -301,32 +302,65 @@ class Consulting:
         expert = None if source is None else source.expert
         awaited = self._opinions(query, row, expert, answers, sources)
         seconds = answer.estimate.seconds
-        backed = any(a.estimate.low_s <= seconds <= a.estimate.high_s for a in answers[1:])
-        if awaited and not backed and not last and self._agenda.now < query.deadline - _SPARE_S:
-            for fetch in awaited:
-                fetch.waiters.append(query)
+        if any(a.estimate.low_s <= seconds <= a.estimate.high_s for a in answers[1:]):
+            # Its backer may be wrong in the same way, but the others are given only one try.
+            spare_at = query.deadline - _SPARE_S
+            awaited = [fetch for fetch in awaited if fetch.tries == 1 and fetch.due_at < spare_at]
+        if not last and self._waits(query, awaited):
             return None
         if row.verdict is None or answers != row.weighed:
             row.weighed, row.verdict = answers, weigh([one.estimate for one in answers])
-        pooled, lead, _ = row.verdict
+            row.in_doubt = not row.verdict[2] and is_in_doubt(answers, row.verdict[0])
+        verdict = row.verdict
+        if row.in_doubt:
+            heard, whose = [answer], [source]
+            awaited = self._hear_all(query, row, expert, heard, whose)
+            if not last and self._waits(query, awaited):
+                return None
+            places = [0, *challengers(answers, verdict[0], heard)[:OPINIONS]]
+            if (again := weigh([heard[place].estimate for place in places]))[2]:
+                answers, sources = [heard[n] for n in places], [whose[n] for n in places]
+                verdict = again
+        pooled, lead, _ = verdict
         for place in range(lead, len(answers)) if lead else ():
             other, holding = answers[place], sources[place]
             if place > lead and not pooled.low_s <= other.estimate.seconds <= pooled.high_s:
                 continue
             if holding is None or holding.expert.name == self._name or self._fresh(holding, query):
-                return self._reply(query, other, holding, best, row)
+                return self._reply(query, other, holding, best, verdict)
             if not last and self._ask(query, holding, thousandths(other)) > 0:
                 return None
             if self._is_leased(holding, query):
-                return self._reply(query, other, holding, best, row)
+                return self._reply(query, other, holding, best, verdict)
             if not holding.expert.failing:  # it is only slow, and what it said is too old to give
                 return Reply(0, 0, None, "disputed")
         # If those who outvote it are all lost, it is the best that can be had, and is labelled.
-        return self._reply(query, answer, source, best, row)
+        return self._reply(query, answer, source, best, verdict)
+
+    def _waits(self, query: Consultation, awaited: list[Fetch]) -> bool:
+        """Has the query wait for these opinions, if it has the time."""
+        if not awaited or self._agenda.now >= query.deadline - _SPARE_S:
+            return False
+        for fetch in awaited:
+            fetch.waiters.append(query)
+        return True
+
+    def _hear_all(
+        self, query: Consultation, row: Row, answering: Expert | None, answers: list[Answer],
+        sources: list[Holding | None],
+    ) -> list[Fetch]:  # fmt: skip
+        """Every expert, and the answers in hand of nodes whose offers are too low to be here."""
+        awaited = self._opinions(query, row, answering, answers, sources, wanted=EXPERTS - 1)
+        known = query.known if query.target == query.context else None
+        for other in known, self._answering.own(query.target):
+            if other is not None and all(one.node != other.node for one in answers):
+                answers.append(other)
+                sources.append(None)
+        return awaited
 
     def _opinions(
         self, query: Consultation, row: Row, answering: Expert | None, answers: list[Answer],
-        sources: list[Holding | None], asking: bool = True,
+        sources: list[Holding | None], asking: bool = True, wanted: int = OPINIONS,
     ) -> list[Fetch]:  # fmt: skip
         """Adds those of the next experts. Returns the asks for others that are worth a wait.
 
@@ -335,7 +369,6 @@ class Consulting:
         context, leases, now = query.target, self._leases, self._agenda.now
         names = [] if answering is None else [answering.name]
         awaited: list[Fetch] = []
-        wanted = OPINIONS
         coming = 0
         for place, (_, _, holding) in enumerate(row.entries):
             expert = holding.expert
@@ -390,9 +423,8 @@ class Consulting:
 
     def _reply(
         self, query: Consultation, answer: Answer | None, source: Holding | None, best: int,
-        weighed: Row | None,
+        verdict: tuple[Consensus, int, bool] | None,
     ) -> Reply:  # fmt: skip
-        verdict = None if weighed is None else weighed.verdict
         disputed, sure = verdict is not None and verdict[2], self._sure(query)
         age_ms, keeper = self._renew(query, source), self._answering.public(query.zone)
         if query.referred is not None:

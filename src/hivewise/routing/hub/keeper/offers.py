@@ -121,8 +121,8 @@ Entry: TypeAlias = tuple[int, int, Holding]
 
 class Row:
     __slots__ = (
-        "entries", "fallen", "granted", "granted_until", "level", "open_until", "verdict",
-        "weighed",
+        "entries", "fallen", "granted", "granted_until", "in_doubt", "level", "open_until",
+        "verdict", "weighed",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -137,6 +137,8 @@ class Row:
         self.weighed: list[Answer] = []
         self.verdict: tuple[Consensus, int, bool] | None = None
         """What `weigh` last made of those."""
+        self.in_doubt = False
+        """Whether more experts than those must be heard."""
 
     def fallen_cut_off(self, now: float) -> int:
         return 0 if self.fallen is None else self.fallen.value(now)

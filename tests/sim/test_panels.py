@@ -1,0 +1,63 @@
+"""The four most confident experts do not silence the others."""
+
+from math import e, exp, log, pi
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.lab.sim.story import Story
+from hivewise.model.confidence import DRIFT, entropy_of, idle_of
+from hivewise.routing.peer import Peer
+from tests.sim.town import any_seed
+
+pytestmark = any_seed
+ROAD = Story.context(7)
+
+
+def replies(seed, *groups):
+    """Each is its number of devices, their time and their idle periods, the most confident first.
+
+    A group of no devices is the box itself.
+    """
+    story = Story(Peer, seed=seed, links="none")
+    story.fog("box", start=False)
+    for place, (count, seconds, idle) in enumerate(groups):
+        names = [
+            story.phone(f"p{place}{n}", dialable=False, start=False).name for n in range(count)
+        ]
+        for name in names or ["box"]:
+            model = story.models[name]
+            model.seconds = seconds
+            model.publish({ROAD: 0.8 - place / 4})
+            doubt = exp(2 * entropy_of(0.01, 24)) + 2 * pi * e * DRIFT**2 * idle
+            one = replace(model.estimates[ROAD], variance=0.01, count=24, entropy=log(doubt) / 2)
+            model.estimates[ROAD] = one
+            assert idle_of(one) == idle
+    for name in story.devices:
+        story.start(name)
+    story.settle()
+    story.run(150)  # until cut-offs hold the lowest offers back
+    outcomes = [one.outcome for one in story.load(["box"], [ROAD], 4, 2)]
+    return {(one.reason, round(one.consensus.seconds, -1)) for one in outcomes}
+
+
+@pytest.mark.parametrize(("left", "daily"), [(4, 3), (6, 0)], ids=["riders", "the keeper"])
+def test_those_who_left_a_road_before_it_changed_are_disputed(seed, left, daily):
+    assert replies(seed, (left, 60, 3), (daily, 150, 0)) == {("disputed", 150)}
+
+
+def test_those_who_left_a_road_that_has_not_changed_are_vouched_for(seed):
+    assert replies(seed, (4, 60, 3), (3, 62, 0)) == {(None, 60)}
+
+
+def test_three_cyclists_are_disputed_by_ten_cars(seed):
+    assert replies(seed, (3, 130, 0), (10, 60, 0)) == {("disputed", 60)}
+
+
+def test_two_cyclists_do_not_outvote_four_cars(seed):
+    assert replies(seed, (3, 60, 0), (2, 130, 0), (1, 60, 0)) == {(None, 60)}
+
+
+@pytest.mark.xfail(strict=True, reason="four who agree are all that a keeper hears")
+def test_four_cyclists_are_disputed_by_ten_cars(seed):
+    assert replies(seed, (4, 130, 0), (10, 60, 0)) == {("disputed", 60)}
