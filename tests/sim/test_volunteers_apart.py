@@ -67,3 +67,18 @@ def test_an_ask_for_a_volunteer_is_not_passed_to_a_rival_in_its_seat(seed):
     assert asked.visits == ["f0", "f1"]
     bodies = [getattr(message, "body", None) for _, _, message in said]
     assert [body.refusal for body in bodies if isinstance(body, AskReply)] == ["absent"]
+
+
+def test_volunteers_that_reach_only_the_box_are_asked_by_it(seed):
+    story, relays = Story(Peer, seed=seed), [f"p{n}" for n in range(10)]
+    roads = [Story.context(segment) for segment in range(0, 256, 5)]
+    story.fog("box")
+    for n, name in enumerate(relays):
+        story.phone(name, dict.fromkeys(roads[n::10], 0.9))
+    story.phone("poor", dict.fromkeys(roads, 0.3), dialable=False)
+    story.phone("bob", dialable=False)
+    story.settle()
+    story.sever(phones := [*relays, "poor", "bob"], phones)
+    story.run(2 * GRACE_S)
+    nodes = [story.load(["bob"], [road], 1, 1)[0].node for road in roads]
+    assert sum(node in relays for node in nodes) >= 0.9 * len(roads)

@@ -97,13 +97,19 @@ class Consulting:
     def take_over(self, query: Consultation, referral: Referral) -> bool:
         """Returns whether this hub is the way to any of those experts."""
         now, table = self._agenda.now, OfferTable()
-        if query.hops_left < 1 or not any(self._name in one.homes for one in referral.experts):
+        # An expert that is a hub may have carried an ask, and then goes unnamed in `visited`.
+        seats = [
+            self._mesh.seat_of(one.name) for one in referral.experts if "" not in query.visited
+        ]
+        linked = sum({1 << seat for seat in seats if self._mesh.link_to(seat)}) & ~query.avoid
+        is_home = any(self._name in one.homes for one in referral.experts)
+        if query.hops_left < 1 or not (linked or is_home):
             return False
         for report in referral.experts:
             for zone, stamp, offers in report.zones[:1]:
                 table.take(report, zone, stamp, offers, now)
         query.target, query.may_ask, query.shortfall = query.context, True, "expert_lost"
-        query.referred, query.avoid = (referral, table.rows.get(query.context)), -1
+        query.referred, query.avoid = (referral, table.rows.get(query.context)), ~linked
         return True
 
     def out_of_reach(self, query: Consultation) -> Expert | None:

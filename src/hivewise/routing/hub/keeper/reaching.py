@@ -161,8 +161,10 @@ class Reaching:
         return True
 
     def is_behind(self, expert: Expert, call: Call) -> bool:
-        """Whether one of its homes is among the hubs that the query came through."""
+        """Whether the query came through one of its homes, or the way to it if it is a hub."""
         hubs = [self._mesh.directory.members.get(seat) for seat in self.homes(expert)]
+        if (seat := self._mesh.seat_of(expert.name)) >= 0:
+            hubs += [link.member for link in self._paths.first_steps(seat)]
         came = call.visited[: call.handed]
         return any(hub and public_name(hub.name, hub.alias_key, call.zone) in came for hub in hubs)
 
