@@ -3,7 +3,8 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.params import ACTIVE_S, GRACE_S, TRUST_S
+from hivewise.routing.hub.keeper.offers import EXPERTS
+from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, TRUST_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers
 
@@ -89,3 +90,31 @@ def test_an_answer_that_its_asker_labels_has_the_best_confidence(seed):
     assert story.status("ann").gauges["labelling"]
     assert story.load(["ann"], [ROAD], 1, TRUST_S)[-1].vouched
     assert not story.status("ann").gauges["labelling"]
+
+
+@pytest.mark.parametrize("links", ["none", "city"])
+def test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly(seed, links):
+    story, roads = Story(Peer, seed=seed, links=links), [Story.context(n) for n in range(256)]
+    for n in range(4):
+        story.fog(f"f{n}", dict.fromkeys(roads[n::4], 0.3))
+    story.phone("van", dict.fromkeys(roads, 0.9), dialable=False, capacity=20)
+    askers = [story.phone(f"p{n}", dialable=False).name for n in range(6)]
+    story.settle()
+    nodes = [one.node for one in story.load(askers, roads, 100, 10) if one.node]
+    assert nodes.count("van") >= max(0.9 * len(nodes), 150)
+
+
+@pytest.mark.xfail(strict=True, reason="no hub can reach a phone that rests")
+def test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left(seed):
+    story, vans = Story(Peer, seed=seed), [f"van{n}" for n in range(EXPERTS)]
+    story.boxes(["f0", "f1"])
+    for name in vans:
+        story.phone(name, {ROAD: 0.95}, dialable=False)
+    story.phone("rider", {ROAD: 0.8}, dialable=False)
+    story.settle()
+    story.run(REST_S)
+    story.run_until(lambda: story.status("rider").neighbours, REST_S)
+    story.run_until(lambda: not story.status("rider").neighbours, REST_S)
+    story.leave(*vans)
+    story.run(15)
+    assert story.ask("f0", ROAD).node == "rider"

@@ -247,7 +247,8 @@ class Call:
     def conclude(self, reply: Reply, own: Answer | None, unbroken: bool) -> None:
         """Makes it this node's reply. Its own answer stands in for one that is clearly worse."""
         cancel(self.timer)
-        outvoted = reply.reason == "disputed"
+        outdone = reply.reason == "busy" and not near(thousandths(own), reply.best)
+        outvoted = outdone or reply.reason == "disputed"
         if own is not None and not (outvoted or near(thousandths(reply.answer), thousandths(own))):
             reply.answer, reply.age_ms, reply.consensus, reply.nearby = own, 0, None, None
             reply.reason, unbroken = "timeout" if reply.reason == "stale" else reply.reason, False

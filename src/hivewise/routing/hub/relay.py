@@ -291,7 +291,7 @@ class Serving:
         if not query.consulting:
             self._end_here(query, refusal("timeout"))
         else:
-            query.shortfall = "timeout"
+            query.shortfall = "busy" if query.shortfall == "busy" else "timeout"
             self._consult(query, last=True)
 
     def _end_here(self, query: Served, reply: Reply) -> None:

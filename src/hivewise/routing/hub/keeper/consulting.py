@@ -441,7 +441,7 @@ class Consulting:
             nearby = None if answer is None else (query.target & 255, answer, disputed)
             return Reply(0, 0, None, judge(0, best, sure, False, "catching_up"), nearby=nearby)
         reason = judge(thousandths(answer), best, sure, disputed, query.shortfall)
-        if answer is None:
+        if answer is None or reason == "busy":  # that may last, so a retry beats a poor answer
             return Reply(0, 0, None, reason, best=best)
         if query.steps is not None:
             said = f"replies: {reason or 'vouched for'}"
