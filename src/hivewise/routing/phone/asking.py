@@ -11,7 +11,7 @@ from hivewise.model.context import Context
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, outcome, refusal, thousandths
 from hivewise.routing.interface import Host, Outcome
-from hivewise.routing.messages import Reply
+from hivewise.routing.messages import SEATS, Reply
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING, FULL, choose, load_of
 from hivewise.routing.params import GRID, LEASE_S, SOONEST_S
@@ -123,7 +123,8 @@ class Asking:
         self.forwards += 1
         if self._homes.split or question.spent:  # each try keeps to hubs that no other may use
             home = next(home for home in homes if home.link is way.link)
-            width = (1 << home.view.seats + GRID) - 1  # its list may have grown since its view
+            # Its list may have grown since its view.
+            width = (1 << min(home.view.seats + GRID, SEATS)) - 1
             question.avoid = question.spent | home.absent & width
             question.open, question.layout = width & ~question.avoid, home.link.layout
             question.open *= self._can_name(home.link)
