@@ -12,9 +12,9 @@ pytestmark = any_seed
 ROAD = Story.context(7)
 
 
-def outvoted(seed, boxes=1, **settings):
+def outvoted(seed, boxes=1, links="none", **settings):
     """`ann` and `bob` agree against `bike`, the most confident."""
-    story = Story(Peer, seed=seed, links="none")
+    story = Story(Peer, seed=seed, links=links)
     story.boxes([f"f{n}" for n in range(boxes)], **settings)
     for name, confidence, seconds in ("bike", 0.9, 120), ("ann", 0.7, 60), ("bob", 0.6, 61):
         story.phone(name, {ROAD: confidence}, seconds=seconds, dialable=False)
@@ -44,11 +44,10 @@ def test_experts_that_missed_an_ask_are_asked_for_their_opinions_again(seed, box
 
 @pytest.mark.parametrize(("dead", "left"), [(["ann"], "bob"), (["ann", "bob"], "bike")])
 def test_a_road_is_answered_when_those_who_outvoted_its_best_expert_have_died(seed, dead, left):
-    story = outvoted(seed)
+    story = outvoted(seed, links="city")
     assert said(story.ask("f0", ROAD)) == ("ann", "disputed")
     story.kill(*dead)
-    story.run(1)
-    story.load(["f0"], [ROAD], 4, 1)
+    story.run(2)
     assert {said(one) for one in story.load(["f0"], [ROAD], 4, 3)} == {(left, "disputed")}
 
 

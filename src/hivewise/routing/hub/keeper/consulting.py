@@ -328,20 +328,32 @@ class Consulting:
                 answers, sources = [heard[n] for n in places], [whose[n] for n in places]
                 verdict = again
         pooled, lead, _ = verdict
+        waiting = slow = False
         for place in range(lead, len(answers)) if lead else ():
             other, holding = answers[place], sources[place]
             if place > lead and not pooled.low_s <= other.estimate.seconds <= pooled.high_s:
                 continue
             if holding is None or holding.expert.name == self._name or self._fresh(holding, query):
-                return self._reply(query, other, holding, best, verdict)
-            if not last and self._ask(query, holding, thousandths(other)) > 0:
+                return None if waiting else self._reply(query, other, holding, best, verdict)
+            tries = 0 if last else self._ask(query, holding, thousandths(other))
+            if tries == 1:
                 return None
-            if self._is_leased(holding, query):
+            waiting |= tries > 1  # it is late, so the next who agrees is asked meanwhile
+            if not waiting and self._is_leased(holding, query):
                 return self._reply(query, other, holding, best, verdict)
-            if not holding.expert.failing:  # it is only slow, and what it said is too old to give
-                return Reply(0, 0, None, "disputed")
+            slow |= not self._is_lost(holding, query)
+        if waiting:
+            return None
+        if slow:  # what it said before is too old to give
+            return Reply(0, 0, None, "disputed")
         # If those who outvote it are all lost, it is the best that can be had, and is labelled.
         return self._reply(query, answer, source, best, verdict)
+
+    def _is_lost(self, holding: Holding, query: Consultation) -> bool:
+        """Whether it has missed an ask, or twice failed to answer though its radio is not idle."""
+        fetch = self._leases.pending(holding, query.target)
+        overdue = fetch is not None and fetch.tries > 2 and not (fetch.paged or fetch.refused)
+        return overdue or holding.expert.failing
 
     def _waits(self, query: Consultation, awaited: list[Fetch]) -> bool:
         """Has the query wait for these opinions, if it has the time."""
