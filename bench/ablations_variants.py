@@ -124,7 +124,8 @@ def _send_reserving(self, way):
 def _transmit_hedging(self, way):
     _transmit(self, way)
     if self.tries == 2 and self.spare is not None:  # with no hops, or it might reach the first
-        self.spare.cast(Query(self.id, self.context >> 8, self.context & 255, 100, 0))
+        segment, slot = self.context >> 8, self.context & 255
+        self.spare.cast(Query(self.id, segment, slot, 100, 0, salt=self.salt))
 
 
 def _on_either_reply(self, link, reply):

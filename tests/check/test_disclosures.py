@@ -40,12 +40,15 @@ CARRIED = {
     "Referral": "keeper sure cut_off experts",  # `cut_off` is an offer's, as `Reply.best` is
 }
 """The insides of what is reported."""
-QUERY = "id segment slot left_ms hops_left visited explain avoid"
+QUERY = "id segment slot left_ms hops_left visited explain avoid salt road"
 PLAIN = {
     "Query": QUERY,
     "InformedQuery": QUERY,
-    "Ask": "nonce segment slot layout query keeper expert alias_key opinion first patient "
-    "resent_ms for_home",
+    "Ask": "nonce segment slot map query keeper expert alias_key opinion first patient "
+    "resent_ms for_home salt road",
+    "Road": "segment from_node to_node x y length_m geographic",  # from the public map
+    "Landmarks": "map roads",
+    "NewRuns": "phones sender",
     "AskReply": "nonce stamp keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim "
@@ -57,7 +60,7 @@ PLAIN = {
     "Hello": "map layout revocations capacity address willing list_number member",
     "Member": "seat term name version address capacity alias_key standbys",
     "Revoked": "items",
-    "Summary": "incarnation version homes base shown",
+    "Summary": "incarnation version homes base shown roads",  # the roads of `zones`
     "SummaryAck": "version zones rest_ms",
     "View": "zones steady supermajority may_sleep seats absent search list_number oldest_list "
     "edition retiring",
