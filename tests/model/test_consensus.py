@@ -5,7 +5,7 @@ from random import Random
 from statistics import NormalDist, fmean
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -13,7 +13,8 @@ from hivewise.model.confidence import confidence_of, entropy_of, idle_of
 from hivewise.model.consensus import interval, weigh
 from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.publishing import Model
-from tests.model.test_confidence import DAY, TODAY, commuted, trips
+from hivewise.model.stops import mean_s, times_with
+from tests.model.test_confidence import DAY, TODAY, commuted, daily, trips
 
 
 def expert(seconds, count=12, spread=0.2, idle=0):
@@ -109,7 +110,45 @@ def test_experts_whose_medians_fall_on_either_side_of_a_light_do_not_dispute():
 @pytest.mark.parametrize("stops", [Stops(0.4, 3000, 0, 60, 0.1), Stops(0.9, 59, 1, 1, 0.1)])
 def test_one_expert_cannot_dictate_a_road_through_its_stops(stops):
     pooled, _, _ = weigh([expert(60), replace(expert(60, 96), stops=stops), expert(60), expert(60)])
-    assert 50 < pooled.seconds < 70 and pooled.stops.share * pooled.stops.wait_s < 10
+    assert 50 < pooled.seconds < 70 and 50 < mean_s(pooled.stops) < 70
+
+
+def test_an_expert_whose_every_trip_stopped_is_not_taken_to_have_seen_none():
+    ann = commuted(trips(3, 10, 0.08) + trips(9, 50, 0.15))
+    bob = commuted(trips(12, 50, 0.15))
+    assert ann.stops and not bob.stops
+    for experts in [ann, bob], [bob, ann], [ann, bob, bob]:
+        pooled = weigh(experts)[0]
+        assert 44 < pooled.seconds < 52 and 40 < mean_s(pooled.stops) < 48
+
+
+@pytest.mark.parametrize("rides", [3, 4, 6, 12])
+@pytest.mark.parametrize(("moving_s", "wait_s"), [(4, 40), (36, 40), (120, 1200)])
+def test_a_rider_who_met_no_stop_leaves_those_that_a_box_knows(rides, moving_s, wait_s):
+    box = commuted(trips(64, moving_s, 0.1) + trips(32, moving_s + wait_s, 0.1))
+    pooled = weigh([box, commuted(trips(rides, moving_s, 0.1))])[0]
+    assert pooled.stops.share > 0.8 * box.stops.share
+
+
+@st.composite
+def honest(draw):
+    """What a rider publishes of a road that may have stops."""
+    moving_s, wait_s = draw(st.sampled_from([4, 10, 40])), draw(st.sampled_from([20, 40, 900]))
+    quick, slow = draw(st.integers(0, 30)), draw(st.integers(0, 30))
+    spread = draw(st.sampled_from([0.03, 0.1, 0.3]))
+    drives = trips(quick, moving_s, spread) + trips(slow, moving_s + wait_s, spread)
+    said = Model.from_history(daily(drives), TODAY).estimates
+    assume(said)
+    return said[0]
+
+
+@settings(derandomize=True, database=None, deadline=None, max_examples=400)
+@given(st.lists(honest(), min_size=2, max_size=4))
+def test_a_pooled_time_lies_between_the_experts_times(experts):
+    pooled, times = weigh(experts)[0], [one.seconds for one in experts]
+    assert min(times) <= pooled.seconds <= max(times)
+    if pooled.stops:  # from which a trip works it out again. They have three digits
+        assert 0.97 * min(times) <= times_with(pooled.stops)[0] <= 1.03 * max(times)
 
 
 def test_the_steadiest_of_a_crowd_answers_with_a_wider_interval_than_its_own():
@@ -170,3 +209,9 @@ def test_no_figures_that_a_peer_can_send_break_the_pool(estimates):
     pooled, reply, disputed = weigh(estimates)
     assert reply in range(len(estimates)) and (disputed or reply == 0)
     assert 0 <= pooled.low_s <= pooled.seconds <= pooled.high_s and isfinite(pooled.high_s)
+
+
+def test_two_riders_who_had_green_on_their_few_trips_do_not_outvote_a_box():
+    box, lucky = commuted(trips(40, 4, 0.1) + trips(56, 44, 0.2)), commuted(trips(4, 4, 0.1))
+    pooled, reply, disputed = weigh([box, lucky, lucky])
+    assert (reply, disputed) == (0, False) and pooled.stops.share > 0.5

@@ -139,3 +139,8 @@ def test_a_map_that_gives_a_ferry_its_real_time_publishes_it():
     model = Model.from_history(daily(trips(12, 400, 0.05)), TODAY, roads=ROAD)
     model.roads = {0: Segment(0, 1, 2, 0, 0, 500, 380)}
     assert not model.estimates and model.review(TODAY, 2).estimates[0].count == 12
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a ferry's first two waits look just the same")
+def test_two_timers_left_running_are_not_read_as_a_ferry():
+    assert published([*trips(6, 60), 2400, 3000]).stops is None

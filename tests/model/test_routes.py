@@ -1,5 +1,6 @@
 """Whole routes, from riders' trips through the model and the consensus to what an app reads."""
 
+import asyncio
 import datetime as dt
 from collections import defaultdict
 from itertools import pairwise
@@ -7,14 +8,17 @@ from random import Random
 from statistics import fmean, median
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
-from bench.model.trip import ROADS_WITH_STOPS, Oracle
+from bench.model.trip import ROADS_WITH_STOPS, Oracle, Road
 from hivewise.api.trips import ask_trip
+from hivewise.cli.show import describe_trip
 from hivewise.model.citymap import Segment
 from hivewise.model.context import context_of, slot_distance, slot_of
 from hivewise.model.publishing import Model
-from tests.model.test_confidence import DAY, TODAY
-from tests.model.test_consensus import expert
+from tests.model.test_confidence import DAY, TODAY, commuted, trips
+from tests.model.test_consensus import expert, honest
 
 ROUTE = [Segment(n, n, n + 1, 0, 0, 500, 36) for n in range(20)]
 
@@ -136,3 +140,91 @@ async def test_one_doubtful_leg_costs_only_its_share_of_the_time():
 
     trip = await ask_trip(ROUTE, at(8, 10), "clear", ask_all)
     assert trip.degraded and trip.vouched_share == 0.9
+
+
+def offering(by_hour, route=ROUTE[:1]):
+    slots = {slot_of("weekday", hour, "clear"): said for hour, said in by_hour.items()}
+    return Oracle({context_of(leg.segment, s): [slots[s]] for leg in route for s in slots})
+
+
+@settings(derandomize=True, database=None, deadline=None, max_examples=200)
+@given(honest(), honest(), st.integers(0, 60))
+def test_a_leg_between_two_hours_takes_a_time_between_theirs(eight, nine, minutes):
+    departs = at(8, 30) + dt.timedelta(minutes=minutes)
+    ask_all = offering({8: eight, 9: nine}).ask_all
+    trip = asyncio.run(ask_trip(ROUTE[:1], departs, "clear", ask_all))
+    least_s, most_s = sorted((eight.seconds, nine.seconds))
+    assert 0.99 * least_s <= trip.seconds == trip.legs[0].seconds <= 1.01 * most_s
+
+
+@pytest.mark.parametrize(("minute", "degraded"), [(25, False), (30, False), (35, True), (55, True)])
+async def test_a_trip_that_leans_on_a_labelled_hour_is_degraded(minute, degraded):
+    async def ask_all(contexts):
+        replies = await knowing({8: 60, 9: 900}).ask_all(contexts)
+        for context, reply in replies.items():
+            reply.degraded = context == context_of(0, slot_of("weekday", 9, "clear"))
+        return replies
+
+    assert (await ask_trip(ROUTE[:1], at(8, minute), "clear", ask_all)).degraded == degraded
+
+
+async def test_each_departure_is_printed_with_its_own_labels():
+    trip = await ask_trip(ROUTE[:3], at(8, 20), "clear", knowing({8: 60}).ask_all, also_at=[at(3)])
+    first, later = describe_trip(trip).split("At 03:00")
+    assert "degraded" not in first and "degraded" in later and "3 of 3 legs filled" in later
+
+
+@pytest.mark.parametrize("jammed", [12, 25])
+async def test_a_quiet_hour_is_not_filled_from_a_rush_that_is_published_as_stops(jammed):
+    rush = commuted(trips(30 - jammed, 33, 0.1) + trips(jammed, 180, 0.1))
+    night = await ask_trip(ROUTE, at(3), "clear", offering({8: rush}, ROUTE).ask_all)
+    assert rush.stops and night.seconds < 1.2 * 36 * len(ROUTE)
+
+
+@pytest.mark.parametrize("ferries", [1, 2])
+async def test_a_route_of_lights_and_a_ferry_takes_a_time_that_real_trips_take(ferries):
+    random = Random(1)
+    roads = [Road(40, 1 / 3, (25, 35))] * 10 + [Road(40, 0.2, (2000, 2800))] * ferries
+    known = {
+        context_of(n, slot_of("weekday", hour, "clear")): [said]
+        for n, road in enumerate(roads)
+        for said in [commuted([road.drive(random) for _ in range(96)])]
+        for hour in (8, 9, 10)
+    }
+    trip = await ask_trip(ROUTE[: len(roads)], at(8, 10), "clear", Oracle(known).ask_all)
+    real = sorted(sum(road.drive(random) for road in roads) for _ in range(2000))
+    assert (trip.low_s, trip.seconds, trip.high_s) == pytest.approx(
+        (real[200], real[1000], real[1800]), rel=0.12
+    )
+
+
+async def covered(road, riders, days, legs):
+    """The share of real trips in the intervals of routes over such roads."""
+    random, offered = Random(riders), defaultdict(list)
+    city = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(100)]
+    contexts = [context_of(leg.segment, slot_of("weekday", 8, "clear")) for leg in city]
+    for _ in range(riders):
+        samples = [(c, DAY - ago, road.drive(random)) for c in contexts for ago in range(days)]
+        for context, estimate in Model.from_history(samples, TODAY).estimates.items():
+            offered[context].append(estimate)
+    ask_all = Oracle(offered).ask_all
+    routes = [random.sample(city, legs) for _ in range(30)]
+    said = [await ask_trip(route, at(8, 10), "clear", ask_all) for route in routes]
+    real = [sum(road.drive(random) for _ in range(legs)) for _ in range(500)]
+    return fmean(t.low_s <= s <= t.high_s for t in said for s in real)
+
+
+@pytest.mark.parametrize(("riders", "days"), [(1, 4), (4, 4), (20, 4), (1, 6)])
+@pytest.mark.parametrize("name", [name for name in ROADS_WITH_STOPS if name != "a ferry"])
+async def test_a_route_allows_for_lights_that_so_few_trips_cannot_show(name, riders, days):
+    assert await covered(ROADS_WITH_STOPS[name], riders, days, legs=20) > 0.7
+
+
+@pytest.mark.parametrize(("riders", "days"), [(1, 4), (20, 4), (1, 6)])
+async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(riders, days):
+    assert 0.77 < await covered(Road(40, 0, (0, 0)), riders, days, legs=1) < 0.9
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: nothing that four trips publish shows a ferry")
+async def test_a_route_allows_for_ferries_that_riders_of_four_trips_missed():
+    assert await covered(ROADS_WITH_STOPS["a ferry"], 20, 4, legs=5) > 0.7

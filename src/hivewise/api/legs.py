@@ -14,13 +14,28 @@ from hivewise.model.confidence import NORMAL_90
 from hivewise.model.context import Weather, describe_slot, slot_of, usual_pace
 from hivewise.model.estimate import Stops
 from hivewise.model.posterior import STEP
-from hivewise.model.stops import mixed, times_with, unseen_s
+from hivewise.model.sifting import ORDINARY_WAIT_S
+from hivewise.model.stops import (
+    blindness,
+    held_between,
+    mixed,
+    scaled,
+    times_with,
+    unseen_s,
+    with_blind_legs,
+)
+from hivewise.model.walks import LONGEST_LIGHT_S
 
 SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.3, "fog": 1.1}
 """Rules of thumb, used only where nobody knows a leg in the trip's weather."""
 # How far off a filled leg is taken to be, in log time.
 NEARBY_DEVIATION: Final = 0.15
 FREE_FLOW_DEVIATION: Final = 0.35
+_HELD_UP: Final = 2  # times the free-flow time, beyond which a time may hold a stop
+_MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few trips all stopped
+_ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
+_GIVEN_UP: Final = 0.2  # of the reach below the median, by legs that are widened above it
+_FERRY: Final = 5  # times the moving time, which with a long wait is more than a rush adds
 
 
 class Times(msgspec.Struct, frozen=True, gc=False):
@@ -35,6 +50,12 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     stops: Stops | None = None
     unseen_s: float = 0.0
     """The most that its stops are likely to understate the mean delay by."""
+    degraded: bool = True
+    """Whether any of it is filled in or rests on an answer with a label."""
+    blind: float = 0.0
+    """How far its experts have too few trips to rule out stops."""
+    quicker_s: float = 0.0
+    """What it may save on average, if their few trips all stopped and others do not."""
 
     @property
     def deviation(self) -> float:
@@ -48,28 +69,34 @@ class Times(msgspec.Struct, frozen=True, gc=False):
         """What it adds to a long trip, which meets its share of the stops."""
         return self.seconds + (self.stops.share * self.stops.wait_s if self.stops else 0)
 
-    def leg(self, segment: int, enters: dt.datetime, reply: Reply) -> Leg:
-        times_s = self.seconds, self.low_s, self.high_s
-        if self.stops:
-            moving = replace(self.stops, moving_s=self.seconds, moving_spread=self.deviation)
-            times_s = times_with(moving)
-        seconds, low_s, high_s = (round(time_s, 2) for time_s in times_s)
-        return Leg(segment, enters, self.source, seconds, low_s, high_s, reply)
+    @property
+    def of_all_trips(self) -> tuple[float, float, float]:
+        """The median and the interval, with the stops."""
+        if self.stops is None:
+            return self.seconds, self.low_s, self.high_s
+        return times_with(replace(self.stops, moving_s=self.seconds, moving_spread=self.deviation))
+
+    def leg(self, segment: Segment, enters: dt.datetime, reply: Reply) -> Leg:
+        seconds, low_s, high_s = widened(self.of_all_trips, [self], segment.free_flow_s)
+        return Leg(segment.segment, enters, self.source, seconds, low_s, high_s, reply)
 
 
 def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
     """`slower` is how much slower than usual the trip's known legs are."""
     if times := _said("answer", reply.consensus or reply):
+        experts = reply.consensus.experts if reply.consensus else 1
         if times.stops:
-            experts = reply.consensus.experts if reply.consensus else 1
             count = max(reply.count or 0, STEP)
             times = replace(times, unseen_s=unseen_s(times.stops, count, experts))
-        return times if reply.degraded else replace(times, vouched=1.0)
+        elif blind := blindness(reply.count or 0, experts):
+            delay_s = max(times.seconds - _HELD_UP * segment.free_flow_s, 0)
+            times = replace(times, blind=blind, quicker_s=blind * _MAY_BE_QUICK * delay_s)
+        return times if reply.degraded else replace(times, vouched=1.0, degraded=False)
     guess_s = segment.free_flow_s * pace_of(slot)
     if (near := reply.nearby) and (times := _said("nearby", near)):
         other = slot_of(near.days, near.hour, near.weather)
         dry_s = times.seconds * SLOWER_IN[describe_slot(slot)[2]] / SLOWER_IN[near.weather]
-        if seconds := _moved(dry_s, other, slot, guess_s):
+        if (seconds := _moved(dry_s, other, slot, guess_s)) and not _is_jam(times, other, slot):
             deviation = math.hypot(times.deviation, NEARBY_DEVIATION)
             return Times("nearby", *_around(seconds, deviation), stops=times.stops)
     return Times("free_flow", *_around(guess_s * slower, FREE_FLOW_DEVIATION))
@@ -91,11 +118,40 @@ def between(own: Times, other: Times, weight: float) -> Times:
         return own
     ends = (own.seconds, other.seconds), (own.low_s, other.low_s), (own.high_s, other.high_s)
     seconds, low_s, high_s = (one * (two / one) ** weight for one, two in ends)
-    parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
     vouched = (1 - weight) * own.vouched + weight * other.vouched if own.source == "answer" else 0
-    stops = mixed(parts, seconds, 0.0) if parts else None
     more_s = (1 - weight) * own.unseen_s + weight * other.unseen_s
-    return Times(own.source, seconds, low_s, high_s, vouched, stops, more_s)
+    degraded = own.degraded or other.degraded
+    blind = (1 - weight) * own.blind + weight * other.blind
+    less_s = (1 - weight) * own.quicker_s + weight * other.quicker_s
+    times = Times(
+        own.source, seconds, low_s, high_s, vouched, None, more_s, degraded, blind, less_s
+    )
+    parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
+    if not parts:
+        return times
+    moving_s = (1 - weight) * own.seconds + weight * other.seconds
+    if len(parts) == 2:
+        stops = mixed(parts, moving_s, times.deviation)
+    else:  # every trip of the other hour may have stopped, so it is the wait that fades
+        stops = replace(scaled(parts[0][1], parts[0][0], moving_s), moving_spread=times.deviation)
+    stops = held_between(stops, *sorted(hour.of_all_trips[0] for hour in (own, other)))
+    seconds, low_s, high_s = _around(stops.moving_s, stops.moving_spread)
+    return replace(times, seconds=seconds, low_s=low_s, high_s=high_s, stops=stops)
+
+
+def widened(
+    times_s: tuple[float, float, float], legs: list[Times], free_flow_s: float
+) -> tuple[float, float, float]:
+    """A median and its interval as they are given out, allowing for what few trips cannot show."""
+    seconds, low_s, high_s = times_s
+    if any(blind := [leg.blind for leg in legs]):
+        high_s = with_blind_legs(seconds, high_s, blind)
+        # With nearly no trips left above the interval, more may lie below it.
+        low_s *= (seconds / low_s) ** (_GIVEN_UP * sum(blind) / len(blind)) if low_s else 1
+        quicker_s = [leg.quicker_s for leg in legs]
+        less_s = sum(quicker_s) + _ALL_QUICK * math.hypot(*quicker_s)
+        low_s = max(low_s - less_s, min(low_s, free_flow_s))
+    return round(seconds, 2), round(low_s, 2), round(high_s, 2)
 
 
 def _moved(seconds: float, source: int, slot: int, guess_s: float) -> float | None:
@@ -106,6 +162,18 @@ def _moved(seconds: float, source: int, slot: int, guess_s: float) -> float | No
     if usual_pace(source) <= usual_pace(slot):
         return seconds * usual_pace(slot) / usual_pace(source)
     return seconds if seconds <= guess_s else None
+
+
+def _is_jam(times: Times, source: int, slot: int) -> bool:
+    """Whether a busier hour's stops may be its congestion, on the days that it has any.
+
+    A light that stops fewer than half of the trips, or a ferry, is there at any hour.
+    """
+    if times.stops is None or usual_pace(source) <= usual_pace(slot):
+        return False
+    if times.stops.wait_s > max(ORDINARY_WAIT_S, _FERRY * times.seconds):
+        return False
+    return times.stops.share >= 0.5 or times.stops.wait_s > LONGEST_LIGHT_S
 
 
 def _said(

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.legs import Times, between, pace_of, times_of
+from hivewise.api.legs import Times, between, pace_of, times_of, widened
 from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
@@ -158,23 +158,25 @@ def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
     every = [leg.times for leg in walked]
     moving = _moving(every)
     seconds, low_s, high_s = moving.seconds, moving.low_s, moving.high_s
-    if stops := [(times.stops, times.unseen_s) for times in every if times.stops]:
-        seconds, low_s, high_s = in_a_row(stops, moving.seconds, moving.deviation)
+    if stops := [times.stops for times in every if times.stops]:
+        unseen = [times.unseen_s for times in every]
+        seconds, low_s, high_s = in_a_row(stops, unseen, moving.seconds, moving.deviation)
     legs = [
-        times.leg(segment.segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
+        times.leg(segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
         for segment, entry, times in walked
     ]
     sources = [times.source for times in every]
     whole_s = sum(times.with_delay_s for times in every)
     vouched_s = sum(times.with_delay_s * times.vouched for times in every)
-    seconds, low_s, high_s = (round(time_s, 2) for time_s in (seconds, low_s, high_s))
+    free_flow_s = sum(leg.segment.free_flow_s for leg in walked)
+    seconds, low_s, high_s = widened((seconds, low_s, high_s), every, free_flow_s)
     return Trip(
         seconds,
         low_s,
         high_s,
         from_nearby=sources.count("nearby"),
         from_free_flow=sources.count("free_flow"),
-        degraded=any(leg.source != "answer" or leg.reply.degraded for leg in legs),
+        degraded=any(times.degraded for times in every),
         legs=legs,
         vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
     )

@@ -45,20 +45,23 @@ def describe_reply(reply: Reply) -> str:
 
 
 def describe_trip(trip: Trip) -> str:
-    lines = [*map(_leg, trip.legs), f"Total: {_times(trip.seconds, trip.low_s, trip.high_s)}"]
+    lines = [*map(_leg, trip.legs), *_whole("Total", trip)]
+    if trip.off_map:
+        unknown = ", ".join(map(str, trip.off_map))
+        lines.append(f"  not on this device's map, so only guessed: segment {unknown}")
+    for other in trip.also:
+        lines += _whole(f"At {other.legs[0].enters:%H:%M}", other)
+    return "\n".join(map(printable, lines))
+
+
+def _whole(name: str, trip: Trip) -> list[str]:
+    lines = [f"{name}: {_times(trip.seconds, trip.low_s, trip.high_s)}"]
     for source, count in (("nearby", trip.from_nearby), ("free_flow", trip.from_free_flow)):
         if count:
             lines.append(f"  {count} of {len(trip.legs)} legs filled from {_SOURCES[source]}")
     if trip.degraded:
-        lines.append(f"  {trip.vouched_share:.0%} of the time is vouched for")
-    if trip.off_map:
-        unknown = ", ".join(map(str, trip.off_map))
-        lines.append(f"  not on this device's map, so only guessed: segment {unknown}")
-    lines += [
-        f"At {other.legs[0].enters:%H:%M}: {_times(other.seconds, other.low_s, other.high_s)}"
-        for other in trip.also
-    ]
-    return "\n".join(map(printable, lines))
+        lines.append(f"  degraded: {trip.vouched_share:.0%} of the time is vouched for")
+    return lines
 
 
 def _leg(leg: Leg) -> str:

@@ -6,10 +6,10 @@ the measurements behind the limits.
 """
 
 from collections.abc import Sequence
-from math import e, exp, fsum, log, pi, sqrt
+from math import e, exp, fsum, inf, log, pi, sqrt
 from typing import Final
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hivewise.model.confidence import DRIFT, NORMAL_90, idle_of, significant
 from hivewise.model.estimate import Consensus as Consensus
@@ -17,7 +17,7 @@ from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import HALF_LIFE_DAYS
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS
-from hivewise.model.stops import is_sound, mixed, times_with
+from hivewise.model.stops import held_between, hidden_share, is_sound, mixed, times_with
 
 # How far apart two experts must be to contradict each other: both in standard errors of their
 # difference and in log time. One expert alone must be much further off than each of two.
@@ -32,6 +32,9 @@ _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is c
 _ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
 _COMMON_STOPS: Final = 0.25  # a share from which another rider may well have seen over half
 _LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on one expert's word
+_SURE_TO_SHOW: Final = 4.5  # stops expected. Two or more then happen 19 times in 20
+_NEARLY_NONE: Final = 0.25  # of the way between the two groups, within which a time is of one
+_ROUNDS: Final = 3  # in which the share of stops and the trips that it implies settle
 
 
 class _Opinion:
@@ -112,10 +115,18 @@ def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
     if abs(gap) <= max(errors * sqrt(one.doubt + other.doubt), least):
         return 0
     # Where about half of the trips stop, the median falls among the quick or the slow by chance.
-    common = other.stops is not None and other.stops.share >= _COMMON_STOPS
-    if common and other.moving - 2 * other.below <= one.time <= other.high:
+    # And a rider with few trips may have met the one kind only.
+    if _explains(other, one) or (
+        other.count < _ENOUGH_TRIPS <= one.count and _explains(one, other)
+    ):
         return 0
     return 1 if gap > 0 else -1
+
+
+def _explains(one: _Opinion, other: _Opinion) -> bool:
+    """Whether its stops are common, and the other's time lies among its trips."""
+    common = one.stops is not None and one.stops.share >= _COMMON_STOPS
+    return common and one.moving - 2 * one.below <= other.time <= one.high
 
 
 def _outvoted(one: _Opinion, opinions: list[_Opinion]) -> bool:
@@ -178,32 +189,92 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
         time = mean([o.time for o in opinions])
         return _consensus(time, time - below, time + above, len(opinions), None, crowded)
     # The vote was on the whole times, so these have yet to be held near each other.
-    times, limit = [o.moving for o in opinions], ONE_AGAINST[1]
+    seen = _seen(opinions)
+    quick = [_stopped_share(o, seen) < _NEARLY_NONE for o in opinions]
+    moving = [o for o, is_quick in zip(opinions, quick, strict=True) if o.stops or is_quick]
+    weights = [w for o, w in zip(opinions, weights, strict=True) if o in moving]
+    times, limit = [o.moving for o in moving], ONE_AGAINST[1]
     usual = sorted(times)[len(times) // 2] if len(times) > 2 else times[0]
     time = mean([min(max(one, usual - limit), usual + limit) for one in times])
-    stops = _pooled_stops(opinions, exp(time), min((below + above) / (2 * NORMAL_90), 1.0))
-    seconds, low_s, high_s = times_with(stops)
-    return _consensus(log(seconds), log(low_s), log(high_s), len(opinions), stops, crowded)
+    # The others' intervals also hold the stops that they could not set apart.
+    spread = min(seen.moving_spread, (below + above) / (2 * NORMAL_90), 1.0)
+    stops = _pooled_stops(opinions, seen, exp(time), spread)
+    least, most = min(o.time for o in opinions), max(o.time for o in opinions)
+    stops = _published(held_between(_published(stops), exp(least), exp(most)))
+    median, low, high = (log(time_s) for time_s in times_with(stops))
+    median = min(max(median, least), most)
+    return _consensus(median, min(low, median), max(high, median), len(opinions), stops, crowded)
 
 
 def _has_stops(opinions: list[_Opinion]) -> bool:
     """Short stops that few experts saw are delays that the others' intervals already allow for."""
     seen = [o.stops for o in opinions if o.stops is not None]
-    return 2 * len(seen) > len(opinions) or any(s.wait_s > 2 * s.moving_s for s in seen)
+    with_stops = sum(o.count for o in opinions if o.stops is not None)
+    return (
+        2 * len(seen) > len(opinions)
+        or any(s.wait_s > 2 * s.moving_s for s in seen)
+        or with_stops > 2 * sum(o.count for o in opinions if o.stops is None)
+    )
 
 
-def _pooled_stops(opinions: list[_Opinion], moving_s: float, spread: float) -> Stops:
-    """By the number of trips, of which an expert with no stops saw none stop."""
-    delays_s = [0.0 if o.stops is None else o.stops.share * o.stops.wait_s for o in opinions]
-    most_s = max(2 * sorted(delays_s)[-2], _LONE_DELAY_S)
-    most_trips = sorted(o.count for o in opinions)[-2]
+def _seen(opinions: list[_Opinion]) -> Stops:
+    """The stops of those who show any, by their numbers of trips."""
+    shown = [(o.count, o.stops) for o in opinions if o.stops is not None]
+    trips = sum(count for count, _ in shown)
+    moving = fsum([count * log(stops.moving_s) for count, stops in shown]) / trips
+    # Each one's spread also allows for the error of its own time, which pooling shrinks.
+    spread = fsum([n * stops.moving_spread / sqrt(1 + 1 / (2 * n)) for n, stops in shown])
+    return mixed([(count / trips, stops) for count, stops in shown], exp(moving), spread / trips)
+
+
+def _stopped_share(one: _Opinion, seen: Stops) -> float:
+    """How far its time lies from the quick group that others see toward their slow one."""
+    quick, slow = log(seen.moving_s), log(seen.moving_s + seen.wait_s)
+    return min(max((one.time - quick) / max(slow - quick, 1e-9), 0.0), 1.0)
+
+
+def _pooled_stops(opinions: list[_Opinion], seen: Stops, moving_s: float, spread: float) -> Stops:
+    """By the number of trips. An expert that shows no stops may have met none, some or all."""
+    views = [o.stops or _implied(o, seen, moving_s) for o in opinions]
+    delays_s = [view.share * view.wait_s for view in views]
+    most_s, most_trips = inf, COUNTS[-1]
+    longest = delays_s.index(max(delays_s))
+    # One expert's word is held to the next one's only if the others have the trips to judge it.
+    others = sum(o.count for n, o in enumerate(opinions) if n != longest and o.count > COUNTS[0])
+    if others >= 2 * _ENOUGH_TRIPS or others * views[longest].share >= _SURE_TO_SHOW:
+        most_s = max(2 * sorted(delays_s)[-2], _LONE_DELAY_S)
+        most_trips = sorted(o.count for o in opinions)[-2]
     weights = [o.fade * min(o.count, most_trips) for o in opinions]
+    weights = [weight / fsum(weights) for weight in weights]
+    # Experts who were picked from many are no fair sample: the steadiest show their stops.
+    if max(delays_s) <= most_s and (len(opinions) < 4 or others < 2 * _ENOUGH_TRIPS):
+        for _ in range(_ROUNDS):
+            share = fsum([weight * view.share for weight, view in zip(weights, views, strict=True)])
+            views = [o.stops or _implied(o, seen, moving_s, share) for o in opinions]
     parts = [
-        (weight / fsum(weights) * min(most_s / delay_s, 1.0), o.stops)
-        for o, weight, delay_s in zip(opinions, weights, delays_s, strict=True)
-        if o.stops is not None
+        (weight * (most_s / delay_s if delay_s > most_s else 1.0), view)
+        for view, weight, delay_s in zip(views, weights, delays_s, strict=True)
     ]
-    return Stops(*[significant(figure) for figure in astuple(mixed(parts, moving_s, spread))])
+    return mixed(parts, moving_s, spread)
+
+
+def _implied(one: _Opinion, seen: Stops, moving_s: float, usual: float | None = None) -> Stops:
+    """The stops behind a time that is published without any.
+
+    Given the road's `usual` share of them, it allows for a lone trip of the other group.
+    """
+    share = _stopped_share(one, seen)
+    if share < _NEARLY_NONE:
+        return replace(seen, share=0.0 if usual is None else hidden_share(usual, one.count))
+    if share <= 1 - _NEARLY_NONE:
+        return replace(seen, share=share)
+    share = 1.0 if usual is None else 1 - hidden_share(1 - usual, one.count)
+    seconds, spread = exp(one.time), min((one.below + one.above) / (2 * NORMAL_90), 1.0)
+    return Stops(share, max(seconds - moving_s, MIN_SECONDS), seconds * spread, moving_s, 0.0)
+
+
+def _published(stops: Stops) -> Stops:
+    return Stops(*[significant(figure) for figure in astuple(stops)])
 
 
 def _consensus(

@@ -21,7 +21,7 @@ _FEWEST_DAYS: Final = 4  # that can raise the alarm
 _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
 
 _FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
-_ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
+ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
 _FEW_TRIPS: Final = range(5, 13)  # among which two long waits are likelier a ferry than faults
 
 _LEAST_IN_A_GROUP: Final = 2  # as one trip alone would be published as it is
@@ -130,7 +130,7 @@ def _credible_range(values: Sequence[float]) -> tuple[float, float]:
         if middle - _FAR <= value <= middle + _FAR:
             continue
         alike = bisect_right(values, value + _FAR / 2) - bisect_left(values, value - _FAR / 2)
-        long = exp(value) - exp(middle) > _ORDINARY_WAIT_S
+        long = exp(value) - exp(middle) > ORDINARY_WAIT_S
         if alike >= (least_if_long if long else 2):
             low, high = min(low, value - _FAR / 2), max(high, value + _FAR / 2)
     return low, high

@@ -11,7 +11,7 @@ from hivewise.model.sifting import slowest_moving
 
 _WALKING_KMH: Final = (2.5, 8.0)
 _WALKING_PACE: Final = 3  # times the free-flow time, at least
-_LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
+LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
 _CLEAR_GAP: Final = 0.7  # in log time. It parts two groups even if one is too small to be fitted
 _REACH: Final = 2  # deviations above the mean, within which any group of walks lies
 
@@ -31,7 +31,7 @@ def may_hold_walks(road: Segment, evidence: Evidence) -> bool:
         return False
     slow_s, waits = exp(evidence.mean), evidence.waits
     delay_s = waits.mean_s if waits else slow_s * (exp(_REACH * _spread(evidence)) - 1)
-    return _is_slow(road, slow_s + (delay_s if delay_s > _LONGEST_LIGHT_S else 0))
+    return _is_slow(road, slow_s + (delay_s if delay_s > LONGEST_LIGHT_S else 0))
 
 
 def without_walks(road: Segment, trips: list[Trip]) -> list[Trip]:
@@ -45,7 +45,7 @@ def without_walks(road: Segment, trips: list[Trip]) -> list[Trip]:
         return []
     if not slow:
         return trips
-    if _mean_s(slow) - _mean_s(quick) > _LONGEST_LIGHT_S:
+    if _mean_s(slow) - _mean_s(quick) > LONGEST_LIGHT_S:
         return quick if _are_walks(road, slow, quick) else trips
     return [] if _are_walks(road, trips, []) else trips
 
