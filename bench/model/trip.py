@@ -137,6 +137,7 @@ async def with_stops(seed: int) -> None:
     random, departs = Random(seed), dt.datetime(2027, 1, 4, 8, 10)
     slot, day = USUAL.slot_at(departs, "clear"), departs.toordinal()
     crowds = [(3, 40), (12, 40), (1, 12), (2, 12), (30, 12), (4, 8), (1, 6), (4, 6), (20, 6)]
+    crowds += [(1, 4), (4, 4), (20, 4)]
     for (name, road), (riders, days), legs in product(ROADS_WITH_STOPS.items(), crowds, (1, 20)):
         route = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(300)]
         offered = defaultdict(list)

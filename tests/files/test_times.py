@@ -1,9 +1,12 @@
-"""The one reader of times: what it does not understand, it refuses."""
+"""The readers of times and ids: what they do not understand, they refuse."""
 
+import socket
 from datetime import UTC, date, datetime, timedelta, timezone
 
 import pytest
+from typer.testing import CliRunner
 
+from hivewise.cli.app import app
 from hivewise.files.times import city_time, period_edge
 
 EAST = timezone(timedelta(hours=2))
@@ -46,3 +49,12 @@ def test_an_edge_that_may_be_misread_is_refused(edge):
 def test_a_trip_and_an_edge_cut_off_the_same_decimals():
     text, meant = "2027-01-04T08:59:59.999999999", datetime(2027, 1, 4, 8, 59, 59, 999_999)
     assert city_time(text, UTC) == period_edge(text, ends=True) == meant
+
+
+def test_the_command_reads_a_segment_as_a_file_does():
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        api = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        done = CliRunner().invoke(
+            app, ["ask", "1_5", "08:10", "rain", "--api", api, "--token", "t"]
+        )
+    assert "segment '1_5' is not a whole number" in f"{done.output}{done.exception}"

@@ -144,3 +144,8 @@ def test_a_map_that_gives_a_ferry_its_real_time_publishes_it():
 @pytest.mark.xfail(strict=True, reason="known issue: a ferry's first two waits look just the same")
 def test_two_timers_left_running_are_not_read_as_a_ferry():
     assert published([*trips(6, 60), 2400, 3000]).stops is None
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a rider who mostly walks gives the same trips")
+def test_a_queue_as_steady_as_one_walker_is_published():
+    assert published(trips(12, 45) + trips(48, 300, 0.08)).seconds > 200

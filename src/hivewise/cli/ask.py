@@ -30,7 +30,7 @@ HopLimit = Annotated[int, typer.Option(help="0 asks this device's own model alon
 
 
 def ask(
-    segment: Annotated[int, typer.Argument(help="The road segment's id on the map.")],
+    segment: Annotated[str, typer.Argument(help="The road segment's id on the map.")],
     time: Time,
     weather: Weather,
     date: Date = None,
@@ -46,7 +46,7 @@ def ask(
     """Ask how long a road segment typically takes."""
     with connect(config, api, token, trust) as client:
         reply = client.ask(
-            segment,
+            integer(segment, "segment"),
             time,
             parse_weather(weather),
             date=date.date() if date else None,
