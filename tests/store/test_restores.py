@@ -11,6 +11,7 @@ from hivewise.api.device import AreaChanges, Switches
 from hivewise.model.areas import Area
 from hivewise.node.store import controls
 from hivewise.node.store.database import FILE_NAME, KEY_TABLES, stored_ids
+from hivewise.node.store.store import Store
 from tests.store.trips import (
     OTHER_ROAD,
     ROAD,
@@ -187,3 +188,16 @@ def test_a_change_of_areas_keeps_the_others_and_is_all_or_nothing(phone):
         store.change_private_areas(AreaChanges([Area(1000, 0, 11 + n) for n in range(99)]))
     assert store.change_private_areas(AreaChanges(remove=[HOME])) == [WORK]
     assert list(shown(phone.start())) == [ROAD]
+
+
+def test_a_kill_just_after_an_erase_commits_forgets_no_fingerprint(phone, monkeypatch):
+    def delete_and_die(*args, delete=Store._delete, **named):
+        delete(*args, **named)
+        raise ZeroDivisionError
+
+    phone.back_up("monday")
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(Store, "_delete", delete_and_die)
+        erase(phone.start(), segments=[1])
+    assert not phone.start().warnings
+    assert list(shown(phone.put_back_store("monday"))) == [OTHER_ROAD]

@@ -106,7 +106,9 @@ class Store:
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
         elif (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
             _log.warning("the store is older than the rider's last erasure, which is done again")
-        else:  # it may be ahead, if it is from a past that a restore has undone
+        elif state.emptied > wishes.emptied or not wishes.pending:
+            # It is ahead if an erasure has only just been committed, and otherwise if it is from
+            # a past that a restore has undone.
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
         state = replace(state, wishes=replace(wishes, pending=()))
         self._private = private = PrivateRoads(city, wishes)
