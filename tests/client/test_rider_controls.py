@@ -213,6 +213,43 @@ async def test_erasing_a_day_from_the_command_line_says_when_the_disk_is_not_yet
     assert b"-8-rain" not in files_of(town.folder / "ann/data")
 
 
+async def command(town, words):
+    config = ["--config", str(town.folder / "ann/node.toml")]
+    return await asyncio.to_thread(CliRunner().invoke, app, [*words.split(), *config])
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        ("private --add 1000 0 10 --add 5000 0 10", "given 2 times"),
+        ("erase --area 1000 0 10 --area 5000 0 10", "given 2 times"),
+        ("erase --since 2030-01-01 --since 2020-01-01", "given 2 times"),
+        ("control --no-share --share", "given 2 times"),
+        ("erase --since 1801011600000", "1801011600000"),
+        ("erase --segment 1_0", "1_0"),
+    ],
+)
+async def test_a_command_that_could_be_misread_does_nothing(town, rider, words, cause):
+    result = await command(town, words)
+    assert result.exit_code and cause in f"{result.output} {result.exception}"
+    assert (await rider.status()).observations == 12 and len(await rider.shared()) == 2
+
+
+async def test_adding_an_area_keeps_one_that_another_caller_adds_meanwhile(town, box, monkeypatch):
+    node, rider = await town.start("ann", seeds=(box[0].peer,))
+    home, work, store = Area(1000, 0, 10), Area(5000, 0, 10), node.device.archive.store
+    change = node.device._change
+
+    async def overtaken(job):
+        monkeypatch.undo()
+        await change(lambda: store.set_private_areas([work]))
+        return await change(job)
+
+    monkeypatch.setattr(node.device, "_change", overtaken)
+    assert (await command(town, "private --add 1000 0 10")).exit_code == 0
+    assert await rider.private_areas() == [work, home]
+
+
 async def test_a_new_map_loads_without_a_restart_and_a_bad_one_changes_nothing(town, box, rider):
     path, before = town.folder / "segments.csv", (await rider.status()).map_digest
     roads = path.read_text()

@@ -85,6 +85,19 @@ def test_the_trips_that_remain_go_on_counting(start, tmp_path):
     assert shown(start())[ROAD].count == never_had_it.count
 
 
+def test_erased_trips_leave_the_usual_spread_at_once(start, tmp_path):
+    def steady(store):
+        add(store, *(60 + n / 10 for n in range(20)))
+        store.renew_prior()
+        return store
+
+    never_had_them = shown(steady(start(tmp_path / "other")))
+    add(store := start(), *range(40, 100, 3), segment=2)
+    assert shown(steady(store))[ROAD] != never_had_them[ROAD]
+    erase(store, segments=[2])
+    assert shown(store) == shown(start()) == never_had_them
+
+
 def test_a_context_left_with_too_few_trips_is_withdrawn_and_no_other(store, start):
     other = shown(store)[OTHER_ROAD]
     erase(store, ids=[trip(65).id])

@@ -104,14 +104,11 @@ def private(
 ) -> None:
     """List, add or remove areas about which nothing is ever published."""
     with connect(config, api, token) as client:
-        areas = client.private_areas()
         added, removed = _areas(add, add_lon_lat), _areas(remove, remove_lon_lat)
-        for area in removed:
-            if area not in areas:
-                raise ValueError("no private area is exactly that circle")
-            areas.remove(area)
         if added or removed:
-            areas = client.set_private_areas(dict.fromkeys(areas + added))
+            areas = client.change_private_areas(add=added, remove=removed)
+        else:
+            areas = client.private_areas()
         ends = [] if as_json else [road for road in client.withheld() if road.why == "trip_end"]
     if as_json:
         return print_json(areas)

@@ -95,7 +95,9 @@ class ControlFiles:
         is_outdated = spoilt or is_marked or self._may_be_outdated(wishes, stamp, are_copies)
         if is_outdated:
             wishes = replace(wishes, share=False, lost=True)
-        if stamp is not None and (stamp.folder != _name(wishes) or stamp.serial > wishes.serial):
+        # What the stamp knows passes to an older copy of its folder, and to one in its place.
+        is_same = stamp is not None and stamp.folder == _name(wishes)
+        if stamp is not None and (stamp.serial > wishes.serial if is_same else not are_own):
             erased_at = max(wishes.erased_at, stamp.erased_at)
             wishes = replace(
                 wishes,

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
+from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.context import Context, split
 from hivewise.model.history import day_of
 from hivewise.model.holdback import HoldBack
@@ -339,7 +340,11 @@ class StoredModel:
         ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
         cells = {context: fresh.cells.get(context) for context in contexts}
         today, version, private = self.model.today, self._next_version(), self._withheld()
-        publication = self.model.review(today, version, private=private, replace=cells)
+        # Erased trips must not go on counting in the usual spread.
+        renew = bool(erased) and self.model.prior != NO_PRIOR
+        publication = self.model.review(
+            today, version, private=private, replace=cells, renew_prior=renew
+        )
         return _Change(state, publication, ahead)
 
     def _samples(self, found: Iterable[list[Trip]], held: set[int]) -> Iterator[tuple[int, Timed]]:
