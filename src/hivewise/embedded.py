@@ -1,7 +1,8 @@
 """A node inside the app's own process."""
 
+import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 from hivewise.client import Client
@@ -15,6 +16,24 @@ async def embed(config: str | Path) -> AsyncIterator[Client]:
 
     The node may still be joining: `wait_until_ready` tells when it has.
     """
-    async with serve(load_config(config)) as node, Client(node.api, node.token) as client:
+    closing = AsyncExitStack()
+    try:
+        node = await closing.enter_async_context(serve(load_config(config)))
+        client = await closing.enter_async_context(Client(node.api, node.token))
         await client.connect()
         yield client
+    finally:
+        await _to_the_end(asyncio.create_task(closing.aclose()))
+
+
+async def _to_the_end(leaving: asyncio.Task[None]) -> None:
+    """A cancellation waits. Or the data folder would be unlocked with its store still open."""
+    cancelled = None
+    while not leaving.done():
+        try:
+            await asyncio.wait([leaving])
+        except asyncio.CancelledError as error:
+            cancelled = error
+    leaving.result()
+    if cancelled is not None:
+        raise cancelled

@@ -11,7 +11,7 @@ import time
 import msgspec
 import pytest
 
-from hivewise import BadRequest, BlockingClient, Client, Unavailable
+from hivewise import BadRequest, BlockingClient, Client, Unavailable, embed
 from hivewise.api.asker import CONNECT_S, MAX_UNHEARD
 from hivewise.api.line import CALLS_OF_A_KIND
 from tests.client.test_desk import GOOD, frame, open_stream, replies
@@ -279,3 +279,35 @@ async def test_a_question_goes_to_the_path_of_the_clients_url(town):
         )
         await client.ask(1, "08:10", "rain")
         assert await eventually(heard) == [b"GET /north/v1/stream HTTP/1.1\r\n"]
+
+
+async def test_an_embedded_node_stores_after_the_main_thread_has_returned(town):
+    source = """
+        async def main():
+            async with hivewise.embed(config) as node:
+                started.set()
+                while threading.main_thread().is_alive():
+                    await asyncio.sleep(0.01)
+                trip = {"segment": 1, "time": "2026-12-01T08:00", "weather": "rain", "seconds": 50}
+                print((await node.observe([trip])).stored, (await node.control(share=False)).share)
+        started = threading.Event()
+        threading.Thread(target=asyncio.run, args=[main()]).start()
+        started.wait()
+    """
+    assert await app(source, town.configure("box")) == ["1", "False"]
+
+
+async def test_an_embedded_node_that_is_cancelled_as_it_leaves_still_closes_its_store(town):
+    def stores():
+        return {thread for thread in threading.enumerate() if thread.name.startswith("store")}
+
+    async def use():
+        async with embed(town.configure("box")):
+            leaving.set()
+
+    before, leaving = stores(), asyncio.Event()
+    task = asyncio.create_task(use())
+    await leaving.wait()
+    while task.cancel():
+        await asyncio.sleep(0)
+    assert task.cancelled() and stores() <= before

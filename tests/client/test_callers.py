@@ -10,9 +10,13 @@ import pytest
 
 from hivewise.api.replies import Reply
 from hivewise.api.target import Target
+from hivewise.model.estimate import Estimate
 from hivewise.node.folder import Folder
 from hivewise.node.http import connections
-from hivewise.routing.interface import Outcome
+from hivewise.node.runtime import ask_stream
+from hivewise.node.runtime.withheld import better_of
+from hivewise.routing.interface import Answer, Outcome
+from tests.client.test_desk import GOOD, frame, open_stream, replies
 from tests.client.town import ASK, answered, eventually, http, trips
 
 TRIP = {"segment": 2, "time": "2026-12-01T08:00:00", "weather": "rain", "seconds": 50}
@@ -152,6 +156,27 @@ async def test_a_far_node_is_told_to_reply_a_round_trip_sooner(town, box, monkey
             said = await getattr(client, way)(road, "08:30", "rain", deadline_ms=5000)
     assert (said if isinstance(said, Reply) else said.legs[0].reply).reason == "unknown"
     assert 2 < given_s[-1] < 5 - 0.025 - 0.1  # which leaves time for the way back
+
+
+@pytest.mark.source
+async def test_a_full_listener_drops_the_stream_that_was_used_least(town, monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTIONS", 8)
+    monkeypatch.setattr(ask_stream, "NOTE_USE_S", 0.0)
+    node, _ = await town.start("box")
+    streams = []
+    for _ in range(9):
+        streams.append(await open_stream(node))
+        town.closing.callback(streams[-1][1].close)
+        streams[0][1].write(frame(GOOD))
+        await replies(streams[0][0], 1)
+    assert await asyncio.wait_for(streams[1][0].read(), 20) == b""
+
+
+def test_the_riders_own_labelled_answer_says_what_the_best_is():
+    own = Outcome([], Answer("ann", 1, Estimate(60, 50, 70, 0.5, 6, 0.1, 0.1)))
+    for best, said in [(None, 0.5), (0.9, 0.9)]:
+        outcome = Outcome(["ann"], reason="expert_lost", best_confidence=best)
+        assert better_of(outcome, own).best_confidence == said
 
 
 def test_one_stall_is_not_taken_for_distance():

@@ -18,9 +18,15 @@ from hivewise.model.citymap import CityMap
 FOLDER_HEADER: Final = "Hivewise-Data"
 """The data folder that the caller means, since a copy of one has the same URL and token."""
 
-_ROWS_A_TURN: Final = 500
+_ROWS_A_TURN: Final = 1000
+_REST_S: Final = 0.001
+"""A loop that never sleeps takes Python's lock back before other threads have woken to it."""
 _MAY_BE_LONG: Final = re.compile(rb"[:,\[]-?(?:\d{17}|9\d{15})")
-_STRING_OR_LONG: Final = re.compile(rb'"(?:[^"\\]++|\\.)*+"|(?<=[:,\[])-?\d{16,}+(?![.eE])')
+_UP_TO_LONG: Final = re.compile(
+    rb'((?:[^"\d-]++|"(?:[^"\\]++|\\.)*+"|(?!-?(?:\d{17}|9\d{15})\d*+(?![.eE]))[-+.\deE]++)*+)'
+    rb"(-?\d*+)"
+)
+"""Everything before the next long integer, and that. So Python is called once for each."""
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -52,7 +58,7 @@ _ENCODER: Final = msgspec.json.Encoder(enc_hook=plain)
 def encode(value: object) -> bytes:
     """An integer that JavaScript would round is written as a string."""
     text = _ENCODER.encode(value)
-    return _STRING_OR_LONG.sub(_quoted, text) if _MAY_BE_LONG.search(text) else text
+    return _UP_TO_LONG.sub(_quoted, text) if _MAY_BE_LONG.search(text) else text
 
 
 async def encode_rows(rows: Iterable[object]) -> bytes:
@@ -60,9 +66,9 @@ async def encode_rows(rows: Iterable[object]) -> bytes:
     pieces: list[bytes] = []
     rest = iter(rows)
     while some := list(islice(rest, _ROWS_A_TURN)):
-        if pieces:
-            await asyncio.sleep(0)
         pieces.append(encode_request(some)[1:-1])
+        if len(some) == _ROWS_A_TURN:
+            await asyncio.sleep(_REST_S)
     return b"[%b]" % b",".join(pieces)
 
 
@@ -74,8 +80,8 @@ def encode_request(value: object) -> bytes:
 
 
 def _quoted(match: re.Match[bytes]) -> bytes:
-    token = match[0]
-    return token if token.startswith(b'"') or abs(int(token)) <= MAX_EXACT else b'"%b"' % token
+    before, digits = match.groups()
+    return b'%b"%b"' % (before, digits) if digits and abs(int(digits)) > MAX_EXACT else match[0]
 
 
 def check_not_rounded(segments: Sequence[int], city: CityMap) -> None:

@@ -21,8 +21,6 @@ HOP_LIMIT: Final = 8
 MAX_LEGS: Final = 500
 MAX_LEGS_IN_ALL: Final = 3000
 """Over all of a trip's departures."""
-LEG_WORK_S: Final = 30e-6
-"""To work out one leg of one departure once the replies are in, and to send it."""
 MARGIN_S: Final = 0.025
 """The last timer fires this early, since timers run late on a busy machine."""
 

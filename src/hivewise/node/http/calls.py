@@ -33,6 +33,7 @@ from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
 from hivewise.node.device import Device
 from hivewise.node.http import bodies
+from hivewise.node.runtime.planning import plan
 
 MAX_OBSERVATIONS: Final = 100_000
 
@@ -80,9 +81,9 @@ async def ask(device: Device, question: Question, arrived: float, by_rider: bool
     return await device.desk.answer(question, arrived, by_rider)
 
 
-async def trip(device: Device, route: Route, arrived: float, by_rider: bool = False) -> Trip:
+async def trip(device: Device, route: Route, arrived: float, by_rider: bool = False) -> msgspec.Raw:
     """Ask about a whole route, within one deadline."""
-    return await device.desk.trip(route, arrived, by_rider)
+    return await plan(device.desk, route, arrived, by_rider)
 
 
 async def observe(device: Device, upload: Upload) -> Stored:

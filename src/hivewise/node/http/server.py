@@ -177,6 +177,7 @@ class Server:
         if transport is None or request.headers.get("Upgrade") != stream.UPGRADE:
             raise BadRequest(f"this node's stream needs 'Upgrade: {stream.UPGRADE}'")
         asks = AskStream(self._device.desk, self._check_token(request, public=True))
+        asks.on_use = connection.begin_call
         transport.set_protocol(asks)
         asks.connection_made(transport)
         transport.write(
@@ -326,5 +327,5 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
 
 
 def _json(value: object, status: int = 200) -> web.Response:
-    body = encode(value) + b"\n"
+    body = (bytes(value) if isinstance(value, msgspec.Raw) else encode(value)) + b"\n"
     return web.Response(body=body, status=status, content_type="application/json")

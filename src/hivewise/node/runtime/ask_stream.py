@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from math import isfinite
 from types import GenericAlias
 from typing import Any, Final
@@ -17,6 +18,7 @@ from hivewise.node.runtime.desk import Desk, invalid
 from hivewise.node.runtime.driver import Driver, Output
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
 
+NOTE_USE_S: Final = 1.0
 _ASK: Final[Any] = GenericAlias(tuple, tuple(f.type for f in msgspec.structs.fields(stream.Ask)))
 """The same bytes as a tuple, which compiled code reads without looking up names."""
 _DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (_ASK,)))
@@ -66,6 +68,9 @@ class AskStream(Frames):
     def __init__(self, desk: Desk, by_rider: bool = False) -> None:
         super().__init__(_DECODER.decode)
         self.closed = asyncio.Event()
+        self.on_use: Callable[[], None] | None = None
+        """Called now and then while questions come, so that a full listener spares this stream."""
+        self._noted_at = 0.0
         self._desk = desk
         self._by_rider = by_rider
         self._replies = _Replies(self, desk.driver)
@@ -100,6 +105,9 @@ class AskStream(Frames):
 
     def received(self, items: list[Any]) -> None:
         driver, now = self._desk.driver, _monotonic()
+        if now > self._noted_at + NOTE_USE_S and self.on_use is not None:
+            self._noted_at = now
+            self.on_use()
         driver.begin()
         try:
             for ask in items:

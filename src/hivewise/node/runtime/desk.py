@@ -8,29 +8,18 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 from typing import Final
-from zoneinfo import ZoneInfo
-
-import msgspec
 
 from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
-from hivewise.api.questions import (
-    LEG_WORK_S,
-    MAX_LEGS,
-    MAX_LEGS_IN_ALL,
-    Question,
-    Route,
-    check_question,
-    time_of_day,
-)
-from hivewise.api.replies import Reason, Reply, Trip
-from hivewise.api.trips import ask_trip
-from hivewise.model.citymap import CityMap, Segment
+from hivewise.api.questions import Question, check_question, time_of_day
+from hivewise.api.replies import Reason, Reply
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
 from hivewise.node.config import Config
 from hivewise.node.http.deadline import Deadline, question_margin_s
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.withheld import better_of
+from hivewise.node.runtime.workload import Workload
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
     Observer,
@@ -103,9 +92,10 @@ class Desk:
         """Whether this device's own certificate is in order."""
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
         self.waited_s = 0.0
-        self._name = name
-        self._config = config
+        self.name = name
+        self.config = config
         self._calendar = config.calendar
+        self.workload = Workload()
         self._observer = observer
         self._random = Random()
         self._pending: dict[int, _Asked] = {}
@@ -124,7 +114,7 @@ class Desk:
 
     @property
     def today(self) -> dt.date:
-        return self._config.city_today()
+        return self.config.city_today()
 
     @property
     def replies(self) -> Counter[tuple[bool, Reason | None]]:
@@ -132,13 +122,13 @@ class Desk:
         vouched: Counter[tuple[bool, Reason | None]] = Counter({(True, None): self._vouched})
         return vouched + self._others
 
-    def _off_map(self, segment: int) -> BadRequest:
+    def off_map(self, segment: int) -> BadRequest:
         known = len(self.city.segments)
         return BadRequest(f"segment {segment} is not among the {known:,} on this node's map")
 
     def context(self, segment: int, hour: int, weather: Weather, date: dt.date | None) -> Context:
         if segment not in self._on_map:
-            raise self._off_map(segment)
+            raise self.off_map(segment)
         if date is not None:
             return segment << 8 | _SLOTS[self._calendar.days_of(date)][weather][hour]
         minute = int(_wall_clock()) // 60  # of the wall clock, which sleep and steps move too
@@ -181,18 +171,18 @@ class Desk:
                 router.ask(query_id, context, left_s - waited_s, hop_limit, asked, explain)
             except Exception as error:
                 self.driver.fault(error)
-                asked(Outcome([self._name], reason="unavailable"))
+                asked(Outcome([self.name], reason="unavailable"))
             return
         if self._observer is not None:
             self._observer.visited(query_id, None)
-        asked(Outcome([self._name], reason=refusal))
+        asked(Outcome([self.name], reason=refusal))
 
     def _make_room(self) -> bool:
         """Ends the oldest question if a fault has made the router forget it."""
         oldest = next(iter(self._pending.values()))
         forgotten = self.driver.agenda.now - oldest.began > 2 * MAX_DEADLINE_S
         if forgotten:
-            oldest(Outcome([self._name], reason="timeout"))
+            oldest(Outcome([self.name], reason="timeout"))
         return forgotten
 
     def new_id(self) -> int:
@@ -218,81 +208,58 @@ class Desk:
         context = self.context(question.segment, hour, question.weather, question.date)
         margin_s = question_margin_s(question.deadline_ms)
         deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
-        hop_limit, explain = question.hop_limit, question.explain
-        return (await self._ask_all([context], deadline, hop_limit, by_rider, explain))[context]
+        batch = Batch(self, deadline, question.hop_limit, by_rider, question.explain)
+        batch.ask([context])
+        return (await batch.replies())[context]
 
-    async def _ask_all(
-        self,
-        contexts: Sequence[Context],
-        deadline: Deadline,
-        hop_limit: int,
-        by_rider: bool,
-        explain: bool = False,
-    ) -> dict[Context, Reply]:
+
+class Batch:
+    """Questions from an HTTP caller that share one deadline."""
+
+    def __init__(
+        self, desk: Desk, deadline: Deadline, hop_limit: int, by_rider: bool, explain: bool = False
+    ) -> None:
+        self._desk, self._deadline = desk, deadline
+        self._hop_limit, self._by_rider, self._explain = hop_limit, by_rider, explain
+        self._ids: dict[Context, int] = {}
+        self._replies: dict[Context, Reply] = {}
+        self._done = asyncio.Event()
+        self._ends = 0.0
+
+    def ask(self, contexts: Sequence[Context]) -> None:
         """In one turn, so that queries bound for one neighbour share packets."""
-        done = asyncio.Event()
-        ids = {context: self.new_id() for context in contexts}
-        replies: dict[Context, Reply] = {}
-
-        def collect(context: Context, reply: Reply) -> None:
-            replies[context] = reply
-            if len(replies) == len(ids):
-                done.set()
-
+        desk, hop_limit, explain = self._desk, self._hop_limit, self._explain
         # With no time left, a lease or this device's own model is as quick as a refusal.
-        left_s = max(deadline.left_s(), _NO_TIME_S)
-        with self.driver:
-            for context, query_id in ids.items():
+        left_s = max(self._deadline.left_s(), _NO_TIME_S)
+        self._ends = time.monotonic() + left_s
+        with desk.driver:
+            for context in contexts:
+                query_id = self._ids[context] = desk.new_id()
                 segment = split(context)[0]
-                if segment in self._on_map:
-                    end = partial(collect, context)
-                    self.ask(query_id, context, left_s, hop_limit, explain, end, 0.0, by_rider)
+                if segment in desk.city.zone_of:
+                    end = partial(self._collect, context)
+                    desk.ask(
+                        query_id, context, left_s, hop_limit, explain, end, 0.0, self._by_rider
+                    )
                 else:
-                    collect(context, invalid(query_id, self._off_map(segment)))
-        if len(replies) < len(ids):
-            with deadline.watched(left_s, done.set):
-                await done.wait()
+                    self._collect(context, invalid(query_id, desk.off_map(segment)))
+
+    def _collect(self, context: Context, reply: Reply) -> None:
+        self._replies[context] = reply
+        if len(self._replies) == len(self._ids):
+            self._done.set()
+
+    async def replies(self) -> dict[Context, Reply]:
+        if len(self._replies) < len(self._ids):
+            self._done.clear()
+            with self._deadline.watched(max(self._ends - time.monotonic(), 0.0), self._done.set):
+                await self._done.wait()
         return {
-            context: await deadline.release(
-                replies.get(context) or Reply(query_id, "refusal", [self._name], "busy")
+            context: await self._deadline.release(
+                self._replies.get(context) or Reply(query_id, "refusal", [self._desk.name], "busy")
             )
-            for context, query_id in ids.items()
+            for context, query_id in self._ids.items()
         }
-
-    async def trip(self, route: Route, arrived: float, by_rider: bool = False) -> Trip:
-        check_question(route.weather, route.deadline_ms, route.hop_limit)
-        if not 1 <= len(route.segments) <= MAX_LEGS:
-            raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
-        segments = self._segments(route.segments)
-        if (legs := len(segments) * (1 + len(route.also_at))) > MAX_LEGS_IN_ALL:
-            raise BadRequest(f"segments times departures may be {MAX_LEGS_IN_ALL}, not {legs}")
-        departs, *also_at = (
-            dt.datetime.combine(route.date or self.today, time_of_day(text))
-            for text in (route.time, *route.also_at)
-        )
-        deadline = Deadline(self.driver, arrived - legs * LEG_WORK_S, route.deadline_ms)
-        ask_all = partial(
-            self._ask_all, deadline=deadline, hop_limit=route.hop_limit, by_rider=by_rider
-        )
-        zone = ZoneInfo(self._config.time_zone)
-        try:
-            trip = await ask_trip(
-                segments, departs, route.weather, ask_all, self._calendar, zone, also_at
-            )
-        except OverflowError:
-            raise BadRequest("the trip must lie within the years 1 to 9999") from None
-        off_map = [number for number in route.segments if number not in self.city.segments]
-        also = [msgspec.structs.replace(other, off_map=off_map) for other in trip.also]
-        return msgspec.structs.replace(trip, off_map=off_map, also=also)
-
-    def _segments(self, numbers: list[int]) -> list[Segment]:
-        """A road that is newer than this node's map stands in as the route's median one."""
-        on_map = self.city.segments
-        known = sorted((on_map[n] for n in numbers if n in on_map), key=lambda s: s.free_flow_s)
-        if 2 * len(known) <= len(numbers):
-            raise self._off_map(next(n for n in numbers if n not in on_map))
-        median = known[len(known) // 2]
-        return [on_map.get(n) or msgspec.structs.replace(median, segment=n) for n in numbers]
 
 
 def invalid(query_id: int, error: Exception) -> Reply:

@@ -1,0 +1,125 @@
+"""Shares a node's one processor between large trips and everything else.
+
+A trip at the limits takes most of its deadline to work out. So it is worked out in slices, stops
+asking in time to finish, and is refused at once if it cannot. Earlier trips go first, so one that
+was accepted is not made late by those that come after it.
+"""
+
+import asyncio
+import datetime as dt
+import time
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from math import inf
+from typing import Final
+
+from hivewise.api.encoding import encode
+from hivewise.api.errors import Unavailable
+from hivewise.api.replies import Reply
+from hivewise.api.trips import ask_trip
+from hivewise.model.citymap import Segment
+from hivewise.model.context import Context
+
+LEG_S: Final = 30e-6
+"""To work out and send one leg of a small trip, once the replies are in."""
+SMALL_LEGS: Final = 100
+"""A trip with no more is over in a few milliseconds, and neither waits nor is refused."""
+SLICE_S: Final = 0.0015
+_DEPARTURE_LEGS: Final = 0.8
+"""A departure's total costs as much as this many legs, and so on."""
+_CONTEXT_LEGS: Final = 0.5
+_SLACK: Final = 1.1
+"""Legs with stops cost more than those that are timed here, and others need turns too."""
+_TIMED_FOR_S: Final = 10.0
+_SAMPLE: Final = [Segment(n, n, n + 1, 0.0, 0.0, 500.0, 36.0) for n in range(40)]
+
+
+class Job:
+    """One trip's share."""
+
+    def __init__(self, earlier: list["Job"], legs: float, leg_s: float, ends: float) -> None:
+        self.working = True
+        """False while it waits for replies."""
+        self._earlier, self._leg_s, self._ends = earlier, leg_s, ends
+        self._work_s = legs * leg_s
+        self._slice_began = time.monotonic()
+        self._had_s = ends - self._slice_began
+        self._has_asked = False
+
+    def ahead_s(self) -> float:
+        """The work that must be done before it can reply."""
+        return self._work_s + sum(job._work_s for job in self._earlier)
+
+    def will_ask(self, contexts: int) -> None:
+        """How many it needs is known only once the first part of its work is done."""
+        if self._ends < inf and not self._has_asked:
+            self._has_asked = True
+            self._work_s += contexts * _CONTEXT_LEGS * self._leg_s
+            self.check()
+
+    def check(self, caution: float = 1.0) -> None:
+        """`caution` multiplies the earlier trips' work, which may be yet to grow."""
+        left_s = self._ends - time.monotonic()
+        if self._work_s + caution * (self.ahead_s() - self._work_s) <= left_s:
+            return
+        if self._earlier and self._work_s <= self._had_s:
+            raise Unavailable("this node is busy with other large trips; try again in a second")
+        raise Unavailable(
+            f"this node needs {self._work_s * 1000:.0f} ms for this trip, and"
+            f" {max(left_s, 0) * 1000:.0f} are left; raise deadline_ms, or ask for fewer departures"
+        )
+
+    async def pause(self) -> None:
+        worked_s = time.monotonic() - self._slice_began
+        if self._ends == inf or worked_s < SLICE_S:
+            return
+        self._work_s = max(self._work_s - worked_s, 0.0)
+        await asyncio.sleep(0)
+        await self.resume()
+
+    async def resume(self) -> None:
+        self.working = True
+        while any(job.working for job in self._earlier) and time.monotonic() < self._ends:
+            await asyncio.sleep(0)
+        self._slice_began = time.monotonic()
+        if self._slice_began > self._ends:
+            raise Unavailable("this node is too busy to finish so large a trip in time; try again")
+
+    def end(self) -> None:
+        self.working, self._work_s, self._earlier = False, 0.0, []
+
+
+class Workload:
+    def __init__(self) -> None:
+        self._jobs: list[Job] = []
+        self._leg_s = 0.0
+        self._timed_at = -inf
+
+    @asynccontextmanager
+    async def admit(self, segments: int, departures: int, ends: float) -> AsyncIterator[Job]:
+        """Raises `Unavailable` if it cannot be done by `ends`, on the monotonic clock."""
+        if segments * departures <= SMALL_LEGS:
+            yield Job([], segments * departures, LEG_S, inf)
+            return
+        if time.monotonic() > self._timed_at + _TIMED_FOR_S:
+            self._leg_s = _SLACK * min([await _time_a_leg() for _ in range(3)])
+            self._timed_at = time.monotonic()
+        job = Job(self._jobs[:], (segments + _DEPARTURE_LEGS) * departures, self._leg_s, ends)
+        job.check(caution=2.0)
+        self._jobs.append(job)
+        try:
+            yield job
+        finally:
+            self._jobs.remove(job)
+            job.end()
+
+
+async def _time_a_leg() -> float:
+    """Machines differ tenfold. A leg that must be guessed is about the dearest kind."""
+
+    async def refuse(contexts: Sequence[Context]) -> dict[Context, Reply]:
+        return dict.fromkeys(contexts, Reply(0, "refusal", [], "timeout"))
+
+    began = time.thread_time()
+    encode(await ask_trip(_SAMPLE, dt.datetime(2000, 1, 1), "clear", refuse))
+    return (time.thread_time() - began) / (len(_SAMPLE) + _DEPARTURE_LEGS)

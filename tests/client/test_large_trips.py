@@ -1,0 +1,87 @@
+"""A large trip is in time or refused at once, and others are served while it is worked out."""
+
+import asyncio
+import time
+
+import pytest
+
+from hivewise import Unavailable
+from hivewise.api import trips as trips_module
+from hivewise.node.runtime import workload
+from hivewise.routing.interface import Outcome
+from tests.client.town import answered
+
+DAY = [f"{minute // 60}:{minute % 60:02}" for minute in range(1, 1440)]
+
+
+def leg_takes(monkeypatch, seconds):
+    async def timed():
+        return seconds
+
+    monkeypatch.setattr(workload, "_time_a_leg", timed)
+
+
+async def test_the_loop_turns_while_a_large_trip_is_worked_out(box, monkeypatch):
+    _, client = box
+    await answered(client)
+    total, turns, seen = trips_module._total, [0], set()
+    monkeypatch.setattr(trips_module, "_total", lambda *a: seen.add(turns[0]) or total(*a))
+
+    async def count():
+        while True:
+            turns[0] += 1
+            await asyncio.sleep(0)
+
+    counting = asyncio.create_task(count())
+    trip = await client.trip([1, 777, 2], "00:00", "rain", deadline_ms=5000, also_at=DAY[:799])
+    counting.cancel()
+    assert len(seen) > 5
+    assert [one.legs[0].enters.minute for one in trip.also] == [m % 60 for m in range(1, 800)]
+    assert all(one.off_map == [777] for one in (trip, *trip.also))
+
+
+async def test_a_trip_stops_asking_in_time_to_work_out_its_departures(box, monkeypatch):
+    node, client = box
+    leg_takes(monkeypatch, 0.001)
+    given_s = []
+
+    class Quick:
+        def ask(self, query_id, context, left_s, hop_limit, done, explain):
+            given_s.append(left_s)
+            done(Outcome(["box"], reason="unknown"))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(node.device.desk, "router", Quick())
+        await client.trip([1], "00:00", "rain", deadline_ms=5000, also_at=DAY[:999])
+    assert max(given_s) < 5 - 1.5
+
+
+async def test_a_trip_that_this_machine_cannot_finish_is_refused_with_the_cause(box, monkeypatch):
+    node, client = box
+    leg_takes(monkeypatch, 0.01)
+    with pytest.raises(Unavailable, match="raise deadline_ms"):
+        await client.trip([1, 2], "00:00", "rain", deadline_ms=5000, also_at=DAY)
+    assert not node.device.desk.replies
+    assert (await client.trip([1] * 100, "00:00", "rain", deadline_ms=5000)).seconds
+
+
+async def test_a_trip_that_would_be_late_behind_another_is_refused_until_that_ends(monkeypatch):
+    leg_takes(monkeypatch, 0.01)
+    work, ends = workload.Workload(), time.monotonic() + 50
+    async with work.admit(30, 96, ends):
+        with pytest.raises(Unavailable, match="busy with other large trips"):
+            await work.admit(30, 96, ends).__aenter__()
+        async with work.admit(30, 3, ends) as small:
+            assert small.ahead_s() < 0.01
+    async with work.admit(30, 96, ends) as job:
+        assert job.ahead_s() < 50
+
+
+async def test_an_earlier_trip_goes_first():
+    work, ends = workload.Workload(), time.monotonic() + 1000
+    async with work.admit(200, 1, ends) as first, work.admit(200, 1, ends) as second:
+        resumed = asyncio.create_task(second.resume())
+        await asyncio.sleep(0.01)
+        assert not resumed.done()
+        first.working = False
+        await resumed
