@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hivewise.files.maps import read_map
 from hivewise.files.observations import parse_observation, read_rows
 from hivewise.model.areas import Area
-from hivewise.model.citymap import CityMap
+from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
 from hivewise.node.originals import note_original
 from hivewise.node.store import conversion
@@ -108,6 +108,23 @@ def test_its_trips_stay_with_their_roads(former, start, city):
     moved = CityMap(replace(s, y=900) if s.segment == 2 else s for s in city.segments.values())
     assert_whole(start(city=moved), former, without=[2])
     assert_whole(start(), former)
+
+
+@pytest.mark.parametrize("former", [2], indirect=True)
+def test_its_few_roads_are_found_under_a_new_origin(former, start, city):
+    uneven = [Segment(n, n, n + 1, 1000.0 * n, 0.0, 10.0 * n, 200.0) for n in range(30, 50)]
+    roads = (replace(road, x=road.x + 12_000) for road in (*city.segments.values(), *uneven))
+    store = start(city=CityMap(roads))
+    assert not any("set aside" in warning for warning in store.warnings)
+    assert erase(store, area=Area(13_000, 0, 10)).erased == 6
+
+
+@pytest.mark.parametrize("former", [2], indirect=True)
+def test_its_area_is_not_trusted_on_a_new_map_of_which_no_trip_tells(former, start, city, data):
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
+        connection.execute("DELETE FROM roads")
+    store = start(city=CityMap(replace(s, x=s.x + 3000) for s in city.segments.values()))
+    assert not shown(store) and "cannot place the private area" in store.warnings[0]
 
 
 def test_a_conversion_that_lacks_room_says_so_and_changes_nothing(former, start, data, monkeypatch):

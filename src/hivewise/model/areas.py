@@ -71,9 +71,9 @@ class Landmarks(msgspec.Struct, frozen=True, array_like=True):
     roads: tuple[Segment, ...]
 
     @classmethod
-    def of(cls, area: Area, city: CityMap, former: Collection[Segment] = ()) -> Self:
-        """`former` are roads of the map that it was made on, if that was another."""
-        (x, y), roads = area.centre(), former or city.segments.values()
+    def of(cls, area: Area, city: CityMap, former: Collection[Segment] | None = None) -> Self:
+        """`former` is all that is known of the map that it was made on, if that was another."""
+        (x, y), roads = area.centre(), city.segments.values() if former is None else former
         nearest = nsmallest(_LANDMARKS, roads, key=lambda road: city.distance_m(road, x, y))
         return cls(area, tuple(nearest))
 

@@ -69,6 +69,9 @@ class MapChange:
         if 2 * len(moved) > len(landmarks) and len(moved) > sum(map(self._has_copy, landmarks)):
             self._fit(moved)
         lengths = {round(mark.road.length_m) for mark, _ in moved}
+        if 1 < sum(_equally_long(now, mark.road) for mark, now in moved) == len(landmarks):
+            # A store may know only a few roads. If all moved, the map shows whether it is a grid.
+            lengths = {round(road.length_m) for road in city.segments.values()}
         self.is_redrawn = self._carry is not None and len(lengths) >= _LEAST_LENGTHS
         """Whether it is certain that the coordinates changed, and not the roads or their ids."""
 

@@ -45,7 +45,7 @@ class PrivateRoads:
 
 
 def with_areas(
-    wishes: Wishes, areas: Sequence[Area], city: CityMap, former: Sequence[Segment] = ()
+    wishes: Wishes, areas: Sequence[Area], city: CityMap, former: Sequence[Segment] | None = None
 ) -> Wishes:
     """An area that is sent again keeps its landmarks, or any edit would accept one that moved."""
     known = {marks.area: marks for marks in wishes.landmarks}

@@ -94,9 +94,10 @@ class Store:
         if state is not None and self._may_have_erased_trips(state):
             self._stop_sharing()
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
-            is_new = state is not None and state.map_digest != city.digest
-            known = Roads(self._database, city).described().values() if is_new else ()
-            former = [row.road for row in known if row]
+            former = None
+            if state is not None and state.map_digest not in ("", city.digest):
+                known = Roads(self._database, city).described().values()
+                former = [row.road for row in known if row]
             self._controls.change(with_areas(self.wishes, self.wishes.areas, city, former))
         wishes = self.wishes
         if state is None:
