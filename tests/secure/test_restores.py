@@ -305,3 +305,56 @@ def test_a_command_that_is_killed_leaves_no_copy(authority, box, monkeypatch, st
     assert authority.warnings() == []
     authority.renew("box")
     assert len(list(authority.folder.glob("stamp-*"))) == 1
+
+
+def test_a_revocation_that_hubs_have_forgotten_is_not_undone(authority, box):
+    van, _ = (Device(authority, name, role="phone", days=10) for name in ("van", "bus"))
+    later = lambda: time.time() + 30 * DAY_S  # noqa: E731
+    restored = Authority(backup(authority).folder, later)
+    authority.revoke("van")
+    Authority(authority.folder, later).revoke()
+    restored.recover(bulletin(authority))
+    for sign in (lambda: restored.renew("van"), lambda: restored.enrol(van.request)):
+        with pytest.raises(CertificateError, match="may have been revoked"):
+            sign()
+    restored.renew("bus", not_revoked=True)
+    restored.renew("bus")
+    restored.renew("box")
+
+
+def test_phones_hear_of_a_revoked_device_that_may_have_become_a_relay(authority, box):
+    van = Device(authority, "van", role="phone")
+    restored = backup(authority)
+    van.certificate = authority.renew("van", role="relay")
+    restored.recover(bulletin(authority))
+    new = Device(restored, "new", role="phone")
+    restored.revoke("van", "new")
+    phone = knowing(box, restored.revocations("phone"))
+    assert (phone.fault(identity(van)), phone.fault(identity(new))) == (Fault.REVOKED, None)
+
+
+def test_relays_that_were_listed_since_the_backup_are_known_as_relays(authority):
+    Device(authority, "r1")
+    restored = backup(authority)
+    Device(authority, "r2")
+    restored.recover(bulletin(authority))
+    Device(restored, "r3")
+    assert list(restored.hubs().seat_of) == ["r1", "r2", "r3"]
+    boxes(restored, "box")
+    assert list(restored.hubs().seat_of) == ["box"]
+
+
+def test_a_relay_that_became_a_box_since_the_backup_is_not_retired_by_the_next(authority):
+    Device(authority, "depot")
+    restored = backup(authority)
+    authority.renew("depot", role="fog")
+    restored.recover(bulletin(authority))
+    boxes(restored, "box")
+    assert list(restored.hubs().seat_of) == ["depot", "box"]
+
+
+def test_a_lost_box_that_is_revoked_by_its_key_is_retired_by_the_recovery(authority, box):
+    restored = backup(authority)
+    restored.revoke(keys=[boxes(authority, "lost")[0].request])
+    restored.recover(bulletin(authority))
+    assert restored.hubs().names == {0: "box"}

@@ -129,11 +129,14 @@ def renew(
     out: Annotated[Path, typer.Argument(help="A new file, to replace the device's device.pem.")],
     role: Annotated[Role | None, typer.Option(help=f"A higher role: {_ROLE_HELP}")] = None,
     days: Days = ca.DEVICE_DAYS,
+    not_revoked: Annotated[
+        bool, typer.Option("--not-revoked", help="Where a restored ledger cannot tell.")
+    ] = False,
 ) -> None:
     """Sign a fresh certificate for the key that a device already has."""
     with _authority(authority) as signer:
         ca.refuse_existing(out.parent, out.name)
-        certificate = signer.renew(name, days=days, role=role)
+        certificate = signer.renew(name, days=days, role=role, not_revoked=not_revoked)
         write_new(out, certificate)
     typer.echo(f"Renewed {_term(certificate)}, in {out}.")
     if role is not None:

@@ -131,7 +131,7 @@ class Authority:
         with nullcontext() if replaces is None else replaces._open() as replaced:
             with authority._open(new=True) as ledger:
                 if replaced is not None:
-                    ledger.inherit(replaced.hubs)
+                    ledger.inherit(Seating(replaced).to_hand_on())
                     ledger.bar(replaced.marks())
             if replaces is not None and replaced is not None:
                 way = os.path.relpath(folder.resolve(), replaces.folder.resolve())
@@ -173,15 +173,23 @@ class Authority:
         self.hand_over(self.enrol(make_request(key, name), role=role), folder)
         write_new(folder / KEY_FILE, key, secret=True)
 
-    def renew(self, name: str, *, days: int = DEVICE_DAYS, role: Role | None = None) -> bytes:
+    def renew(
+        self,
+        name: str,
+        *,
+        days: int = DEVICE_DAYS,
+        role: Role | None = None,
+        not_revoked: bool = False,
+    ) -> bytes:
         """A fresh certificate for the key that the device has, and by default for its role.
 
-        Its old one runs to its end.
+        Its old one runs to its end. `not_revoked` is the operator's word for it, where a restored
+        ledger cannot tell.
         """
         with self._open() as ledger:
             key = check_public_key(serialization.load_der_public_key(ledger.key_of(name)))
             held = ledger.role_of(name)
-            certificate = self._issue(ledger, name, key, days, role or held)
+            certificate = self._issue(ledger, name, key, days, role or held, not_revoked)
             if role not in (None, held):
                 Seating(ledger).promote(name, role)
             return certificate
@@ -239,6 +247,7 @@ class Authority:
 
     def revocations(self, role: Role = "fog") -> bytes:
         """What a device of this role keeps as `revoked.pem`: see `bulletin`."""
+        self._refuse_if_replaced()
         pem = (self.folder / REVOKED_FILE).read_bytes()
         return self._for_phones(pem) if role == "phone" else pem
 
@@ -330,9 +339,17 @@ class Authority:
         key: ec.EllipticCurvePublicKey,
         days: int,
         role: Role,
+        not_revoked: bool = False,
     ) -> bytes:
         public = public_bytes(key)
         ledger.check_claim(name, public, role)
+        Seating(ledger).check_role(name, role)
+        if not not_revoked and ledger.may_have_been_revoked(name):
+            raise CertificateError(
+                f"the ledger was restored, and {name} may have been revoked since the backup: hubs "
+                "forget that once a certificate has expired. If you know that it was not, renew "
+                "it with --not-revoked. Otherwise revoke it, and enrol a new key"
+            )
         known = ledger.knows(name)
         if not known and name.startswith(ALIAS_MARK):
             raise CertificateError(f"a name cannot start with {ALIAS_MARK}, which marks an alias")
@@ -348,12 +365,15 @@ class Authority:
         ledger.record(Identity.of(certificate), public, pem)
         return pem
 
-    @contextmanager
-    def _open(self, *, new: bool = False) -> Iterator[Ledger]:
+    def _refuse_if_replaced(self) -> None:
         if not _holds(self.folder, self.identity.name):
             raise CertificateError(
                 f"{self.folder} no longer holds {self.identity.name}; open it again"
             )
+
+    @contextmanager
+    def _open(self, *, new: bool = False) -> Iterator[Ledger]:
+        self._refuse_if_replaced()
         with open_ledger(self.folder, self._signer, self._clock, new=new) as ledger:
             if ledger.upgraded:
                 Seating(ledger).start()

@@ -34,6 +34,8 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
     oldest: int = 0
     """No list that was replaced at or before this number is still in use."""
     seats: Annotated[tuple[Entry | None, ...], Meta(max_length=MAX_SEATS)] = ()
+    of_relays: bool | None = None
+    """Whether the hubs are all phones, or all boxes. A list from before 0.6.0 does not say."""
 
     def adding(self, names: Iterable[str], number: int) -> "Contents":
         """Each takes the lowest free seat. A name that has one keeps it, even if it was retired."""
@@ -49,7 +51,7 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
                 seats[free.pop()] = Entry(name, number)
             else:
                 seats.append(Entry(name, number))
-        return Contents(number, self.oldest, tuple(seats))
+        return Contents(number, self.oldest, tuple(seats), self.of_relays)
 
     def retiring(self, name: str, number: int, switched_off: bool = False) -> "Contents":
         """A box that may still run, cut off with an old list, must count as missing from those
@@ -61,12 +63,12 @@ class Contents(msgspec.Struct, frozen=True, array_like=True):
                 seats[seat] = (
                     None if switched_off else Entry(name, entry.added, removed, entry.gaps)
                 )
-        return Contents(number, self.oldest, tuple(seats))
+        return Contents(number, self.oldest, tuple(seats), self.of_relays)
 
     def forgetting(self, oldest: int) -> "Contents":
         """Frees the seats of boxes that were only on lists which nobody uses any more."""
         seats = [None if entry and 0 < entry.removed <= oldest else entry for entry in self.seats]
-        return Contents(self.number, max(self.oldest, oldest), tuple(seats))
+        return Contents(self.number, max(self.oldest, oldest), tuple(seats), self.of_relays)
 
     def oldest_at(self, unix_s: float) -> int:
         """What `oldest` has become by then. A number is no earlier than the time of its signing."""

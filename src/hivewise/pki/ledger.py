@@ -127,6 +127,8 @@ class Ledger:
         if version != _FORMAT:
             db.execute(f"PRAGMA user_version = {_FORMAT}")
             self._set(stamp_file="")
+            if self._get("has_gap"):
+                self._note_gap()
         # A copy's file may be newer than its ledger, and so what the operator recovers from.
         if not self.restored and self._get("written") != stamp_of(self._file):
             self._set(unwritten=1)
@@ -204,15 +206,12 @@ class Ledger:
                 f"{name} has the role {held}, and a new certificate cannot take that away: "
                 "revoke it, and enrol it with a new key"
             )
-        if role != "fog" and not self.whole:  # it may have got a higher role since the backup
-            hubs = HubList(self.hubs).seat_of
-            if name in hubs and (
-                role == "phone" or not hubs.keys().isdisjoint(self.in_force("fog"))
-            ):
-                raise CertificateError(
-                    f"{name} is on the list of hubs, so it has a higher role than {role}: "
-                    "give it with --role"
-                )
+
+    def may_have_been_revoked(self, name: str) -> bool:
+        """Since the backup, and so long ago that the hubs have forgotten it."""
+        forgotten = self._get("forgotten_until")
+        lasts = [_listed_until(each) for each in self._in_force(name)] if forgotten else []
+        return bool(lasts) and max(lasts) <= forgotten
 
     def record(self, device: Identity, public_key: bytes, pem: bytes) -> None:
         row = (device.name, str(device.serial), public_key, pem, device.role)
@@ -313,7 +312,13 @@ class Ledger:
             until = max(map(_listed_until, certificates))
             until = until if self.whole else self._signer.authority.expires_at
             of_hubs = any(each.role != "phone" for each in certificates)
+            of_hubs = of_hubs or self._may_have_a_higher_role(certificates[0].name)
             self._add_mark(key_mark(certificates[0].alias_key), of_hubs, until, at)
+
+    def _may_have_a_higher_role(self, name: str) -> bool:
+        """From a certificate that was signed after the backup."""
+        first = self._one(f"SELECT min(rowid) FROM issued WHERE {_IN_FORCE}", name)
+        return first is not None and (self.restored or first <= (self._get("rows_at_gap") or 0))
 
     def _add_mark(self, mark: int, of_hubs: bool, until: float, at: float) -> None:
         row = (str(mark), of_hubs, until, at)
@@ -394,7 +399,9 @@ class Ledger:
     def recover(self, bulletins: Sequence[Bulletin]) -> None:
         self.restored = False
         if bulletins:
-            self._set(has_gap=1)
+            ends = [each.summary.dropped_until for b in bulletins for each in b.lists]
+            self._set(has_gap=1, forgotten_until=max([self._get("forgotten_until") or 0, *ends]))
+            self._note_gap()
         marks = set()
         for listed in (each for bulletin in bulletins for each in bulletin.lists):
             for mark in listed.serials:
@@ -402,6 +409,9 @@ class Ledger:
                 marks.add(mark)
         self.revoke_marked(marks)
         self.sign_anew()
+
+    def _note_gap(self) -> None:
+        self._set(rows_at_gap=self._one("SELECT max(rowid) FROM issued"))
 
     def restamp(self) -> str | None:
         """Returns the name of the file to remove once this has been committed."""

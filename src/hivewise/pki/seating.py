@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.pki.hublist import IN_USE_S, MAX_SEATS, Contents, HubList
 from hivewise.pki.identity import DAY_S, CertificateError
 from hivewise.pki.ledger import Ledger
@@ -23,13 +25,14 @@ class Seating:
     def start(self) -> None:
         """For a ledger from before there were lists."""
         ledger = self._ledger
-        names = ledger.in_force("fog") or ledger.in_force("relay")[:LISTED_RELAYS]
+        boxes = ledger.in_force("fog")
+        names = boxes or ledger.in_force("relay")[:LISTED_RELAYS]
         if not names:
             ledger.on_first_list = ledger.has_phones
         elif ledger.restored:  # with the lowest number, so that it can replace no list in use
-            ledger.keep_hubs(Contents().adding(names, 1))
+            ledger.keep_hubs(Contents(of_relays=not boxes).adding(names, 1))
         else:
-            self._sign(Contents().adding(names, self._number))
+            self._sign(Contents(of_relays=not boxes).adding(names, self._number))
 
     def promote(self, name: str, role: Role) -> None:
         """Boxes that get their roles one by one, before any is published, make one first list."""
@@ -55,15 +58,25 @@ class Seating:
         elif role == "relay":
             members = _members(self._ledger.hubs)
             if len(members) < LISTED_RELAYS and name not in members and self._relays() == members:
-                self._sign(self._ledger.hubs.adding([name], self._number))
+                self._sign(replace(self._ledger.hubs, of_relays=True).adding([name], self._number))
 
     def add(self, boxes: Sequence[str]) -> None:
-        contents = self._ledger.hubs
-        if _members(contents).issuperset(boxes) and not self._relays():
+        contents, relays = self._ledger.hubs, self._relays(promoted=boxes)
+        if _members(contents).issuperset(boxes) and not relays:
             return
-        for name in self._relays():
+        for name in relays.difference(boxes):
             contents = contents.retiring(name, self._number)
-        self._sign(contents.adding(boxes, self._number))
+        self._sign(replace(contents, of_relays=False).adding(boxes, self._number))
+
+    def check_role(self, name: str, role: Role) -> None:
+        """A hub may have got its role since the backup, so that only the list tells of it."""
+        if role != "fog" and not self._ledger.whole and name in _members(self._ledger.hubs):
+            held = "relay" if self._relays() else "fog"
+            if role != held:
+                raise CertificateError(f"{name} is on the list of hubs, so give it --role {held}")
+
+    def to_hand_on(self) -> Contents:
+        return replace(self._ledger.hubs, of_relays=bool(self._relays()))
 
     def retire(self, names: Sequence[str], switched_off: bool) -> None:
         self._ledger.refuse_if_restored("change the list of hubs")
@@ -143,26 +156,27 @@ class Seating:
             f"{IN_USE_S // DAY_S} days after they were retired"
         ]
 
-    def _relays(self) -> set[str]:
-        """The phones on the list."""
-        members = _members(self._ledger.hubs)
-        if len(members) > LISTED_RELAYS:
-            return set()
-        return {name for name in members if self._ledger.role_of(name) == "relay"}
+    def _relays(self, promoted: Sequence[str] = ()) -> set[str]:
+        """The phones on the list. The ledger may lack their roles, so the list says."""
+        members, of_relays = _members(self._ledger.hubs), self._ledger.hubs.of_relays
+        if of_relays is None and len(members) <= LISTED_RELAYS:
+            roles = set(map(self._ledger.role_of, members.difference(promoted)))
+            of_relays = "relay" in roles and "fog" not in roles
+        return members if of_relays else set()
 
     def _sign(self, contents: Contents, anyway: bool = False) -> None:
         """A list that says nothing new keeps its number, so that no hub falls behind."""
         ledger, before = self._ledger, self._ledger.hubs
         oldest = ledger.newest_by(ledger.now - IN_USE_S) if ledger.has_phones else self._number
         contents = contents.forgetting(oldest)
-        same = contents.seats == before.seats
+        same = (contents.seats, contents.of_relays) == (before.seats, before.of_relays)
         if same and not anyway and HubList(contents).in_use == HubList(before).in_use:
             return
         ledger.refuse_if_restored("change the list of hubs")
         if len(contents.seats) > MAX_SEATS:
             raise CertificateError(f"the list of hubs has {MAX_SEATS} seats, and all are taken")
         ledger.on_first_list = False
-        ledger.keep_hubs(Contents(self._number, contents.oldest, contents.seats))
+        ledger.keep_hubs(replace(contents, number=self._number))
 
 
 def _members(contents: Contents) -> set[str]:

@@ -7,6 +7,7 @@ from typing import Final
 
 from hivewise.links.wire import Address
 from hivewise.node.config import Config, is_wildcard, split_address
+from hivewise.node.threads import in_thread
 
 PATIENCE_S: Final = 0.5
 """A resolver that is out of reach takes many seconds to say so, and a start must not wait."""
@@ -52,9 +53,8 @@ class Names:
             return None
 
     async def _resolve(self, text: str, host: str, port: int) -> None:
-        loop = asyncio.get_running_loop()
         try:
-            found = await loop.getaddrinfo(host, port, family=self._family, type=socket.SOCK_DGRAM)
+            found = await in_thread(socket.getaddrinfo, host, port, self._family, socket.SOCK_DGRAM)
         except OSError as error:
             self._failures[text] = f"cannot resolve {host}: {error.strerror}; will try again"
             _log.warning("%s", self._failures[text])
