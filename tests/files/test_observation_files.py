@@ -77,7 +77,7 @@ def test_a_files_ids_are_kept_and_a_source_keeps_equal_trips_of_two_logs_apart(r
 
 def test_only_a_row_that_can_hold_no_trip_is_a_comment(read):
     errors = []
-    text = f"id,{HEADER[:-1]},note\n#1,{ROW}# 2,{ROW}#x\n# by me, today\n# padded,,,,,\n#3,8812\n"
+    text = f'id,{HEADER[:-1]},note\n#1,{ROW}"# 2",{ROW}#x\n# by me, today\n# padded,,,,,\n#3,8812\n'
     assert [o.id for o in read(text, on_error=errors.append)] == ["#1", "# 2"]
     assert [error.line for error in errors] == [7]
     assert len(read(f"{HEADER}# {ROW}{ROW}")) == 1
@@ -269,3 +269,46 @@ def test_an_endless_line_is_refused_by_its_number_in_little_memory(tmp_path, nam
 def test_rows_under_a_further_header_that_lacks_a_column_are_not_guessed_at(read):
     with pytest.raises(FileError, match="line 3: this further header has no column named seconds"):
         read(f"{HEADER}{ROW}segment,time,weather,kmh\n{ROW}", on_error=[].append)
+
+
+def test_a_row_that_is_commented_out_is_never_stored(read):
+    errors = []
+    found = read(f"id,{HEADER}a,{ROW}# b,{ROW}", on_error=errors.append)
+    assert [o.id for o in found] == ["a"]
+    assert [(e.line, "may start a comment" in e.cause) for e in errors] == [(3, True)]
+
+
+def test_quotes_mean_nothing_in_a_comment_and_nor_does_a_hash_in_quotes(read):
+    comments = '# new sensor, "North Gate" from here on\n# 5, "open\n"# as a sheet, saves it",,,\n'
+    assert len(read(f"{HEADER}{ROW}{comments}{ROW}")) == 2
+    assert len(read(f'note,{HEADER}"a\n# b",{ROW}')) == 1
+
+
+@pytest.mark.parametrize("between", [0, 5])
+@pytest.mark.parametrize("place", [0, 2, 4])
+def test_two_ditto_marks_do_not_swallow_the_rows_between_them(read, place, between):
+    def noted(line, note):
+        cells = line.strip().split(",")
+        return ",".join([*cells[:place], note, *cells[place:]]) + "\n"
+
+    ditto = noted(ROW, '"')
+    with pytest.raises(FileError, match="line 2: a quote here takes in the rows below it"):
+        read(noted(HEADER, "note") + ditto + noted(ROW, "") * between + ditto)
+
+
+@pytest.mark.parametrize(
+    ("ends", "is_whole"),
+    [
+        (["184,", "185,", "18"], False),
+        (["60,r-100", "60,r-101", "60,r-10"], False),
+        (["61.25,"] * 30 + ["61.2"], False),
+        (["120,", "130.5,", "95"], True),
+        (["60,r-9", "60,r-10", "60,r-11"], True),
+        (["184,", "185,", "18\n"], True),
+    ],
+)
+def test_a_last_line_is_left_out_only_if_it_looks_half_written(read, ends, is_whole):
+    rows, errors = [f"8812,2027-01-04T08:10,rain,{end}" for end in ends], []
+    found = read("\n".join([f"{HEADER[:-1]},id", *rows]), on_error=errors.append)
+    assert len(found) == len(ends) - (not is_whole)
+    assert ["half written" in error.cause for error in errors] == [True] * (not is_whole)

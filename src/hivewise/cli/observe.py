@@ -22,7 +22,7 @@ from hivewise.cli.connect import (
 )
 from hivewise.files.maps import read_map
 from hivewise.files.numbers import DecimalMark
-from hivewise.files.observations import Row, not_on_map, read_rows, toward_time_order
+from hivewise.files.observations import Row, in_time_order, not_on_map, read_rows, toward_time_order
 from hivewise.files.table import FileError
 from hivewise.model.citymap import CityMap
 from hivewise.node.config import local_path, path_text
@@ -93,10 +93,11 @@ def observe(
             read_map(local_path(status.map), status.map_decimal),
             ZoneInfo(status.time_zone),
         )
+        ordered = in_time_order if status.kind == "phone" else toward_time_order
         for path in files:
             tallies.append(tally := Tally(path_text(path)))
             rows = read_rows(path, city, zone, tally.reject, decimal=decimal, source=source)
-            _import(client, _batches(toward_time_order(rows), city, tally), tally)
+            _import(client, _batches(ordered(rows), city, tally), tally)
             if not as_json:
                 _report(tally, source)
     if as_json:

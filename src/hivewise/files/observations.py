@@ -62,7 +62,15 @@ def read_rows(
     if path.name.lower().removesuffix(".gz").endswith(_JSON_SUFFIXES):
         rows = _json_rows(path, on_error, decimal)
     else:
-        rows = read_table(path, COLUMNS, ["id"], on_error, measures=["seconds"], decimal=decimal)
+        rows = read_table(
+            path,
+            COLUMNS,
+            ["id"],
+            on_error,
+            measures=["seconds"],
+            decimal=decimal,
+            may_be_cut=("segment", "time", "seconds", "id"),
+        )
     seen: dict[int, int] = {}  # by hash, which is half the memory of the trips' text
     for line, cells in rows:
         try:
@@ -110,6 +118,23 @@ def toward_time_order(rows: Iterable[Row], window: int = 250_000) -> Iterator[Ro
         fault = error
     while held:
         yield heappop(held)[1:]
+    if fault is not None:
+        raise fault
+
+
+def in_time_order(rows: Iterable[Row]) -> Iterator[Row]:
+    """For a phone, which can hide a trip's ends only if it is given the trip's legs together.
+
+    If the file turns out to be bad, the rows before the fault come first, and then its `FileError`.
+    """
+    held: list[Row] = []
+    fault = None
+    try:
+        for row in rows:
+            held.append(row)
+    except FileError as error:
+        fault = error
+    yield from sorted(held, key=lambda row: row[1].time)
     if fault is not None:
         raise fault
 

@@ -5,6 +5,7 @@ import gzip
 import os
 import re
 import zlib
+from collections import deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
+from hivewise.files.rows import MANY_ROWS, Rows, looks_cut, looks_whole
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
@@ -73,11 +75,13 @@ def read_table(
     *,
     measures: Collection[str] | None = None,
     decimal: DecimalMark | None = None,
+    may_be_cut: Collection[str] = (),
 ) -> Iterator[tuple[int, list[str]]]:
     """Yields each row's line and its cells, stripped, in the order asked for.
 
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
+    `may_be_cut` names those that would still be valid if a running writer had left them short.
     """
     with open_lines(path) as text:
         above, delimiter, header = _find_header(path, text, required)
@@ -87,16 +91,43 @@ def read_table(
         # A comma as the delimiter implies a decimal point. Other delimiters imply nothing.
         in_doubt = decimal is not None or delimiter != ","
         unsettled = [i for i, n in enumerate(names) if in_doubt and n in (measures or names)]
-        for line, row in _records(path, text, delimiter, above):
-            if row[0].startswith("#") and _is_comment(row, needed, header[0] in required):
-                continue
+        recent: deque[list[str]] = deque(maxlen=MANY_ROWS)
+
+        def is_comment(row: list[str]) -> bool:
+            """Of a line that starts with #. An id, a note or #N/A may start so too."""
+            if not row[0].startswith("# "):
+                return not "".join(row[1:]).strip()
+            if header[0] not in required and looks_whole(row, columns[0], needed):
+                cause = f"{row[0][:40]!r} may start a comment or be a cell; delete or quote it"
+                on_error(FileError(path, rows.line, cause))
+            return True
+
+        def check_finished(row: list[str]) -> None:
+            last = len(row) - 1
+            above = [other[last].strip() for other in recent]
+            if header[last] in may_be_cut and looks_cut(row[last].strip(), above):
+                raise ValueError(
+                    f"the file ends in {header[last]} {row[last][:40]!r}, which may be half"
+                    " written; if it is whole, end the file with a line break"
+                )
+
+        rows = Rows(text, delimiter, above, is_comment)
+        for row in _checked(path, rows):
+            line = rows.line
+            if rows.swallows_rows(row, columns[0], needed):
+                raise FileError(path, line, "a quote here takes in the rows below it; remove it")
+            if row[0].startswith("#") and not "".join(row[1:]).strip():
+                continue  # a comment that a spreadsheet has put in quotes
             # Nearly every row has a number there, and need not be looked at any closer.
             is_data = columns[0] < len(row) and row[columns[0]].isdigit()
             if not is_data and (again := _header_again(path, line, row, required)):
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
+                recent.clear()
                 continue
             try:
+                if rows.is_unended and len(row) <= len(header):
+                    check_finished(row)
                 if len(row) != (width := len(header)):
                     if len(row) < needed or "".join(row[width:]).strip():
                         raise ValueError(f"the header has {width} cells, but this row {len(row)}")
@@ -108,7 +139,15 @@ def read_table(
             except ValueError as error:
                 on_error(FileError(path, line, str(error)))
             else:
+                recent.append(row)
                 yield line, cells
+
+
+def _checked(path: Path, rows: Rows) -> Iterator[list[str]]:
+    try:
+        yield from rows
+    except csv.Error as error:
+        raise FileError(path, rows.line, f"{error}; is a quote misplaced or left open?") from None
 
 
 def _columns(path: Path, line: int, header: list[str], names: Sequence[str]) -> list[int]:
@@ -126,32 +165,6 @@ def _header_again(path: Path, line: int, row: list[str], required: Sequence[str]
     if missing:
         raise FileError(path, line, f"this further header has no column named {', '.join(missing)}")
     return header
-
-
-def _is_comment(row: list[str], needed: int, first_is_required: bool) -> bool:
-    """Whether a row that starts with # is a comment. An id, a note or #N/A may start so too."""
-    if not "".join(row[1:]).strip():
-        return True
-    return row[0].startswith("# ") and (first_is_required or len(row) < needed)
-
-
-def _records(
-    path: Path, text: Iterator[str], delimiter: str, above: int
-) -> Iterator[tuple[int, list[str]]]:
-    """The rows that are not empty, each with the line on which it begins."""
-    # Unless it is strict, a quote left open silently swallows every row after it.
-    # Being strict, it would also refuse spaces after a closing quote.
-    padding = re.compile(rf'" +(?=[{delimiter}\r\n]|\Z)')
-    lines = (padding.sub('"', line) if '" ' in line else line for line in text)
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    line = above + 1
-    try:
-        for row in reader:
-            if "".join(row).strip():
-                yield line, row
-            line = above + reader.line_num + 1
-    except csv.Error as error:
-        raise FileError(path, line, f"{error}; is a quote misplaced or left open?") from None
 
 
 def _find_header(
