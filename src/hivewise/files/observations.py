@@ -79,7 +79,7 @@ def read_rows(
                 check_possible(road, seconds)
             id, repeat = cells[4] or None, 0
             if id is None:
-                trip = f"{time.isoformat()}/{segment}/{weather}/{seconds}"
+                trip = f"{time.replace(tzinfo=None).isoformat()}/{segment}/{weather}/{seconds}"
                 repeat = seen[hash(trip)] = seen.get(hash(trip), 0) + 1
                 if source:
                     id, repeat = f"{blake2s(trip.encode(), digest_size=8).hexdigest()}/{repeat}", 0
@@ -109,11 +109,11 @@ def toward_time_order(rows: Iterable[Row], window: int = 250_000) -> Iterator[Ro
     previous, fault = datetime.min, None
     try:
         for line, o in rows:
-            if o.time < previous and len(held) < window:
-                heappush(held, (o.time, line, o))
+            if o.wall_time < previous and len(held) < window:
+                heappush(held, (o.wall_time, line, o))
             else:
-                yield heappushpop(held, (o.time, line, o))[1:]
-            previous = o.time
+                yield heappushpop(held, (o.wall_time, line, o))[1:]
+            previous = o.wall_time
     except FileError as error:
         fault = error
     while held:

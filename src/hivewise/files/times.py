@@ -5,7 +5,7 @@ and one finds a date in any long number.
 """
 
 import re
-from datetime import date, datetime, timedelta, tzinfo
+from datetime import date, datetime, timedelta, timezone, tzinfo
 from typing import Final
 
 _ISO: Final = re.compile(
@@ -30,11 +30,17 @@ _EXAMPLE: Final = "write it like 2027-01-04T08:10:00"
 def city_time(text: str, zone: tzinfo) -> datetime:
     """A time with an offset is converted to `zone`. One without is already on the city's clock.
 
-    The machine's own zone plays no part. Raises ValueError, naming the cause.
+    The result has no offset, unless it takes one to tell which of two such moments is meant, as in
+    the hour that autumn repeats. The machine's own zone plays no part. Raises ValueError.
     """
     try:
         time = _moment(text, zone)
-        return time.astimezone(zone).replace(tzinfo=None, fold=0) if time.tzinfo else time
+        if time.tzinfo is None:
+            return time
+        time = time.astimezone(zone)
+        offset, other = time.utcoffset(), time.replace(fold=1 - time.fold).utcoffset()
+        kept = None if offset is None or offset == other else timezone(offset)
+        return time.replace(tzinfo=kept, fold=0)
     except (ValueError, OverflowError) as error:
         raise ValueError(
             f"time {text[:60]!r}: {error}; {_EXAMPLE}" if text else "no time"

@@ -18,7 +18,7 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
 from itertools import chain
 from typing import Final, NamedTuple, Protocol, Self
@@ -69,21 +69,29 @@ class _End(NamedTuple):
         return _End(self.junction, self.may_be_home, *hidden)
 
 
-def driven(o: Observation) -> Driven:
-    return (o.time - datetime.min) / _SECOND, o.segment, o.seconds
+def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
+    """Its time is without summer time, so that a trip goes on while the clocks change."""
+    time = o.wall_time.replace(tzinfo=zone)
+    if o.time.tzinfo is not None and o.time.utcoffset() != time.utcoffset():
+        time = time.replace(fold=1)
+    return (o.wall_time - datetime.min) / _SECOND - _summer_s(time), o.segment, o.seconds
+
+
+def _summer_s(time: datetime) -> float:
+    return (time.dst() or timedelta()) / _SECOND
 
 
 class Ends:
     """It never changes: `plus` returns another, which the caller keeps once its legs are stored."""
 
-    def __init__(self, secret: bytes, city: Streets) -> None:
+    def __init__(self, secret: bytes, city: Streets, zone: tzinfo = UTC) -> None:
         self.hours: frozenset[int] = frozenset()
         """Each hour, from the year 1, in which a leg of a trip began at a time of its own."""
         self.hidden: frozenset[int] = frozenset()
         """The segments to withhold."""
         self.roads: frozenset[int] = frozenset()
         """The segments that trips have used."""
-        self._secret, self._city = secret, city
+        self._secret, self._city, self.zone = secret, city, zone
         self._legs: dict[int, bytes] = {}
         self._ends: Mapping[int, set[_End]] = {}
 
@@ -122,7 +130,7 @@ class Ends:
 
     def shift_s(self, o: Observation) -> float:
         """If it is part of a trip. A whole day has one shift, so that a trip's legs agree."""
-        return self._shift_s(driven(o)[0])
+        return self._shift_s((o.wall_time - datetime.min) / _SECOND)
 
     def moved(self, after: Self) -> set[int]:
         """The segments of those of its legs to which another gives a different hour."""
@@ -130,12 +138,13 @@ class Ends:
             segment
             for hour in self.hours ^ after.hours
             for starts_s, segment, _ in _LEG.iter_unpack(self._legs.get(hour, b""))
-            if (starts_s + self._shift_s(starts_s)) // HOUR_S != hour
+            for wall_s in [self._wall_s(starts_s)]
+            if (wall_s + self._shift_s(wall_s)) // HOUR_S != wall_s // HOUR_S
         }
 
     def shifted(self, o: Observation) -> Observation:
         """As the model should learn it. One from an hour with no trip is as it was."""
-        if (o.time.toordinal() - 1) * 24 + o.time.hour not in self.hours:
+        if not self.hours or _hour(driven(o, self.zone)) not in self.hours:
             return o
         time = o.time + self.shift_s(o) * _SECOND
         return o if time.hour == o.time.hour else replace(o, time=time)
@@ -143,8 +152,13 @@ class Ends:
     def _near(self, hours: Iterable[int]) -> set[int]:
         return {hour + step for hour in hours for step in _NEAR_HOURS if hour + step in self._legs}
 
-    def _shift_s(self, starts_s: float) -> float:
-        return _shift_s(self._secret, int((starts_s - _SHIFT_CHANGES_S) // _DAY_S))
+    def _wall_s(self, starts_s: float) -> float:
+        """Within the hour after the clocks change, it may be out by that change."""
+        time = datetime.min + min(max(starts_s, 0), _LAST_DAY * _DAY_S) * _SECOND
+        return starts_s + _summer_s(time.replace(tzinfo=self.zone))
+
+    def _shift_s(self, wall_s: float) -> float:
+        return _shift_s(self._secret, int((wall_s - _SHIFT_CHANGES_S) // _DAY_S))
 
     def _pieces(self, hours: Iterable[int]) -> list[Trip]:
         legs = chain.from_iterable(_LEG.iter_unpack(self._legs[hour]) for hour in hours)
@@ -163,7 +177,8 @@ class Ends:
             later = [leg for leg in near if self._may_lead_to(legs[-1], leg)]
             if len(legs) >= FEWEST_LEGS or earlier or later:
                 first, last, either_way = _hour(legs[0]), _hour(legs[-1]), not piece.is_timed
-                leaves_home, comes_home = first % 24 < 12, last % 24 >= 12
+                leaves_home = self._wall_s(legs[0][0]) % _DAY_S < _DAY_S / 2
+                comes_home = self._wall_s(legs[-1][0]) % _DAY_S >= _DAY_S / 2
                 outwards = self._cut_off(legs[0], near, earlier[:1])
                 yield first, self._end(piece.origin, leaves_home or either_way, legs, outwards)
                 outwards = self._cut_off(legs[-1], near, later[-1:])

@@ -21,7 +21,10 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     segment: int
     time: datetime
-    """On the city's clock if it has no zone. A node converts one that has, as it arrives."""
+    """On the city's clock if it has no zone. A node converts one that has, as it arrives.
+
+    After that, only a time that the city's clock shows twice has an offset.
+    """
     weather: Weather
     seconds: float
     id: str | None = None
@@ -45,6 +48,10 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
             raise ValueError(f"id must be 1 to {MAX_ID_BYTES} bytes long")
         if not 0 <= self.repeat < 2**31:
             raise ValueError(f"repeat must be from 0 to {2**31 - 1}, not {self.repeat}")
+
+    @property
+    def wall_time(self) -> datetime:
+        return self.time.replace(tzinfo=None) if self.time.tzinfo else self.time
 
     @property
     def context(self) -> Context:

@@ -120,12 +120,12 @@ def _number_copies(new: Database) -> None:
 
 
 def _from_format_3(old: Database, new: Database) -> None:
-    _copy(old, new, {"trips": "*, 0", "roads": "*", "last_map": "*"})
+    _copy(old, new, {"trips": "*, 0, NULL", "roads": "*", "last_map": "*"})
 
 
 def _from_format_2(old: Database, new: Database) -> None:
     """Format 2 had one generation of each road, described as on the last map that had it."""
-    _copy(old, new, {"trips": "*, 0, 0", "roads": "segment, 0, place"})
+    _copy(old, new, {"trips": "*, 0, 0, NULL", "roads": "segment, 0, place"})
 
 
 def _copy(old: Database, new: Database, tables: dict[str, str]) -> None:

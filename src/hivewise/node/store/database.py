@@ -29,7 +29,7 @@ KEY_TABLES: Final = ("keys_new", "keys_middle", "keys_old")
 SCHEMA: Final = (
     "CREATE TABLE trips (number INTEGER PRIMARY KEY, sent_as INTEGER, time INTEGER,"
     " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER,"
-    " generation INTEGER, copy INTEGER)",
+    " generation INTEGER, copy INTEGER, offset_s INTEGER)",
     *(
         f"CREATE TABLE {name} (key INTEGER, number INTEGER, PRIMARY KEY (key, number))"
         " WITHOUT ROWID"

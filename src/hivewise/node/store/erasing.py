@@ -95,10 +95,11 @@ def matching(erasure: Pinned, table: TripTable, zone: tzinfo) -> Iterator[list[T
 
 
 def _within(trip: Trip, since: datetime | None, until: datetime | None, zone: tzinfo) -> bool:
-    """A time in the hour that autumn repeats has two readings. Either one counts."""
+    """A time in the hour that autumn repeats has two readings. With no offset, either counts."""
     if not trip.content():
         return True  # its time cannot be trusted, and it counts for nothing
-    time = trip.observation().time
+    o = trip.observation()
+    time, zone = o.wall_time, o.time.tzinfo or zone
     return any(
         (since is None or since <= (reading if since.tzinfo else time))
         and (until is None or (reading if until.tzinfo else time) < until)

@@ -47,7 +47,7 @@ class Freshness:
     ) -> None:
         """With `fixed_today`, a date far from the clock's is a replay and not a wrong clock."""
         self.hide_ends = hide_ends
-        self._zone, self._fixed_today, self._time_lapse = zone, fixed_today, time_lapse
+        self.zone, self._fixed_today, self._time_lapse = zone, fixed_today, time_lapse
         self._settings: deque[tuple[float, float]] = deque()
         """How far the wall clock has lately been ahead of the uptime, and until when."""
         self.watch_clock()
@@ -74,22 +74,22 @@ class Freshness:
         # The app may have timed the trip before the clock was set forward.
         app_now, latest_now = now + least_s, now + most_s
         # Most of an import is far older than this, which spares it the slower test.
-        recent = datetime.fromtimestamp(app_now - MAX_SECONDS - _DAY_S, self._zone)
+        recent = datetime.fromtimestamp(app_now - MAX_SECONDS - _DAY_S, self.zone)
         recent = recent.replace(tzinfo=None)
-        lasts_s = _untimed_trips([driven(o) for _, o in new if o.time > recent], city)
+        lasts_s = _untimed_trips([driven(o) for _, o in new if o.wall_time > recent], city)
         for number, o in new:
-            starts_at = None
-            if self._time_lapse or o.time > recent:
+            span = None
+            if self._time_lapse or o.wall_time > recent:
                 seconds = lasts_s.get(driven(o), o.seconds)
-                starts_at = self._starts_at(o.time, seconds, app_now, latest_now)
-            if starts_at is None:
+                span = self._span(o.time, seconds, app_now, latest_now)
+            if span is None:
                 old.append((number, o))
                 continue
-            leg = number, city.zone_of.get(o.segment, -1), starts_at, starts_at + seconds
+            leg = number, city.zone_of.get(o.segment, -1), *span
             if self._time_lapse:
                 legs.append(Leg(*leg))
             else:
-                hour_at = starts_at - 60 * o.time.minute - o.time.second
+                hour_at = span[0] - 60 * o.time.minute - o.time.second
                 shift_s = ends.found.shift_s(o)
                 legs.append(Leg(*leg, hour_at, shift_s, ends.passes_through(o.segment)))
         if legs:
@@ -98,16 +98,18 @@ class Freshness:
                 held.wait_together()
         return old
 
-    def _starts_at(
+    def _span(
         self, time: datetime, seconds: float, app_now: float, latest_now: float
-    ) -> float | None:
-        first, second = sorted(time.replace(tzinfo=self._zone, fold=n).timestamp() for n in (0, 1))
+    ) -> tuple[float, float] | None:
+        """From when to when a leg may have been driven, if it may be fresh."""
+        zone = time.tzinfo or self.zone
+        first, second = sorted(time.replace(tzinfo=zone, fold=n).timestamp() for n in (0, 1))
         if self._time_lapse:
-            return first if time.date() == self._fixed_today else None
-        # The hour that autumn repeats has two readings. The later one is the safer, once it can be.
-        starts_at = second if second <= latest_now + LATEST_S else first
-        replayed = self._fixed_today is not None and starts_at > latest_now + _DAY_S
-        return None if replayed or starts_at + seconds < app_now - _FRESH_S else starts_at
+            return (first, first + seconds) if time.date() == self._fixed_today else None
+        # The hour that autumn repeats has two readings. The leg spans both, once the later can be.
+        ends_at = (second if second <= latest_now + LATEST_S else first) + seconds
+        replayed = self._fixed_today is not None and first > latest_now + _DAY_S
+        return None if replayed or ends_at < app_now - _FRESH_S else (first, ends_at)
 
 
 def _untimed_trips(legs: list[Driven], city: CityMap) -> dict[Driven, float]:

@@ -10,7 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from datetime import date
+from datetime import UTC, date
 from math import inf
 from typing import Final, NamedTuple
 
@@ -63,6 +63,7 @@ class StoredModel:
         """`private` is what the rider withholds. The ends of trips are added to it here."""
         self.state, self.city = state, city
         self._private, self._freshness = private, freshness
+        self._zone = freshness.zone if freshness else UTC
         self.table = TripTable(database, city)
         self.roads = self.table.roads
         self.on_published: Callable[[Publication], None] = lambda _: None
@@ -209,7 +210,7 @@ class StoredModel:
 
     def _find_ends(self, state: State) -> TripEnds:
         """A trip that is held back has none yet, or hiding them would show where the rider is."""
-        ends = TripEnds(self._secret, self.roads, state.cut_loose)
+        ends = TripEnds(self._secret, self.roads, self._zone, state.cut_loose)
         if self._freshness is None:
             return ends
         unended = HoldBack(self._secret, state.held).unended()
@@ -290,7 +291,7 @@ class StoredModel:
         """`whole` are the ends of all trips, held back or not, from before an erase."""
         if self._freshness is None:
             return ()
-        left = TripEnds(self._secret, self.roads).plus(self.table.scan())
+        left = TripEnds(self._secret, self.roads, self._zone).plus(self.table.scan())
         return whole.cut_loose(left, self.table.scan())
 
     def forget_all(self) -> None:
@@ -300,7 +301,7 @@ class StoredModel:
         publication = self.model.review(today, version, replace=cells, renew_prior=True)
         state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
-        self.ends = TripEnds(self._secret, self.roads)
+        self.ends = TripEnds(self._secret, self.roads, self._zone)
         self.review(self.model.today, self._private)
 
     def save(self) -> None:

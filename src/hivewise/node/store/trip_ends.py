@@ -6,6 +6,7 @@ does, and the legs that it leaves at an end are noted by number, and withheld un
 
 from collections.abc import Collection, Iterable, Iterator
 from copy import copy
+from datetime import tzinfo
 from functools import cached_property
 from hashlib import blake2b
 from typing import Self
@@ -22,9 +23,9 @@ from hivewise.node.store.trip_table import Trip
 class _AsDriven:
     """A map of the roads as their trips found them, under ids of its own. Implements `Streets`."""
 
-    def __init__(self, roads: Roads) -> None:
+    def __init__(self, roads: Roads, zone: tzinfo) -> None:
         self.segments: dict[int, Segment] = {}
-        self._roads = roads
+        self._roads, self._zone = roads, zone
         self._keys: dict[int, RoadKey] = {}
         self._in_degrees: set[int] = set()
 
@@ -41,7 +42,7 @@ class _AsDriven:
                     self.segments[id] = replace(row.road, segment=id)
                     self._in_degrees |= {id} if row.geographic else set()
         for id, trip in sound:
-            starts_s, _, seconds = driven(trip.observation())
+            starts_s, _, seconds = driven(trip.observation(), self._zone)
             yield trip.number, (starts_s, id, seconds)
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
@@ -52,11 +53,13 @@ class _AsDriven:
 class TripEnds:
     """`Ends` by the present map's ids. Like that it never changes, so a new map needs another."""
 
-    def __init__(self, secret: bytes, roads: Roads, kept: Collection[int] = ()) -> None:
+    def __init__(
+        self, secret: bytes, roads: Roads, zone: tzinfo, kept: Collection[int] = ()
+    ) -> None:
         """`kept` are the numbers of legs that were at an end until an erase cut their trip."""
-        self._streets, self._kept = _AsDriven(roads), frozenset(kept)
+        self._streets, self._kept = _AsDriven(roads, zone), frozenset(kept)
         self._kept_roads = frozenset[int]()
-        self.found = Ends(secret, self._streets)
+        self.found = Ends(secret, self._streets, zone)
         self.hidden = frozenset[int]()
         """The segments to withhold."""
 

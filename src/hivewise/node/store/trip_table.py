@@ -11,7 +11,7 @@ its source and without.
 import logging
 import struct
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 from itertools import chain, count, pairwise
 from typing import Final, TypeAlias
 from zlib import crc32
@@ -27,6 +27,7 @@ from hivewise.node.store.roads import RoadKey, Roads
 
 _CONTENT: Final = struct.Struct("<qqBd")
 _MICROSECOND: Final = timedelta(microseconds=1)
+_DAY_S: Final = 86_400
 _WEATHER_CODES: Final = {weather: code for code, weather in enumerate(WEATHERS)}
 _MOST_KEYS: Final = (50_000, 1_000_000)
 """In the first two key tables. Keys that went straight to a large table would each rewrite a page
@@ -66,7 +67,9 @@ class Trip(msgspec.Struct, gc=False):
     generation: int = 0
     """With `sent_as`, it names the road."""
     copy: int = 0
-    """Which of the equal trips it is. The fields after it are not stored."""
+    """Which of the equal trips it is."""
+    offset_s: int | None = None
+    """From UTC, if the clock showed its time twice. The fields after it are not stored."""
     segment: int = 0
     """The road's id on the present map, or `sent_as` if it has none."""
     set_aside: bool = False
@@ -74,8 +77,11 @@ class Trip(msgspec.Struct, gc=False):
 
     @classmethod
     def of(cls, o: Observation) -> "Trip":
-        content = o.segment, microseconds(o.time), _WEATHER_CODES[o.weather], float(o.seconds)
-        return cls(0, *content, crc32(_CONTENT.pack(*content)), segment=o.segment)
+        content = o.segment, microseconds(o.wall_time), _WEATHER_CODES[o.weather], float(o.seconds)
+        offset_s = None if (offset := o.time.utcoffset()) is None else int(offset.total_seconds())
+        return cls(
+            0, *content, crc32(_CONTENT.pack(*content)), offset_s=offset_s, segment=o.segment
+        )
 
     @property
     def road(self) -> RoadKey:
@@ -99,6 +105,8 @@ class Trip(msgspec.Struct, gc=False):
 
     def observation(self) -> Observation:
         time = datetime.min + self.time * _MICROSECOND
+        if type(self.offset_s) is int and abs(self.offset_s) < _DAY_S:  # no checksum covers it
+            time = time.replace(tzinfo=timezone(timedelta(seconds=self.offset_s)))
         return Observation(
             self.segment, time, WEATHERS[self.weather], self.seconds, None, self.copy
         )
