@@ -121,6 +121,7 @@ def test_only_the_option_settles_a_decimal_mark(read, delimiter, cell, unsettled
         ("8812,2027-01-04T25:35,rain,60", "hour must be in 0..23"),
         ("8812,2027-01-04 08:10-08:12,rain,60", "a range"),
         ("8812,2027-01-04T08:10:00-08:12,rain,60", "a range"),
+        ("8812,2027-01-04T07:00-10:00,rain,60", "a range"),
         ("8812,2027-01-04T08:00-08:30,rain,60", "a range"),
         ("8812,2027-01-04 08:00 -12:00,rain,60", "a range"),
         ("8812,2027-01-04 08:00:00-09:00:00,rain,60", "not a date and a time of day"),
@@ -312,3 +313,28 @@ def test_a_last_line_is_left_out_only_if_it_looks_half_written(read, ends, is_wh
     found = read("\n".join([f"{HEADER[:-1]},id", *rows]), on_error=errors.append)
     assert len(found) == len(ends) - (not is_whole)
     assert ["half written" in error.cause for error in errors] == [True] * (not is_whole)
+
+
+@pytest.mark.parametrize(
+    ("last", "above", "is_read"),
+    [("kmh", None, False), ("id", "17", False), ("note", None, True), ("driver", "Ann", True)],
+)
+def test_a_short_row_is_read_only_if_what_it_lacks_is_text(read, last, above, is_read):
+    errors, first = [], f"{ROW[:-1]},{above}\n" if above else ""
+    found = read(f"{HEADER[:-1]},{last}\n{first}{ROW}", on_error=errors.append)
+    assert len(found) == bool(above) + is_read
+    assert [e.cause for e in errors] == ["the header has 5 cells, but this row 4"] * (not is_read)
+
+
+def test_a_cell_may_be_as_long_as_a_line(read):
+    assert len(read(f"{HEADER[:-1]},shape\n{ROW[:-1]},{'x' * 1_000_000}\n")) == 1
+
+
+def test_a_key_that_is_given_twice_must_agree(tmp_path):
+    row = (
+        '{"segment":8812,"time":"2027-01-04T08:10","weather":"rain","seconds":61.5,"seconds":%s}\n'
+    )
+    (path := tmp_path / "log.jsonl").write_text(row % 61.5 + row % 90)
+    errors = []
+    assert [line for line, _ in read_rows(path, CITY, ZONE, errors.append)] == [1]
+    assert [error.cause for error in errors] == ["two keys are named seconds"]

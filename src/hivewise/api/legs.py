@@ -129,11 +129,13 @@ def between(own: Times, other: Times, weight: float) -> Times:
     parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
     if not parts:
         return times
-    moving_s = (1 - weight) * own.seconds + weight * other.seconds
-    if len(parts) == 2:
-        stops = mixed(parts, moving_s, times.deviation)
-    else:  # every trip of the other hour may have stopped, so it is the wait that fades
-        stops = replace(scaled(parts[0][1], parts[0][0], moving_s), moving_spread=times.deviation)
+    share, stops = parts[0]
+    plain = other if own.stops else own
+    if plain.stops or plain.seconds < stops.moving_s + stops.wait_s / 2:
+        stops = mixed(parts, seconds, times.deviation)
+    else:  # every trip of the plain hour may have stopped, so it is the wait that fades
+        moving_s = (1 - weight) * own.seconds + weight * other.seconds
+        stops = replace(scaled(stops, share, moving_s), moving_spread=times.deviation)
     stops = held_between(stops, *sorted(hour.of_all_trips[0] for hour in (own, other)))
     seconds, low_s, high_s = _around(stops.moving_s, stops.moving_spread)
     return replace(times, seconds=seconds, low_s=low_s, high_s=high_s, stops=stops)

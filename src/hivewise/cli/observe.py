@@ -89,10 +89,12 @@ def observe(
     tallies, source = [], source and path_text(source)
     with connect(config, api, token) as client:
         status = client.status()
-        city, zone = (
+        on_disk, zone = (
             read_map(local_path(status.map), status.map_decimal),
             ZoneInfo(status.time_zone),
         )
+        # A map that has been copied in but not loaded is no judge. The node then judges alone.
+        city = on_disk if on_disk.digest == status.map_digest else None
         ordered = in_time_order if status.kind == "phone" else toward_time_order
         for path in files:
             tallies.append(tally := Tally(path_text(path)))
@@ -106,7 +108,7 @@ def observe(
         raise typer.Exit(1)
 
 
-def _batches(rows: Iterable[Row], city: CityMap, tally: Tally) -> Iterator[list[Row]]:
+def _batches(rows: Iterable[Row], city: CityMap | None, tally: Tally) -> Iterator[list[Row]]:
     """New roads come among old ones. Rows among which no segment is known have the wrong ids.
 
     The node judges each call so, and therefore each batch after the first begins with a known one.
@@ -115,15 +117,15 @@ def _batches(rows: Iterable[Row], city: CityMap, tally: Tally) -> Iterator[list[
     some_known = False
 
     def finished() -> list[list[Row]]:
-        if some_known:
-            return [batch]
+        if some_known or city is None:
+            return [batch] if batch else []
         for line, o in batch:
             tally.reject(FileError(Path(tally.file), line, not_on_map(o.segment, city)))
         return []
 
     try:
         for row in rows:
-            known = row[1].segment in city.segments
+            known = city is None or row[1].segment in city.segments
             if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
                 yield from finished()
                 batch, some_known = [], False

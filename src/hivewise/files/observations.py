@@ -1,5 +1,6 @@
 """Reads observations from CSV and JSON Lines, and from the objects that apps send."""
 
+import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, tzinfo
 from decimal import Decimal
@@ -134,7 +135,7 @@ def in_time_order(rows: Iterable[Row]) -> Iterator[Row]:
             held.append(row)
     except FileError as error:
         fault = error
-    yield from sorted(held, key=lambda row: row[1].time)
+    yield from sorted(held, key=lambda row: row[1].wall_time)
     if fault is not None:
         raise fault
 
@@ -188,6 +189,16 @@ def _cells(fields: Mapping[str, object], decimal: DecimalMark | None = None) -> 
     return cells
 
 
+def _object(content: str) -> dict[str, Any]:
+    """A decoder keeps the last of two equal keys, so a line that may have them is read again."""
+    fields = _OBJECT.decode(content)
+    if any(content.count(f'"{key}"') > 1 for key in fields):
+        for key, value in json.loads(content, object_pairs_hook=list, parse_float=Decimal):
+            if column_name(key[:64]) in _KEYS and value != fields[key]:
+                raise ValueError(f"two keys are named {key[:40]}")
+    return fields
+
+
 def _json_rows(
     path: Path, on_error: Callable[[FileError], None], decimal: DecimalMark | None
 ) -> Iterator[tuple[int, list[str]]]:
@@ -198,7 +209,7 @@ def _json_rows(
                 raise FileError(path, line, "JSON Lines has one object on each line, and no array")
             try:
                 if content.strip():
-                    yield line, _cells(_OBJECT.decode(content), decimal)
+                    yield line, _cells(_object(content), decimal)
             except (ValueError, RecursionError) as error:
                 on_error(FileError(path, line, str(error)))
     if not line:

@@ -60,9 +60,13 @@ class Rows:
         return csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True, strict=strict)
 
 
+def is_number(cell: str) -> bool:
+    return _NUMBER.fullmatch(cell) is not None
+
+
 def looks_whole(row: list[str], numbered: int, needed: int) -> bool:
     """Whether it has the cells that are needed, and a number in the column that must have one."""
-    return len(row) >= needed and bool(_NUMBER.fullmatch(row[numbered]))
+    return len(row) >= needed and is_number(row[numbered])
 
 
 def looks_cut(cell: str, above: Sequence[str]) -> bool:
@@ -71,7 +75,7 @@ def looks_cut(cell: str, above: Sequence[str]) -> bool:
         return False
     if len(above) >= MANY_ROWS:
         return True
-    if all(map(_NUMBER.fullmatch, (cell, *above))):
+    if all(map(is_number, (cell, *above))):
         value, *others = (abs(float(text.replace(",", "."))) for text in (cell, *above))
         return _CUT_DIGIT * value < min(others)
     return len(set(map(len, above))) == 1

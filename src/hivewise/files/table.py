@@ -14,11 +14,12 @@ from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
-from hivewise.files.rows import MANY_ROWS, Rows, looks_cut, looks_whole
+from hivewise.files.rows import MANY_ROWS, Rows, is_number, looks_cut, looks_whole
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _MAX_LINE_CHARS: Final = 1 << 20
+_TEXT_COLUMNS: Final = ("", "note", "notes", "comment", "comments", "remark", "remarks", "name")
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -82,6 +83,7 @@ def read_table(
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
+    Such a log's rows may leave out their last cells only if those hold text.
     """
     with open_lines(path) as text:
         above, delimiter, header = _find_header(path, text, required)
@@ -111,6 +113,15 @@ def read_table(
                     " written; if it is whole, end the file with a line break"
                 )
 
+        def may_leave_out(column: int) -> bool:
+            """A column of numbers may be what is left, where an earlier cell was left out."""
+            seen = [cell for other in recent if (cell := other[column].strip())]
+            if seen:
+                return not any(map(is_number, seen))
+            return header[column] in (*optional, *_TEXT_COLUMNS)
+
+        # The limit is the whole process's, so it is only ever raised.
+        csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
         rows = Rows(text, delimiter, above, is_comment)
         for row in _checked(path, rows):
             line = rows.line
@@ -129,7 +140,8 @@ def read_table(
                 if rows.is_unended and len(row) <= len(header):
                     check_finished(row)
                 if len(row) != (width := len(header)):
-                    if len(row) < needed or "".join(row[width:]).strip():
+                    is_short = may_be_cut and not all(map(may_leave_out, range(len(row), width)))
+                    if is_short or len(row) < needed or "".join(row[width:]).strip():
                         raise ValueError(f"the header has {width} cells, but this row {len(row)}")
                     row += [""] * (width - len(row))
                 row.append("")  # column -1

@@ -98,7 +98,9 @@ def _may_be_a_range(written: re.Match[str], time: datetime, zone: tzinfo | None)
     if len(written["rest"]) > 2 or offset == time.replace(tzinfo=zone).utcoffset():
         return False  # a range would have seconds at both ends, or it starts at the same moment
     lasts = (-offset - timedelta(hours=time.hour, minutes=time.minute)) % timedelta(1)
-    return written["gap"] != "T" or lasts <= _LONGEST_RANGE
+    # A longer range starts at a round time, and is likelier than a clock that is not the city's.
+    is_round = zone is not None and not time.minute % 30 and lasts < -offset
+    return written["gap"] != "T" or lasts <= _LONGEST_RANGE or is_round
 
 
 def _date(text: str) -> date:
