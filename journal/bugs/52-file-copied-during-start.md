@@ -20,4 +20,6 @@ revocation.
 **What failed.** Nothing.
 
 **Test.** `tests/secure/test_upkeep.py::test_a_file_that_comes_during_the_start_is_loaded` and the two after
-it. Its script passes on an installed build.
+it. Its
+script passed on an installed build. It waits for a `-shm` file, which the store no longer makes. A copy that
+waits until the node has the store open passes, and fails on 0.5.0.
