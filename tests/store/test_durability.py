@@ -308,9 +308,10 @@ def test_equal_trips_are_sampled_apart_on_arrival_and_when_learned_again(start):
 
 def test_trips_from_a_clock_that_was_ahead_give_way_to_real_ones(start):
     ahead = MORNING + timedelta(weeks=520)
-    add(start(today=ahead.date()), 190, 200, 210, time=ahead)
+    add(start(today=ahead.date()), 110, 111, 112, time=ahead)
     store = start()
-    for weeks in range(4):
+    for weeks in range(12):
         day = MORNING - timedelta(weeks=weeks)
         store.add([[trip(55 + n, time=day, id=f"{weeks}-{n}") for n in range(10)]])
-    assert shown(store)[ROAD].seconds == pytest.approx(60, rel=0.1)
+    found = shown(store)[ROAD]
+    assert found.seconds == pytest.approx(60, rel=0.1) and found.count > 20
