@@ -269,6 +269,18 @@ def test_trips_are_filed_again_when_the_calendar_changes(start, tmp_path):
     assert shown(start(calendar=calendar)) == shown(start(calendar=calendar)) == expected
 
 
+def test_a_past_holiday_moves_no_answer_by_one_trip_but_an_erase_finds_the_trip(start):
+    def on(back, seconds):
+        return trip(seconds, time=MORNING - timedelta(back))
+
+    weekdays, weekends = [on(0, 60), on(3, 90), on(4, 61), on(5, 62)], [on(1, 45), on(2, 46)]
+    before = start().add([[*weekdays, *weekends, on(8, 47)]])[1].estimates
+    calendar = Calendar.of(holidays=[TODAY - timedelta(3)])
+    assert shown(start(calendar=calendar)) == shown(start(calendar=calendar)) == before
+    erase(store := start(calendar=calendar), ids=[weekdays[1].id])
+    assert shown(store)[ROAD].seconds < 63 < before[ROAD].seconds
+
+
 def test_a_cleanly_stopped_store_starts_on_a_full_disk(start, stop):
     expected = add(start(), 55, 60, 65)
     stop()

@@ -7,7 +7,11 @@ from contextlib import contextmanager
 import pytest
 
 from hivewise.api.device import AreaChanges, Erasure, Switches
+from hivewise.files.maps import read_map
 from hivewise.model.areas import Area
+from hivewise.node.config import load_config
+from hivewise.node.hooks import Hooks
+from hivewise.node.store.archive import Archive
 from hivewise.node.store.store import StoreUnwritable
 from tests.client.town import Town, eventually, trips
 from tests.store.trips import files_limited_to
@@ -85,3 +89,15 @@ async def test_a_control_that_cannot_be_saved_holds_and_is_not_confirmed(device)
             with pytest.raises(StoreUnwritable, match="in force"):
                 await call()
         assert not device.controls.share and device.private_areas == [HOME, WORK]
+
+
+async def test_a_close_that_is_cancelled_leaves_no_work_under_way(tmp_path):
+    config = load_config(Town(tmp_path).configure("box"))
+    archive = await Archive.load(config, read_map(config.map), Hooks())
+    done = threading.Event()
+    work = archive._worker.submit(done.wait)
+    (closing,) = await begin(archive.close())
+    closing.cancel()
+    threading.Timer(0.05, done.set).start()
+    await asyncio.wait([closing])
+    assert work.done()

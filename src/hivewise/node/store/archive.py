@@ -73,10 +73,14 @@ class Archive:
             raise
 
     async def close(self) -> None:
-        if self._committing is not None:
-            await self._committing
-        await self.call(self.store.close)
-        self._worker.shutdown()
+        """Even if it is cancelled, the store is closed by the time it ends."""
+        try:
+            if self._committing is not None:
+                await self._committing
+            await self.call(self.store.close)
+        finally:
+            self._worker.submit(self.store.close)
+            self._worker.shutdown()
 
     async def call(self, work: Callable[[], Result]) -> Result:
         """For work that publishes nothing."""

@@ -5,7 +5,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Final
 
 from hivewise.model.context import Context
-from hivewise.model.publishing import Model, Timed
+from hivewise.model.history import trips_of
+from hivewise.model.moments import is_a_step
+from hivewise.model.publishing import Cell, Model, Timed
+from hivewise.model.sifting import counted
 
 _SAMPLES_A_STEP: Final = 50_000
 
@@ -49,6 +52,13 @@ def relearn(
     step += unpublished
     teach()
     return ahead
+
+
+def too_like(old: Cell, new: Cell | None) -> bool:
+    """Whether both are published, and so close that the two answers would give away a trip."""
+    if new is None or not (old.evidence.count and new.evidence.count) or old.history == new.history:
+        return False
+    return not is_a_step(counted(trips_of(old.history)), counted(trips_of(new.history)))
 
 
 def ahead_of(

@@ -35,6 +35,8 @@ class State(msgspec.Struct, frozen=True):
     """The digest of the `Ends` that gave the learned trips their hours."""
     held: tuple[HeldTrip, ...] = msgspec.field(default=(), name="holding")
     scrub_due: bool = False
+    by_old_calendar: tuple[int, ...] = ()
+    """Segments with a context that a new calendar would have moved by less than a step."""
     cut_loose: tuple[int, ...] = ()
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
 

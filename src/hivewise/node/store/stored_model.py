@@ -30,7 +30,7 @@ from hivewise.model.rounding import REVISION
 from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.freshness import Freshness, uptime_s
-from hivewise.node.store.relearning import ahead_of, relearn
+from hivewise.node.store.relearning import ahead_of, relearn, too_like
 from hivewise.node.store.roads import Followed
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip_ends import TripEnds
@@ -92,19 +92,28 @@ class StoredModel:
         waiting: Mapping[Context, int] | None,
     ) -> dict[Context, Cell]:
         state = self.state
-        if (state.revision, state.calendar, state.shifts) == (REVISION, calendar, self._shifts):
-            if (entries := read_log(self._database, state.log, Cell)) is not None:
-                ahead = {entry.context: entry.relearn_on for entry in entries}
-                self._relearn_on = {context: day for context, day in ahead.items() if day}
-                return {entry.context: entry.cell for entry in entries}
-            _log.warning("the stored model is damaged; learning it again from the trips")
+        stored: dict[Context, Cell] = {}
+        if (state.revision, state.shifts) == (REVISION, self._shifts):
+            if (entries := read_log(self._database, state.log, Cell)) is None:
+                _log.warning("the stored model is damaged; learning it again from the trips")
+            else:
+                stored = {entry.context: entry.cell for entry in entries}
+                if state.calendar == calendar:
+                    ahead = {entry.context: entry.relearn_on for entry in entries}
+                    self._relearn_on = {context: day for context, day in ahead.items() if day}
+                    return stored
+        if waiting is not None:  # the map is new as well, so the stored cells have other ids
+            stored = {}
         waiting = self._were_waiting() if waiting is None else waiting
         self.state = replace(state, revision=REVISION, calendar=calendar)
         model = Model(today, private=private, roads=self.city.segments)
         samples = self._samples(self.table.scan(), self._held().keys())
         self._relearn_on = relearn(model, samples, waiting, {})
         self._log_is_behind = True
-        return model.cells
+        # Holidays are public, so a smaller step would also tell the date of the trip that moved.
+        kept = {c: cell for c, cell in stored.items() if too_like(cell, model.cells.get(c))}
+        self.state = replace(self.state, by_old_calendar=tuple({split(c)[0] for c in kept}))
+        return model.cells | kept
 
     def _were_waiting(self) -> dict[Context, int]:
         entries = read_log(self._database, self.state.log, msgspec.Raw) or ()
@@ -277,6 +286,8 @@ class StoredModel:
                         del latest[context][: -self._waiting(context) - 1]
             state = replace(self.state, erased=record([]), held=held.trips)
             contexts = set(latest)
+            # There an erased trip may still count on the other kind of day.
+            contexts |= self._contexts({split(c)[0] for c in latest} & set(state.by_old_calendar))
             if count:
                 state = replace(state, count=state.count - count, scrub_due=True)
                 state = replace(state, cut_loose=self._cut_loose(whole))
