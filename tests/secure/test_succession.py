@@ -83,3 +83,16 @@ def test_a_backend_does_not_go_on_signing_with_the_old_key(authority):
     successor.folder.rename(authority.folder)
     with pytest.raises(CertificateError, match="no longer holds"):
         Device(authority, "van")
+
+
+def test_the_list_does_not_fall_back_at_the_last_step(authority):
+    boxes(authority, "a b c")
+    Device(authority, "van", role="phone")
+    authority.retire("c")
+    successor = replace(authority)
+    later = Authority(authority.folder, lambda: time.time() + 40 * 86_400)
+    for change in (later.revoke, lambda: later.retire("b")):
+        before = later.hubs().number
+        change()
+        assert successor.hubs().number >= later.hubs().number > before
+        assert successor.hubs().names == {0: "a", 1: "b"}

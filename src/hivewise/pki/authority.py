@@ -377,7 +377,11 @@ class Authority:
         with open_ledger(self.folder, self._signer, self._clock, new=new) as ledger:
             if ledger.upgraded:
                 Seating(ledger).start()
+            before = ledger.hubs_number
             yield ledger
+            if ledger.hubs_number > before and (successor := self._successor(ledger)):
+                with successor._open() as heir:
+                    Seating(heir).keep_up_with(ledger.hubs)
 
     def _successor(self, ledger: Ledger) -> "Authority | None":
         """None too if it is no longer where it was made."""

@@ -94,6 +94,17 @@ class Seating:
         elif hubs := _members(self._ledger.hubs).intersection(names):
             self.retire(list(hubs), switched_off=False)
 
+    def keep_up_with(self, after: Contents) -> None:
+        """The authority that this one replaces has changed its list. When hubs stop trusting it,
+        they go by this one's, whose number must be no lower. It takes no seat from that one."""
+        ledger = self._ledger
+        if ledger.hubs_number >= after.number:
+            return
+        if _members(ledger.hubs) == _members(after):
+            ledger.keep_hubs(after)
+        else:
+            ledger.keep_hubs(replace(ledger.hubs, number=after.number + 1))
+
     def take_up(self, lists: Sequence[HubList]) -> None:
         """Go on from the newest of these, if this ledger has no record of signing it."""
         ledger = self._ledger
