@@ -17,4 +17,5 @@ the rows below it are read. One that lacks a column ends the import with its lin
 **What failed.** Nothing.
 
 **Test.** `tests/files/test_observation_files.py` (the joined files and the bad rows),
-`tests/files/test_times.py::test_the_command_reads_a_segment_as_a_file_does`. SCRIPTS
+`tests/files/test_times.py::test_the_command_reads_a_segment_as_a_file_does`. Its scripts pass on an installed
+build.

@@ -21,4 +21,4 @@ gives, so it is still dropped. The other legs of the same trips might tell them 
 another context.
 
 **Test.** `tests/model/test_inputs.py::test_a_queue_at_walking_pace_is_not_taken_for_walks`, and the expected
-failure `test_a_queue_as_steady_as_one_walker_is_published`. SCRIPTS
+failure `test_a_queue_as_steady_as_one_walker_is_published`. Its scripts pass on an installed build.

@@ -18,4 +18,4 @@ same.
 
 **Test.**
 `tests/model/test_order.py::test_trips_from_a_clock_that_was_ahead_are_found_once_they_outweigh_real_ones`,
-and the store's in `tests/store/test_durability.py`. SCRIPTS
+and the store's in `tests/store/test_durability.py`. Its scripts pass on an installed build.

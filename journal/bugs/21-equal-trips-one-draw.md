@@ -17,4 +17,4 @@ trips still give the same sample in any order.
 0.334 with BLAKE2.
 
 **Test.** `tests/model/test_order.py::test_equal_trips_are_sampled_as_often_as_they_happen`, and the store's
-in `tests/store/test_durability.py`. SCRIPTS
+in `tests/store/test_durability.py`. Its scripts pass on an installed build.

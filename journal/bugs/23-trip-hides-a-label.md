@@ -18,4 +18,4 @@ departure.
 **What failed.** Nothing.
 
 **Test.** `tests/model/test_routes.py::test_a_trip_that_leans_on_a_labelled_hour_is_degraded` and
-`test_each_departure_is_printed_with_its_own_labels`. SCRIPTS
+`test_each_departure_is_printed_with_its_own_labels`. Its scripts pass on an installed build.

@@ -17,5 +17,5 @@ before.
 **What failed.** To look there only after an unconfirmed alarm left roads at 91 to 100 s, where a run was
 confirmed but began too early. The day is now sought after every alarm, by the times and not their ranks.
 
-**Test.** `tests/model/test_order.py::test_a_doubling_shows_on_every_road_however_its_first_days_fell`.
-SCRIPTS
+**Test.** `tests/model/test_order.py::test_a_doubling_shows_on_every_road_however_its_first_days_fell`. Its
+scripts pass on an installed build.

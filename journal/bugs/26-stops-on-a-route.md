@@ -18,4 +18,5 @@ under 2 minutes on under half of the days still passes for a light.
 **What failed.** Nothing.
 
 **Test.** `tests/model/test_routes.py::test_a_route_of_lights_and_a_ferry_takes_a_time_that_real_trips_take`
-and `test_a_quiet_hour_is_not_filled_from_a_rush_that_is_published_as_stops`. SCRIPTS
+and `test_a_quiet_hour_is_not_filled_from_a_rush_that_is_published_as_stops`. Its scripts pass on an installed
+build.

@@ -14,4 +14,5 @@
 
 **What failed.** Nothing.
 
-**Test.** `tests/model/test_order.py::test_one_day_alone_counts_as_at_most_24_trips`. SCRIPTS
+**Test.** `tests/model/test_order.py::test_one_day_alone_counts_as_at_most_24_trips`. Its scripts pass on an
+installed build.

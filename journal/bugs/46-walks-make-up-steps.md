@@ -16,4 +16,4 @@ cell keeps them, so a corrected map still brings them back.
 **What failed.** Nothing.
 
 **Test.** `tests/model/test_inputs.py::test_walks_make_up_no_step`, `test_walks_are_not_counted_behind_a_time`
-and `test_too_few_drives_among_walks_are_not_mixed_with_them`. SCRIPTS
+and `test_too_few_drives_among_walks_are_not_mixed_with_them`. Its scripts pass on an installed build.

@@ -306,6 +306,11 @@ def test_two_ditto_marks_do_not_swallow_the_rows_between_them(read, place, betwe
         (["120,", "130.5,", "95"], True),
         (["60,r-9", "60,r-10", "60,r-11"], True),
         (["184,", "185,", "18\n"], True),
+        pytest.param(
+            ["184,", "95,", "61.2"],
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="known issue: a whole file may end so too"),
+        ),
     ],
 )
 def test_a_last_line_is_left_out_only_if_it_looks_half_written(read, ends, is_whole):
