@@ -5,7 +5,7 @@ from random import Random
 from statistics import NormalDist, fmean
 
 import pytest
-from hypothesis import assume, given, settings
+from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -143,6 +143,14 @@ def honest(draw):
 
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=400)
+@example(
+    [
+        Estimate(
+            23.4, 3.93, 24.6, 0.955, 24, 0.00142, -2.298, Stops(0.704, 19.8, 0.7, 3.99, 0.039)
+        ),
+        Estimate(10.4, 9.28, 29.9, 0.852, 12, 0.00401, -1.97, Stops(0.296, 19.5, 0.7, 10, 0.0702)),
+    ]
+)
 @given(st.lists(honest(), min_size=2, max_size=4))
 def test_a_pooled_time_lies_between_the_experts_times(experts):
     pooled, times = weigh(experts)[0], [one.seconds for one in experts]

@@ -200,7 +200,10 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     spread = min(seen.moving_spread, (below + above) / (2 * NORMAL_90), 1.0)
     stops = _pooled_stops(opinions, seen, exp(time), spread)
     least, most = min(o.time for o in opinions), max(o.time for o in opinions)
-    stops = _published(held_between(_published(stops), exp(least), exp(most)))
+    stops = _published(stops)
+    if stops.share == 0.5:  # the median could then be anywhere between the two groups
+        stops = replace(stops, share=0.501)
+    stops = _published(held_between(stops, exp(least), exp(most)))
     median, low, high = (log(time_s) for time_s in times_with(stops))
     median = min(max(median, least), most)
     return _consensus(median, min(low, median), max(high, median), len(opinions), stops, crowded)

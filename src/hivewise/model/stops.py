@@ -56,7 +56,7 @@ def held_between(stops: Stops, least_s: float, most_s: float) -> Stops:
     or all its times are moved, whichever does less to the mean, on which routes depend.
     """
     groups = _groups([stops], stops.moving_s, stops.moving_spread)
-    if _quicker(groups, log(least_s)) <= 0.5 <= _quicker(groups, log(most_s)):
+    if _quicker(groups, log(least_s)) < 0.5 < _quicker(groups, log(most_s)):
         return stops
     seconds = times_with(stops)[0]
     wanted_s = min(max(seconds, least_s), most_s)
