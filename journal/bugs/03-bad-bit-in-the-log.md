@@ -1,0 +1,22 @@
+# 3. One bad bit in the log lost the last minute's trips
+
+**Status:** fixed
+
+**Found by:** the test of release 0.4.0; 0.5.0 only warned of it
+
+**How it showed.** After a kill, one flipped bit in the `-wal` left 120 of 1,200 trips.
+
+**Cause.** SQLite reads a log up to its first bad checksum, and commits stayed there for up to a minute.
+
+**Fix.** The rollback journal of bug 1. It is empty between commits. Where a full disk refuses even to undo a
+broken commit, the node reads the store from a copy in memory until there is room.
+
+**Cost.** A commit of new trips has about six syncs where it had two. A journal that is lost or damaged after
+a crash in the middle of a commit can still leave the file damaged.
+
+**What failed.** Nothing. Emptying the log after each commit was not chosen: a reader or a full disk can stop
+that after the commit, which leaves trips neither refused nor safe.
+
+**Test.** `tests/store/test_losses.py::test_no_file_beside_the_store_matters_after_a_kill`. `wal_bit_flip`
+needs a `-wal`; a version that spoils every file beside the store, and accepts no warning, finds all 1,200.
+Counts also stayed true through 454 kills, I/O errors and full disks at the steps of a commit or an erase.
