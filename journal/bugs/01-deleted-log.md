@@ -18,7 +18,7 @@ holds a lock that closing another descriptor cannot drop (`locking.py`).
 Elsewhere than on Linux, an app that opens its store as a plain file during a commit can still let another
 program's reader undo that commit.
 
-**What failed.** The rollback journal alone. An app that opened its store 5,000 times a second beside two
+**What failed.** The rollback journal alone. An app that opened its store in a tight loop beside two
 readers corrupted it within seconds. With the second lock, the same run kept all 2,785 trips through 25 kills.
 
 **Test.** `tests/store/test_losses.py::test_an_app_may_copy_its_own_store_and_another_program_read_it`, and

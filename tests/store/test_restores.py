@@ -201,3 +201,18 @@ def test_a_kill_just_after_an_erase_commits_forgets_no_fingerprint(phone, monkey
         erase(phone.start(), segments=[1])
     assert not phone.start().warnings
     assert list(shown(phone.put_back_store("monday"))) == [OTHER_ROAD]
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: an erase keeps no filter to do it again by")
+def test_a_store_that_was_lost_during_an_erase_is_erased_when_it_returns(phone, data):
+    phone.back_up("monday")
+    replace_store(data)
+    erase(phone.start(), segments=[1])
+    assert phone.put_back_store("monday").count == 3
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: nothing on the device knows of it any more")
+def test_a_suspension_outlasts_a_restore_of_both_folders(phone):
+    phone.back_up("monday")
+    phone.start().switch(Switches(suspended=True))
+    assert phone.restore("monday", "data", "keys").wishes.suspended
