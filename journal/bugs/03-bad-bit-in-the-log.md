@@ -11,8 +11,9 @@
 **Fix.** The rollback journal of bug 1. It is empty between commits. Where a full disk refuses even to undo a
 broken commit, the node reads the store from a copy in memory until there is room.
 
-**Cost.** A commit of new trips has about six syncs where it had two. A journal that is lost or damaged after
-a crash in the middle of a commit can still leave the file damaged.
+**Cost.** A commit of new trips has six syncs. The median commit of 20 trips took 3.2 and 2.4 ms at b3f8e84,
+against 1.8 and 1.4 ms at 43d7d4b (two runs of 400 each, installed builds, on a busy shared machine). A
+journal that is lost or damaged after a crash in the middle of a commit can still leave the file damaged.
 
 **What failed.** Nothing. Emptying the log after each commit was not chosen: a reader or a full disk can stop
 that after the commit, which leaves trips neither refused nor safe.
