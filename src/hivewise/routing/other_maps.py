@@ -65,8 +65,7 @@ class OtherMap:
         if road is None or (place := _place(road)) is None:
             return None
         change = self._change
-        found = change.find(change.carried(place)) if change.is_redrawn else None
-        found = found or change.find(place)
+        found = change.find(change.carried(place) if change.is_redrawn else place)
         return None if found is None else found.segment
 
     def translated(self, zones: list[ZoneOffers], roads: list[Road]) -> list[ZoneOffers]:
