@@ -6,10 +6,10 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import ZONE_M, CityMap
 from hivewise.model.context import SLOTS, context_of
-from hivewise.routing.params import GRACE_S, REST_S
+from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 from hivewise.routing.peer import Peer
 from tests.sim.test_deputies import HOT, city, deputies, rush
-from tests.sim.town import any_seed, named
+from tests.sim.town import agent_of, any_seed, keepers, named
 
 pytestmark = any_seed
 ROADS = list(grid_city().segments.values())
@@ -98,3 +98,25 @@ def test_a_phone_with_another_map_is_no_deputy(seed):
     asked = rush(story, 5)
     assert not deputies(story) and "unknown" not in {one.outcome.reason for one in asked}
     assert story.load(named(story, "s"), [HOT], 1, 3)[-1].node == "expert"
+
+
+@pytest.mark.parametrize("newer", ["agent", "keeper"])
+def test_an_offer_for_a_rebuilt_road_reaches_the_keepers_that_have_it_so(seed, newer):
+    longer = CityMap(WITHOUT_THE_ROAD["longer"])
+    story = town(seed, boxes=4, van=longer if newer == "keeper" else None)
+    agent = agent_of(story, "van")
+    keeper = next(name for name in keepers(story, ROAD) if name != agent)
+    story.sever(["van"], [name for name in named(story, "f") if name not in (agent, keeper)])
+    mend = story.sever(["van"], [keeper])  # so that it keeps its agent
+    story.remap(agent if newer == "agent" else keeper, longer)
+    story.run(2 * GRACE_S)
+    mend()
+    story.load([keeper], [ROAD], 1, OFFER_MEMORY_S + GRACE_S)
+    assert agent_of(story, "van") == agent and story.ask(keeper, ROAD).node == "van"
+    assert not any(story.ask(agent, road).node for road in (ROAD, ROAD + 4))
+    assert story.ask(agent, ROAD + 4).outcome.nearby is None
+    for name in named(story, "f"):  # once all have the agent's map, the offer is withdrawn
+        if name != agent:
+            story.remap(name, story.devices[agent].city)
+    story.run(2 * GRACE_S)
+    assert ROAD not in story.devices[agent].router.entries()

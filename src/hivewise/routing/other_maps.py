@@ -6,7 +6,7 @@ is gone or in doubt has no id there: a query about it is refused, and an offer f
 
 from typing import Final
 
-from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.same_road import MapChange, Place, landmarks_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
@@ -68,14 +68,27 @@ class OtherMap:
         found = change.find(change.carried(place) if change.is_redrawn else place)
         return None if found is None else found.segment
 
-    def translated(self, zones: list[ZoneOffers], roads: list[Road]) -> list[ZoneOffers]:
-        """A peer's offers under this node's ids. The zones are still the peer's."""
+    def translated(
+        self, zones: list[ZoneOffers], roads: list[Road]
+    ) -> tuple[list[ZoneOffers], set[int]]:
+        """A peer's offers under this node's ids. The zones are still the peer's.
+
+        Also returns the ids of those that are for a rebuilt road. It has its id and junctions here,
+        but is not the same, though it may be on the map of a hub with this one's layout.
+        """
         ids = {road.segment: own for road in roads if (own := self.find(road)) is not None}
+        rebuilt = {road.segment for road in roads if self._has_ends_of(road)}
+        rebuilt -= {*ids, *ids.values()}
+        ids.update({segment: segment for segment in rebuilt})
         result: list[ZoneOffers] = []
         for zone, stamp, offers in zones:
             known = [(c, value) for c, value in unpack(offers).items() if c >> 8 in ids]
             result.append((zone, stamp, pack([(ids[c >> 8] << 8 | c & 255, v) for c, v in known])))
-        return result
+        return result, rebuilt
+
+    def _has_ends_of(self, road: Road) -> bool:
+        own = self._city.segments.get(road.segment)
+        return own is not None and junctions(own) == (road.from_node, road.to_node)
 
 
 class OtherMaps:

@@ -55,6 +55,8 @@ class Agent:
         """Of phones that have left, the earliest first. Most are resting, and will be back."""
         self._in_zone: dict[int, dict[Registration, None]] = {}
         self._gathering = False
+        self._mixed = False
+        """Whether a neighbouring hub has another map, as while a new one goes out in batches."""
         self._phase = host.random.random()
         self._swept = self._sweep_due()
         self._sweeping: deque[tuple[Registration, int]] = deque()
@@ -81,7 +83,9 @@ class Agent:
             return
         r.link, r.version, r.acked = link, summary.version, []
         if link is not None and link.other_map is not None:
-            zones = r.place(link.other_map.translated(zones, summary.roads), self._city)
+            zones, rebuilt = link.other_map.translated(zones, summary.roads)
+            r.rebuilt |= rebuilt
+            zones = r.place(zones, self._city, self._mixed)
         for zone in summary.shown:  # whatever this agent shows there replaces what another did
             if zone in self._city.place_of and zone not in r.offers:
                 r.shown.setdefault(zone, UNKNOWN)
@@ -105,11 +109,12 @@ class Agent:
         r = self.registrations[name] = Registration(name, key, summary.incarnation)
         r.check_at = self._agenda.now + REFRESH_S
         if summary.base and old is not None:
-            r.as_sent = old.as_sent
+            r.as_sent, r.rebuilt = old.as_sent, old.rebuilt
             r.shown = {zone: UNKNOWN for zone in summary.shown if zone in old.offers}
             within_s = _RECENT_S if summary.zones else _RESTING_S  # with news it is out of turn
             for zone, offers in old.offers.items():
                 self._take_zone(r, zone, old.stamps[zone], offers, within_s)
+            self._place_again(r)
         return r
 
     def _take_zone(
@@ -301,6 +306,7 @@ class Agent:
         overdue = self._courier.overdue() | self._checks.overdue()
         self._mesh.owed = overdue & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
         self._stirred.update(self.unsettled)
+        self._follow_maps()
         # Cut-offs that one side granted may rest on offers that the other never had.
         if rejoined_at > self._rejoined_at:
             self._recheck_at = min(self._recheck_at, rejoined_at + SPREAD_S)
@@ -316,6 +322,18 @@ class Agent:
             self._checks.forget_expired()
             back_by = now - REST_S - GRACE_S
             self._former = {name: r for name, r in self._former.items() if r.lost_at > back_by}
+
+    def _follow_maps(self) -> None:
+        was, self._mixed = self._mixed, any(link.other_map for link in self._mesh.peers)
+        for r in self.registrations.values() if self._mixed != was else ():
+            self._place_again(r)
+
+    def _place_again(self, r: Registration) -> None:
+        sent = [(zone, 0, offers) for zone, offers in (r.as_sent or {}).items() if r.rebuilt]
+        for zone, _, offers in r.place(sent, self._city, self._mixed) if sent else ():
+            if offers != r.offers.get(zone):
+                self._take_zone(r, zone, r.stamps.get(zone, 0), offers, _RECENT_S)
+                self._stir(r)
 
     def _sweep_due(self) -> int:
         """How many zones the sweep should have passed by now. A lap takes `REFRESH_S`.

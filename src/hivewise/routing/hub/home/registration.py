@@ -39,8 +39,8 @@ class ZoneCutOffs:
 class Registration:
     __slots__ = (
         "acked", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
-        "incarnation", "link", "lost_at", "name", "offers", "refreshed", "shown", "stamps",
-        "unchecked", "version", "waiting",
+        "incarnation", "link", "lost_at", "name", "offers", "rebuilt", "refreshed", "shown",
+        "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -54,6 +54,8 @@ class Registration:
         self.stamps: dict[int, int] = {}
         self.as_sent: dict[int, Offers] | None = None
         """By the phone's own zones but this hub's ids, if it has another map."""
+        self.rebuilt: set[int] = set()
+        """The segments among those that are another road on this hub's map."""
         self.cut_offs: dict[int, ZoneCutOffs] = {}
         """Those that its offers were last held to."""
         self.shown: dict[int, Offers] = {}
@@ -70,8 +72,12 @@ class Registration:
         self.acked: list[int] = []
         """Where it was last told that it is an expert, unless it has sent more since."""
 
-    def place(self, zones: list[ZoneOffers], city: CityMap) -> list[ZoneOffers]:
-        """Sorts the changes of a phone with another map into the hubs' zones."""
+    def place(self, zones: list[ZoneOffers], city: CityMap, mixed: bool) -> list[ZoneOffers]:
+        """Sorts the changes of a phone with another map into the hubs' zones.
+
+        While the hubs' maps are `mixed`, a keeper may have a rebuilt road as the phone does. Its
+        offers are then passed on, and any other keeper's ask shows that they are not for its road.
+        """
         as_sent = self.as_sent = self.as_sent or {}
         stamp, touched = 0, dict[int, list[tuple[int, int]]]()
         for theirs, their_stamp, offers in zones:
@@ -80,7 +86,8 @@ class Registration:
                     touched[zone] = []
             as_sent[theirs], stamp = offers, max(stamp, their_stamp)
         for offer in unpack(b"".join(as_sent.values())).items() if touched else ():
-            if (found := touched.get(city.zone_of.get(offer[0] >> 8, -1))) is not None:
+            found = touched.get(city.zone_of.get(offer[0] >> 8, -1))
+            if found is not None and (mixed or offer[0] >> 8 not in self.rebuilt):
                 found.append(offer)
         return [(zone, stamp, pack(offers)) for zone, offers in touched.items()]
 
