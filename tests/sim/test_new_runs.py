@@ -4,9 +4,10 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
+from hivewise.routing.messages import NewRuns
 from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import agent_of, any_seed, keepers, named, revoke
+from tests.sim.town import agent_of, any_seed, keepers, listen, named, revoke
 
 pytestmark = any_seed
 ROAD = Story.context(7)
@@ -79,6 +80,9 @@ def test_a_phone_that_restarts_with_less_at_another_home_stops_voting(seed, how)
     story.sever(["bob"], [agent])
     story.kill("bob")
     story.models["bob"].publish({ROAD: 0})
+    said = listen(story)
     story.wipe("bob") if how == "wiped" else story.start("bob")
     story.run_until(lambda: set(story.status("bob").neighbours) & {*named(story, "f")}, GRACE_S)
     assert_bob_is_forgotten(story, keeper)
+    told = {one.to for _, _, one in said if isinstance(getattr(one, "body", None), NewRuns)}
+    assert len(told) == (7 if how == "wiped" else 1)

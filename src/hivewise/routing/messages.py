@@ -173,6 +173,8 @@ class Memory(Part, frozen=True):
     homes: list[tuple[str, Dialable]] = []
     roster: bytes = b""
     members: list[Member] = []
+    agents: Homes | None = []
+    """The hubs that may still hold its summary. None if it cannot tell."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
@@ -394,7 +396,10 @@ class OtherHomes(Message, tag=49):
 
 
 class Restarted(Message, tag=50):
-    """This device has run before, and some hub may still be agent for that run."""
+    """This device has run before, and these hubs may still be agents for that run."""
+
+    agents: Homes | None
+    """None if it has lost its memory of them."""
 
 
 class Advise(Message, tag=12):
@@ -617,10 +622,10 @@ class Handover(Message, tag=19):
 
 
 class NewRuns(Message, tag=51):
-    """These devices have restarted. Sent twice to every hub, and not answered."""
+    """These devices have restarted. Sent twice, and not answered."""
 
     phones: list[Count]
-    """Each as a short checksum of its name, which many share."""
+    """Each as a checksum of its name."""
     sender: bool = False
 
 

@@ -49,9 +49,9 @@ def _recall(host: Host) -> m.Memory:
     try:
         memory = msgpack.decode(host.memory, type=m.Memory)
     except MsgspecError:  # what another release wrote still shows that the network has a past
-        return m.Memory(not settings.newcomer, initialised=bool(host.memory))
+        return m.Memory(not settings.newcomer, initialised=bool(host.memory), agents=None)
     if settings.restored:
-        return replace(memory, recently_partitioned=True)
+        return replace(memory, recently_partitioned=True, agents=None)
     if host.memory_age_s > ROSTER_S:
         return replace(memory, roster=m.encode(replace(roster_of(memory.roster), complete=False)))
     return memory

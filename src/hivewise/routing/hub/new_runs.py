@@ -3,7 +3,9 @@
 A keeper lets an opinion stand while the expert's agent would have told of a change. That fails in
 two ways. A hub that restarts has forgotten its phones, and may be back before anyone misses it. A
 phone that restarts may go to another agent, while the old one goes on reporting its earlier run.
-A wiped device knows neither its old agent nor its old zones, so every hub is told.
+
+A phone remembers its agents, so only those are told. Every hub is told of a hub, and of a phone
+that was wiped or restored, which knows neither its old agent nor its old zones.
 """
 
 from collections.abc import Mapping
@@ -28,20 +30,21 @@ _MATTERS_S: Final = KEEP_ALIVE_S + DEAD_S
 _HUBS_A_TICK: Final = 32
 """A thousand hubs are told in 4 s. More would crowd out repair when many devices restart."""
 _THIS_HUB: Final = -1
+_ALL_HUBS: Final = -1
 
 
 def _mark_of(name: str) -> int:
-    """So short that it does not tell a city's hubs which phone has a home where."""
-    return crc32(name.encode()) & 0xFFFF
+    """Among millions of phones, few notices wake a second radio. Hubs need not learn the name."""
+    return crc32(name.encode()) & 0xFFFFFF
 
 
 class _Notice:
     __slots__ = ("mark", "retold", "told", "until")
 
-    def __init__(self, mark: int, until: float) -> None:
+    def __init__(self, mark: int, hubs: int, until: float) -> None:
         self.mark, self.until = mark, until
-        self.told = self.retold = 0
-        """The hubs that have been sent it once, and twice."""
+        self.told = self.retold = ~hubs
+        """The hubs that have been sent it once, and twice, or need not be."""
 
 
 class NewRuns:
@@ -55,17 +58,23 @@ class NewRuns:
         self._doubted: set[int] = set()
         """The marks that have been heard of since the last tick."""
         if not host.settings.newcomer:
-            self._announce(_THIS_HUB)
+            self._announce(_THIS_HUB, _ALL_HUBS)
             if host.settings.kind != "fog":  # it may have had an agent then
-                self._announce(_mark_of(host.settings.name))
+                self._announce(_mark_of(host.settings.name), _ALL_HUBS)
 
-    def on_restarted(self, link: Neighbour, _: m.Restarted) -> None:
-        mark = _mark_of(link.name)
-        self._notices = [notice for notice in self._notices if notice.mark != mark]
-        self._announce(mark)
+    def on_restarted(self, link: Neighbour, restarted: m.Restarted) -> None:
+        listed, hubs = self._mesh.directory.seating.seat_of, _ALL_HUBS
+        if restarted.agents is not None:
+            seats = {listed.get(name, self._mesh.seat_of(name)) for name in restarted.agents}
+            hubs = sum([1 << seat for seat in seats if seat >= 0])
+        self._announce(_mark_of(link.name), hubs)
 
-    def _announce(self, mark: int) -> None:
-        self._notices.append(_Notice(mark, self._agenda.now + _MATTERS_S))
+    def _announce(self, mark: int, hubs: int) -> None:
+        """It takes the place of an earlier one for that device, so that none can pile them up."""
+        for notice in [notice for notice in self._notices if notice.mark == mark]:
+            hubs |= ~notice.retold
+            self._notices.remove(notice)
+        self._notices.append(_Notice(mark, hubs, self._agenda.now + _MATTERS_S))
 
     def on_new_runs(self, origin: int, runs: m.NewRuns) -> None:
         self._doubted.update(runs.phones)
@@ -80,10 +89,11 @@ class NewRuns:
 
     def _tell(self) -> None:
         now, present = self._agenda.now, self._mesh.present & self._mesh.directory.known
-        notices = self._notices = [notice for notice in self._notices if now < notice.until]
-        # The oldest first, and no second copies while any hub lacks a first.
+        notices = self._notices = [one for one in self._notices if now < one.until and ~one.retold]
+        # The oldest first, and second copies last.
         due = [present & ~one.told for one in notices] + [present & ~one.retold for one in notices]
-        for seat in islice(seats_in(next((hubs for hubs in due if hubs), 0)), _HUBS_A_TICK):
+        seats = [seat for hubs in due for seat in islice(seats_in(hubs), _HUBS_A_TICK)]
+        for seat in islice(dict.fromkeys(seats), _HUBS_A_TICK):
             bit = 1 << seat
             news = [notice for notice in notices if not notice.retold & bit]
             for notice in news:

@@ -68,7 +68,7 @@ class Homes:
         self._split_at = self._met_at = inf
         self._edition = -1
         self._herald: Neighbour | None = None
-        self._heralded = host.settings.newcomer
+        self._heralded = host.settings.newcomer or memory.agents == []
         """The home that it has told of its restart, and whether there is no more need to."""
         self._tend_at = -inf
         """Until then a tick has nothing to do but see that a beacon has come."""
@@ -128,9 +128,12 @@ class Homes:
         self._timer = None
 
     def memory(self) -> m.Memory:
-        now, trust = self._agenda.now, self._trust
+        now, trust, agents = self._agenda.now, self._trust, self._saved.agents
+        if self._heralded:  # an agent whose link this phone has lost may not know that
+            agents = [home.link.name for home in self.all if home.sent] or agents or []
         return replace(
             self._saved,
+            agents=agents and agents[: m.MAX_HOMES],
             recently_partitioned=trust.recently_partitioned(now, min(now, self._due)),
             oldest_list=trust.oldest_list,
             homes=self.placement.advised,
@@ -410,7 +413,7 @@ class Homes:
         else:
             for link in [home.link for home in live if home.link.member is not None][:1]:
                 self._herald = link
-                link.send(m.Restarted())
+                link.send(m.Restarted(self._saved.agents))
 
     def _look_for_a_home(self) -> float:
         now, since, stopgap = self._agenda.now, self.search.alone_at, self.placement.stopgap()
