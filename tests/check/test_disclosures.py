@@ -48,6 +48,7 @@ PLAIN = {
     "resent_ms for_home salt road",
     "Road": "segment from_node to_node x y length_m geographic",  # from the public map
     "Landmarks": "map roads",
+    "Restarted": "agents",
     "NewRuns": "phones sender",
     "AskReply": "nonce stamp keeper refusal",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
