@@ -30,6 +30,8 @@ _DEPARTURE_LEGS: Final = 0.8
 _CONTEXT_LEGS: Final = 0.5
 _SLACK: Final = 1.1
 """Legs with stops cost more than those that are timed here, and others need turns too."""
+_CAUTION: Final = 2.0
+"""Behind other trips. Their work may yet grow, and a refusal is worth most if it comes at once."""
 _TIMED_FOR_S: Final = 10.0
 _SAMPLE: Final = [Segment(n, n, n + 1, 0.0, 0.0, 500.0, 36.0) for n in range(40)]
 
@@ -58,9 +60,8 @@ class Job:
             self.check()
 
     def check(self, caution: float = 1.0) -> None:
-        """`caution` multiplies the earlier trips' work, which may be yet to grow."""
         left_s = self._ends - time.monotonic()
-        if self._work_s + caution * (self.ahead_s() - self._work_s) <= left_s:
+        if caution * self.ahead_s() <= left_s:
             return
         if self._earlier and self._work_s <= self._had_s:
             raise Unavailable("this node is busy with other large trips; try again in a second")
@@ -105,7 +106,7 @@ class Workload:
             self._leg_s = _SLACK * min([await _time_a_leg() for _ in range(3)])
             self._timed_at = time.monotonic()
         job = Job(self._jobs[:], (segments + _DEPARTURE_LEGS) * departures, self._leg_s, ends)
-        job.check(caution=2.0)
+        job.check(_CAUTION if self._jobs else 1.0)
         self._jobs.append(job)
         try:
             yield job
