@@ -8,6 +8,7 @@ import textwrap
 import threading
 import time
 
+import aiohttp
 import msgspec
 import pytest
 
@@ -218,6 +219,15 @@ async def test_calls_that_wait_for_the_store_hold_up_no_trip(box):
         free.set()
     await busy, await waiting
     assert trip.legs[0].source == "answer"
+
+
+async def test_a_long_call_is_cut_short_by_no_timer_but_its_own(box, monkeypatch):
+    node, client = box
+    monkeypatch.setattr(aiohttp.client, "DEFAULT_TIMEOUT", aiohttp.ClientTimeout(total=0.01))
+    await client.close()
+    busy = asyncio.ensure_future(node.device.archive.call(lambda: time.sleep(0.2)))
+    assert await client.erase(segments=[1]) == 6
+    await busy
 
 
 async def test_a_client_follows_its_node_to_a_new_port_and_token(town):

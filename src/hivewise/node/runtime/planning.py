@@ -28,8 +28,8 @@ from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.node.runtime.workload import Job
 
 SENDING_S: Final = 0.01
-CONTEXTS_A_TURN: Final = 400
-"""A small trip's all go in one, so that queries bound for one neighbour share packets."""
+CONTEXTS_A_TURN: Final = 128
+"""Those of one turn that are bound for one neighbour share packets."""
 
 
 async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgspec.Raw:
@@ -61,8 +61,7 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
 async def _ask_all(
     desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool, contexts: Sequence[Context]
 ) -> dict[Context, Reply]:
-    job.will_ask(len(contexts))
-    deadline = Deadline(desk.driver, arrived - job.ahead_s(), route.deadline_ms)
+    deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.deadline_ms)
     batch = Batch(desk, deadline, route.hop_limit, by_rider)
     for start in range(0, len(contexts), CONTEXTS_A_TURN):
         batch.ask(contexts[start : start + CONTEXTS_A_TURN])

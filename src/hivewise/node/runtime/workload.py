@@ -26,42 +26,50 @@ SMALL_LEGS: Final = 100
 """A trip with no more is over in a few milliseconds, and neither waits nor is refused."""
 SLICE_S: Final = 0.0015
 _DEPARTURE_LEGS: Final = 0.8
-"""A departure's total costs as much as this many legs, and so on."""
-_CONTEXT_LEGS: Final = 0.5
+"""A departure's total costs as much as this many legs."""
+_ASK_LEGS: Final = 1.5
+"""Likewise a question. About a third of that comes after its time is up."""
 _SLACK: Final = 1.1
 """Legs with stops cost more than those that are timed here, and others need turns too."""
 _CAUTION: Final = 2.0
 """Behind other trips. Their work may yet grow, and a refusal is worth most if it comes at once."""
-_TIMED_FOR_S: Final = 10.0
+_TIMED_FOR_S: Final = 1.0
 _SAMPLE: Final = [Segment(n, n, n + 1, 0.0, 0.0, 500.0, 36.0) for n in range(40)]
 
 
 class Job:
     """One trip's share."""
 
-    def __init__(self, earlier: list["Job"], legs: float, leg_s: float, ends: float) -> None:
+    def __init__(
+        self, earlier: list["Job"], segments: int, departures: int, leg_s: float, ends: float
+    ) -> None:
         self.working = True
         """False while it waits for replies."""
         self._earlier, self._leg_s, self._ends = earlier, leg_s, ends
-        self._work_s = legs * leg_s
+        self._work_s = (segments + _DEPARTURE_LEGS) * departures * leg_s
+        self._guess_s = segments * min(2 * departures, 24) * _ASK_LEGS * leg_s
+        """For its questions, until it is known how many they are."""
         self._slice_began = time.monotonic()
         self._had_s = ends - self._slice_began
-        self._has_asked = False
 
     def ahead_s(self) -> float:
         """The work that must be done before it can reply."""
         return self._work_s + sum(job._work_s for job in self._earlier)
 
-    def will_ask(self, contexts: int) -> None:
-        """How many it needs is known only once the first part of its work is done."""
-        if self._ends < inf and not self._has_asked:
-            self._has_asked = True
-            self._work_s += contexts * _CONTEXT_LEGS * self._leg_s
-            self.check()
+    def will_ask(self, contexts: int) -> float:
+        """Returns how long before its deadline it must stop waiting for their replies."""
+        if self._ends == inf or not self._guess_s:
+            return self.ahead_s()
+        asking_s, self._guess_s = contexts * _ASK_LEGS * self._leg_s, 0.0
+        self._work_s += asking_s
+        self.check()
+        return self.ahead_s() - asking_s * 2 / 3
 
-    def check(self, caution: float = 1.0) -> None:
-        left_s = self._ends - time.monotonic()
-        if caution * self.ahead_s() <= left_s:
+    def check(self) -> None:
+        left_s, needs_s = self._ends - time.monotonic(), self.ahead_s()
+        if self._earlier and self._guess_s:
+            needs_s = _CAUTION * (needs_s + sum(job._guess_s for job in (self, *self._earlier)))
+        if needs_s <= left_s:
             return
         if self._earlier and self._work_s <= self._had_s:
             raise Unavailable("this node is busy with other large trips; try again in a second")
@@ -87,7 +95,7 @@ class Job:
             raise Unavailable("this node is too busy to finish so large a trip in time; try again")
 
     def end(self) -> None:
-        self.working, self._work_s, self._earlier = False, 0.0, []
+        self.working, self._work_s, self._guess_s, self._earlier = False, 0.0, 0.0, []
 
 
 class Workload:
@@ -100,13 +108,13 @@ class Workload:
     async def admit(self, segments: int, departures: int, ends: float) -> AsyncIterator[Job]:
         """Raises `Unavailable` if it cannot be done by `ends`, on the monotonic clock."""
         if segments * departures <= SMALL_LEGS:
-            yield Job([], segments * departures, LEG_S, inf)
+            yield Job([], segments, departures, LEG_S, inf)
             return
         if time.monotonic() > self._timed_at + _TIMED_FOR_S:
             self._leg_s = _SLACK * min([await _time_a_leg() for _ in range(3)])
             self._timed_at = time.monotonic()
-        job = Job(self._jobs[:], (segments + _DEPARTURE_LEGS) * departures, self._leg_s, ends)
-        job.check(_CAUTION if self._jobs else 1.0)
+        job = Job(self._jobs[:], segments, departures, self._leg_s, ends)
+        job.check()
         self._jobs.append(job)
         try:
             yield job
