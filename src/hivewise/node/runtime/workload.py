@@ -32,7 +32,9 @@ _ASK_LEGS: Final = 1.5
 _SLACK: Final = 1.1
 """Legs with stops cost more than those that are timed here, and others need turns too."""
 _CAUTION: Final = 2.0
-"""Behind other trips. Their work may yet grow, and a refusal is worth most if it comes at once."""
+"""A shared processor's speed varies this much from moment to moment. A trip allows for that behind
+others, and also after its questions if that leaves them `_ASKING_S`."""
+_ASKING_S: Final = 0.13
 _TIMED_FOR_S: Final = 1.0
 _SAMPLE: Final = [Segment(n, n, n + 1, 0.0, 0.0, 500.0, 36.0) for n in range(40)]
 
@@ -63,7 +65,9 @@ class Job:
         asking_s, self._guess_s = contexts * _ASK_LEGS * self._leg_s, 0.0
         self._work_s += asking_s
         self.check()
-        return self.ahead_s() - asking_s * 2 / 3
+        after_s = self.ahead_s() - asking_s * 2 / 3
+        spare_s = self._ends - time.monotonic() - _ASKING_S
+        return max(after_s, min(_CAUTION * after_s, spare_s))
 
     def check(self) -> None:
         left_s, needs_s = self._ends - time.monotonic(), self.ahead_s()
