@@ -1,4 +1,4 @@
-# 51. Labels never ended if the old authority signed a list while it was being replaced
+# 127. Labels never ended if the old authority signed a list while it was being replaced
 
 **Status:** fixed
 
@@ -19,3 +19,4 @@ lower.
 authority whose key may have leaked.
 
 **Test.** `tests/secure/test_succession.py::test_the_list_does_not_fall_back_at_the_last_step`.
+Its script passes on an installed build.
