@@ -251,8 +251,10 @@ class Device:
 
     async def reload(self) -> None:
         """Reads the credentials and the map again. One that is unusable stays as it was."""
-        await self.peering.reload_credentials()
-        await self._reload_map()
+        try:
+            await self.peering.reload_credentials()
+        finally:
+            await self._reload_map()
 
     def try_reload(self) -> None:
         self._tasks.add(task := asyncio.create_task(self._try_reload()))

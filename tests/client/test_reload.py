@@ -1,0 +1,16 @@
+"""A reload takes each file that is usable, and reports the one that is not."""
+
+import pytest
+
+from hivewise import HivewiseError
+
+
+async def test_unusable_credentials_keep_no_good_map_out(town):
+    _, client = await town.start("box")
+    before = (await client.status()).map_digest
+    with (town.folder / "segments.csv").open("a") as file:
+        file.write("101,101,102,10100,0,100,30\n")
+    (town.folder / "box/credentials/device.pem").write_text("cut short")
+    with pytest.raises(HivewiseError, match=r"device\.pem"):
+        await client.reload()
+    assert (await client.status()).map_digest != before
