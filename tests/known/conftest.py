@@ -1,0 +1,3 @@
+from tests.client.conftest import town
+
+__all__ = ["town"]

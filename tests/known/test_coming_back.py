@@ -1,0 +1,102 @@
+"""Faults that have ended, and go on costing answers or labels."""
+
+import pytest
+
+from hivewise.lab.check.durability import READY_WITHIN_S
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import GRACE_S
+from hivewise.routing.peer import Peer
+from tests.known.issues import should, unless_spared
+from tests.sim.poor_answers import ROAD, ask_for, town
+from tests.sim.town import named
+
+STABLE_S = 15
+"""After so long with no event, 90% of answers must be near the best."""
+
+
+def should_be_answered_by(expert, asked):
+    good = sum(one.node == expert for one in asked)
+    should(good >= 0.9 * len(asked), f"{expert} gave {good} of {len(asked)} answers")
+
+
+@unless_spared("a phone that is back from a cut puts off asking for the new roster")
+def test_a_phone_that_is_back_from_a_cut_learns_of_the_boxes_that_were_added(struck):
+    story = town(1, boxes=2)
+    story.publish("ann", {ROAD: 0.9})
+    story.load(["ann"], [ROAD], 1, 5)
+    heal = story.partition("ann")
+    story.add_box("new0")
+    story.add_box("new1")
+    story.load(["ann"], [ROAD], 1, 20)
+    heal()
+    story.run_until(lambda: story.ask("ann", ROAD).path[1:], 10)
+    story.run(7 if struck else 30)
+    story.partition("f0", "f1")
+    story.run(60)
+    should_be_answered_by("ann", ask_for(story, "new0", 10))
+
+
+@unless_spared("an idle expert learns that its homes restarted only at its next keep-alive")
+def test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped(struck):
+    story = town(1, boxes=4)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(200)
+    sent = []
+    story.network.on_send = lambda by, *_: sent.extend([by] * (by.name == "ann"))
+    story.run_until(lambda: sent, 40)
+    story.run(1)
+    for box in named(story, "f"):
+        story.wipe(box)
+    story.start("low")
+    if not struck:
+        story.ask("ann", ROAD)
+    story.run(STABLE_S)
+    should_be_answered_by("ann", ask_for(story, "f0", 5))
+
+
+@pytest.mark.long
+@unless_spared("a box that is back quickly while another is not counts as a break for every hub")
+def test_two_boxes_of_twenty_restart_and_most_answers_are_soon_unlabelled(struck):
+    story = town(1, boxes=20)
+    story.kill("f18", "f19")
+    story.run(4 if struck else 12)
+    story.start("f18")
+    story.run(GRACE_S)
+    story.start("f19")
+    story.run(60)
+    asked = story.load(named(story, "f")[:18], [ROAD], 10, 10)
+    assert all(one.node == "low" for one in asked)
+    labelled = sum(one.degraded for one in asked)
+    should(labelled < len(asked) / 2, f"{labelled} of {len(asked)} good answers are labelled")
+
+
+@unless_spared("one slow seed cannot take a crowd's handshakes in time")
+def test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time(struck):
+    story = Story(Peer, seed=1)
+    story.boxes(f"f{n}" for n in range(30))
+    for n in range(30):
+        story.phone(f"p{n}", dialable=False)
+    story.settle()
+    story.set_speed(*story.devices, speed=0.02 if struck else 1)
+    story.partition("f0", "f1")
+    crowd = list(story.devices)[2:]
+    for name in crowd:
+        story.wipe(name)
+    story.run(READY_WITHIN_S)
+    late = [name for name in crowd if not story.status(name).ready]
+    should(not late, f"{len(late)} of {len(crowd)} are not ready")
+
+
+@unless_spared("phones go on refusing for seconds after a flood has ended")
+def test_no_question_is_refused_as_busy_once_the_boxes_have_room_again(struck):
+    story, askers = Story(Peer, seed=1), [f"p{n}" for n in range(4)]
+    story.boxes(["f0", "f1"], capacity=100)
+    story.phone("ann", {ROAD: 0.8}, dialable=False)
+    for name in askers:
+        story.phone(name, dialable=False)
+    story.settle()
+    story.load(askers, [ROAD], 2000 if struck else 20, 4)
+    story.load(askers, [ROAD], 20, 2)  # a hub's capacity is reckoned over one second
+    asked = story.load(askers, [ROAD], 20, 3)
+    busy = sum(one.outcome.reason == "busy" for one in asked)
+    should(not busy, f"{busy} of {len(asked)} are refused, at a tenth of the boxes' capacity")

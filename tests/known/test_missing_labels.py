@@ -1,0 +1,145 @@
+"""A poor answer goes unlabelled, though a better offer has stood in reach for a whole grace."""
+
+import pytest
+
+from hivewise.routing.messages import Summary
+from hivewise.routing.params import BEACON_S, GRACE_S, TRUST_S
+from spec.checks import check, hubs
+from spec.short_cuts import Piles
+from tests.known.issues import known_issue, should, unless_spared
+from tests.sim.poor_answers import ROAD, ask_for, town
+from tests.sim.town import named
+
+
+def should_label_poor_answers(asked):
+    assert any(one.node for one in asked), "nothing was answered"
+    missing = sum(one.vouched and one.node == "low" for one in asked)
+    should(not missing, f"{missing} of {len(asked)} replies lack their label")
+
+
+# A box that a phone has not been told of
+
+
+@unless_spared("a phone cannot find a box that was added while it was cut off")
+def test_a_box_is_added_while_a_phone_is_blocked_from_all_the_others(struck):
+    story = town(1, boxes=4)
+    old = named(story, "f")
+    if struck:
+        story.sever(["ann"], old)
+    story.add_box("new")
+    story.run(40)
+    story.sever(["ann"], old)
+    story.run(TRUST_S)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    should_label_poor_answers(ask_for(story, "bob", 10))
+
+
+@unless_spared("a phone cannot find a box that moved while it was cut off")
+def test_a_box_moves_while_a_phone_is_blocked_from_all_the_others(struck):
+    story = town(1, boxes=4)
+    story.sever(["ann"], ["f0", "f1", "f2"])
+    story.kill("f3")
+    if struck:
+        story.move("f3")
+    story.start("f3")
+    story.run(40 + TRUST_S)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    should_label_poor_answers(ask_for(story, "bob", 10))
+
+
+# What the rule for labels assumes away
+
+
+@unless_spared("heavy loss that fills a grace is not seen")
+def test_an_expert_s_uplink_loses_nearly_every_packet(struck):
+    story = town(1, boxes=4)
+    story.impair("ann", loss=0.99 * struck)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    should_label_poor_answers(ask_for(story, "bob", 3))
+
+
+@pytest.mark.long
+@unless_spared("homes that fail one after another hide an offer")
+def test_an_expert_is_blocked_from_each_home_that_it_turns_to_before_it_has_delivered(struck):
+    story, lost = town(1, boxes=20), []
+
+    def block_the_next_home(by, to, message):
+        if by == "ann" and isinstance(message, Summary) and (struck or not lost):
+            lost.append(to)
+            story.network.at(story.now, lambda: story.sever(["ann"], [to]))
+
+    story.on_sent = block_the_next_home
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    asked = ask_for(story, "bob", 3)
+    assert 0 < len(set(lost)) < 20, "other boxes were in its reach all along"
+    should_label_poor_answers(asked)
+
+
+@unless_spared("cuts that fall between a resting phone's beacons are not seen")
+def test_an_asker_and_an_expert_are_cut_off_together_but_for_the_moment_of_each_beacon(struck):
+    story = town(1, boxes=4, links="none")
+    story.run(60)
+    story.ask("bob", ROAD)
+    story.run(6)
+    beacons = []
+    story.network.on_send = lambda _, to, __: beacons.extend([story.now] * (to.name == "bob"))
+    story.run_until(lambda: beacons, 5, step_s=0.001)
+    story.run(0.02)
+    heal = story.partition("bob", "ann")
+    story.publish("ann", {ROAD: 0.9})
+    for turn in range(1, 5):
+        story.run(beacons[0] + turn * BEACON_S - 0.03 - story.now)
+        if struck:
+            heal()
+        story.run(0.06)
+        if struck:
+            heal = story.partition("bob", "ann")
+    story.partition("ann")
+    heal()
+    should_label_poor_answers(ask_for(story, "bob", 5))
+
+
+@known_issue("cuts of 3 s that follow one another are not seen")
+def test_no_order_of_cuts_of_three_seconds_hides_an_offer():
+    found = check(Piles, {"groups": hubs(1, 5), "spells_s": (3.0, 5.5)}).counterexample
+    should(found is None, found)
+
+
+@known_issue("among over 100 hubs, one whose cuts heal only for moments is tolerated")
+def test_no_flapping_hub_of_a_large_city_hides_an_offer():
+    size = {"groups": hubs(1, 400), "spells_s": (3.5, 4.5), "gaps": True}
+    found = check(Piles, size).counterexample
+    should(found is None, found)
+
+
+@unless_spared("a node cannot tell that its whole disk image was rolled back")
+def test_an_asker_is_rolled_back_to_an_image_from_before_a_cut(struck):
+    story = town(1, boxes=5)
+    ask_for(story, "bob", 5)
+    image = story.devices["bob"].memory
+    heal = story.partition("bob", "ann")
+    story.publish("ann", {ROAD: 0.9})
+    ask_for(story, "bob", 20)
+    story.partition("ann")
+    heal()
+    story.start("bob", memory=image if struck else None)
+    should_label_poor_answers(ask_for(story, "bob", 10))
+
+
+@pytest.mark.long
+@unless_spared("among over 100 boxes, phones do not search for a few that are missing")
+def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
+    story = town(1, boxes=102 if struck else 16)
+    story.run(60)
+    advised = story.devices["bob"].router.homes.placement.names()
+    lone = next(box for box in named(story, "f")[::-1] if box not in advised)
+    story.sever([lone], [name for name in story.devices if name not in (lone, "bob")])
+    story.publish(lone, {ROAD: 0.9})
+    story.run(GRACE_S)
+    story.ask("bob", ROAD)
+    story.run(GRACE_S)
+    should_label_poor_answers([story.ask("bob", ROAD)])
