@@ -11,6 +11,6 @@ async def test_unusable_credentials_keep_no_good_map_out(town):
     with (town.folder / "segments.csv").open("a") as file:
         file.write("101,101,102,10100,0,100,30\n")
     (town.folder / "box/credentials/device.pem").write_text("cut short")
-    with pytest.raises(HivewiseError, match=r"device\.pem"):
+    with pytest.raises(HivewiseError, match="certificate"):
         await client.reload()
     assert (await client.status()).map_digest != before
