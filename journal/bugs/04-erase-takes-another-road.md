@@ -11,13 +11,12 @@ road. A road that was closed while the map got a new origin was missed by the ar
 **Cause.** A waiting erase kept its ids and area, and read them by whichever map came. A set-aside road kept
 the coordinates of its own map. Any segment between its old junction ids was taken for its place.
 
-**Fix.** An erase is pinned to the store's own keys for roads when it is given. A change of coordinates is
-fitted to the last map's landmarks (shift, rotation, scale, mirror), and lost roads are carried by it. If a
-map has nothing in common with the last, the erase lists such roads as `unplaced`.
+**Fix.** Before a new map is taken, a waiting erase is pinned to the store's own keys for roads. A change of
+coordinates is fitted to the last map's landmarks (shift, rotation, scale, mirror), and lost roads are carried
+by it. If a map has nothing in common with the last, the erase lists such roads as `unplaced`. The first form
+of this had two faults of its own, 131 and 135.
 
-**Cost.** An erase by segment or area reads the list of roads in use once more. A waiting erase is stored as
-its roads, so one of over about 2,000 roads no longer fits the controls' reserved room on a full disk; the
-call then says so.
+**Cost.** An erase by segment or area reads the list of roads in use once more.
 
 **What failed.** Dropping the guess by junctions altogether lost the only clue when a small map changes to
 `lon,lat` and its lengths change too. It stays for that case, and needs the id as well.

@@ -19,7 +19,9 @@ joined legs with such a leg are a trip. Joined legs with one time are a trip wit
 ends, which lasts the sum of their times.
 
 **Cost.** More is withheld where a phone has lone observations just before or after a trip, or made-up data
-that gives joined roads one time. An erase on a phone finds its trips three times, not once.
+that gives joined roads one time. An erase on a phone finds its trips three times, not once. With 80,000 legs one took
+3.7 s, against 1.05 s before (one run each). Two older scripts give a phone such data, and ask about its first
+road: they now need `hide_ends = false`.
 
 **What failed.** Keeping every withheld leg at a new map, as for an erase, was rejected on paper: a map that
 was cut short would have left false ends for good.

@@ -8,6 +8,7 @@ import time
 from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
+from zlib import crc32
 
 import pytest
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
 from hivewise.node.originals import note_original
 from hivewise.node.store import conversion
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.database import FILE_NAME, Database, StoreDamaged
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from hivewise.node.store.trip_table import Trip
@@ -100,6 +101,35 @@ def test_a_log_of_another_copy_is_left_out(former, start, data):
     path.write_bytes(older)
     log.write_bytes(newer)
     assert_whole(start(), former)
+
+
+@pytest.mark.parametrize("former", [3], indirect=True)
+def test_a_failed_read_does_not_cost_its_log(former, start, monkeypatch):
+    adds_up, verdicts = conversion._adds_up, iter([False, True])  # SQLite calls that damage
+    monkeypatch.setattr(conversion, "_adds_up", lambda *a: next(verdicts, adds_up(*a)))
+    assert_whole(start(), former)
+
+
+def test_a_failed_read_does_not_have_a_store_called_damaged(former, start, monkeypatch):
+    check, failures = Database.check, [StoreDamaged(Path(), "malformed")]
+
+    def failing_once(database):
+        if failures:
+            raise failures.pop()
+        return check(database)
+
+    monkeypatch.setattr(Database, "check", failing_once)
+    assert_whole(start(), former)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: 0.5.0 kept no trace of the shorter id")
+@pytest.mark.parametrize("former", [3], indirect=True)
+def test_a_trip_that_it_renamed_is_erased_by_its_first_id(former, start, data):
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection, connection:
+        connection.execute("UPDATE trips SET id = 'van/1-0' WHERE id = '1-0'")
+        keys = ~crc32(b"van/1-0"), ~crc32(b"1-0")
+        connection.execute("UPDATE keys_new SET key = ? WHERE key = ?", keys)
+    assert erase(start(), ids=["1-0"]).erased == 1
 
 
 def test_its_trips_stay_with_their_roads(former, start, city):

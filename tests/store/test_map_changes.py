@@ -244,6 +244,28 @@ def test_a_trip_that_waits_for_a_step_goes_on_waiting(store, city, load, away):
     assert sorted(shown(store).values(), key=lambda e: e.seconds) == before
 
 
+def test_trips_from_before_and_while_a_road_was_away_wait_together(store, city, load):
+    before = shown(store)
+    add(store, 90)
+    add(store := load(store, edited(city, without=[1])), 45)
+    assert shown(load(store, city)) == before
+
+
+def test_an_area_takes_no_trips_by_the_coordinates_of_another_map(start, load):
+    drive(store := start(city=CityMap(UNEVEN)), 15, 1)
+    store = load(store, CityMap(map(CHANGES["junctions"], map(CHANGES["far origin"], UNEVEN))))
+    assert erase(store, area=Area(7500, 0, 10)) == Erased(0, unplaced=[15])
+
+
+def test_an_erase_of_thousands_of_roads_needs_no_room_to_wait(start, data):
+    ids = range(4_100_000_000, 4_100_003_000)
+    city = CityMap(Segment(n, n, n + 1, n % 60 * 100.0, 0.0, 90.0, 9.0) for n in ids)
+    (store := start(city=city)).add([[trip(12, n) for n in ids]])
+    with files_limited_to((data / "controls.1").stat().st_size):
+        assert erase(store, area=Area(3000, 0, 4000)).pending
+    assert start(city=city).count == 0
+
+
 def test_a_private_area_holds_through_new_ids_and_then_a_survey(store, city, load):
     store.set_private_areas([Area(1000, 0, 10)])
     store = load(store, new := shifted(city))

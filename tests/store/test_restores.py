@@ -216,3 +216,49 @@ def test_a_suspension_outlasts_a_restore_of_both_folders(phone):
     phone.back_up("monday")
     phone.start().switch(Switches(suspended=True))
     assert phone.restore("monday", "data", "keys").wishes.suspended
+
+
+def with_a_new_folder(phone, data, stop):
+    stop()
+    shutil.rmtree(data)
+    return phone.start()
+
+
+@pytest.mark.parametrize("erased_before", [False, True])
+@pytest.mark.parametrize("filters", [{}, {"segments": [1]}], ids=str)
+def test_a_copy_from_a_lost_folder_undoes_no_later_erase(phone, data, stop, filters, erased_before):
+    phone.back_up("monday")
+    store = with_a_new_folder(phone, data, stop)
+    if erased_before:
+        erase(store)
+    erase(phone.put_back_store("monday"), **filters)
+    assert ROAD not in shown(phone.put_back_store("monday"))
+
+
+def test_a_copy_from_a_lost_folder_brings_the_secret_that_chose_its_ends(phone, data, stop):
+    secret = phone.start().wishes.secret
+    phone.back_up("monday")
+    with_a_new_folder(phone, data, stop)
+    store = phone.put_back_store("monday")
+    assert store.wishes.secret == secret and ROAD in shown(store)
+
+
+def test_an_erase_after_a_restore_is_not_undone_by_the_last_store(phone):
+    phone.back_up("monday")
+    add(phone.start(), 55, 60, 65, segment=3)
+    phone.back_up("tuesday")
+    for _ in range(2):
+        store = phone.restore("monday", "data")
+        assert ROAD in shown(store)
+    erase(store, segments=[3])
+    assert not shown(phone.put_back_store("tuesday"))
+
+
+def test_a_later_erase_does_not_hide_that_earlier_fingerprints_are_gone(phone, data, stop):
+    phone.back_up("monday")
+    erase(phone.start(), segments=[1])
+    phone.back_up("tuesday")
+    shutil.rmtree(data)
+    data.mkdir()
+    erase(phone.put_back_store("tuesday"), segments=[2])
+    assert ROAD not in shown(phone.put_back_store("monday"))

@@ -7,7 +7,7 @@ from typing import Final, Self
 
 import msgspec
 
-from hivewise.model.citymap import CityMap, Segment, project
+from hivewise.model.citymap import CityMap, Segment, distance_m, project
 from hivewise.model.same_road import MapChange, Place
 
 _LANDMARKS: Final = 5
@@ -35,12 +35,15 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
 
     def segments(self, city: CityMap, among: Iterable[Segment] | None = None) -> set[int]:
         """Those of which any part may lie inside. A map gives only a midpoint and a length."""
-        x, y = self.centre()
-        return {
-            road.segment
-            for road in (city.segments.values() if among is None else among)
-            if city.distance_m(road, x, y) <= self.radius_m + road.length_m / 2
-        }
+        centre, roads = self.centre(), city.segments.values() if among is None else among
+        return {road.segment for road in roads if self._reaches(road, centre, city.geographic)}
+
+    def reaches(self, place: Place) -> bool:
+        fits = place.geographic == (self.x is None)
+        return fits and self._reaches(place.road, self.centre(), place.geographic)
+
+    def _reaches(self, road: Segment, centre: tuple[float, float], geographic: bool) -> bool:
+        return distance_m(road, *centre, geographic) <= self.radius_m + road.length_m / 2
 
     def check(self, city: CityMap, former: Iterable[Segment] = ()) -> None:
         """Raises ValueError for an area that would do nothing. `former` roads have left the map."""

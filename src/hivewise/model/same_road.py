@@ -25,6 +25,7 @@ from hivewise.model.citymap import CityMap, Segment, distance_m, junctions
 _RESURVEY_M: Final = 25
 _RESURVEY_SHARE: Final = 0.05
 _ROUNDING_M: Final = 2
+_NEXT_ROAD_M: Final = 500
 _LANDMARKS: Final = 32
 _LEAST_LENGTHS: Final = 8
 """Different lengths among the landmarks. On an even grid, new ids look just like a new origin."""
@@ -137,6 +138,15 @@ class MapChange:
             copies = alike
         return named if copies == [named] else None
 
+    def bears_out(self, place: Place, segment: int) -> Segment | None:
+        """A segment that was once taken for this road, if nothing on the map speaks against it."""
+        named = self._city.segments.get(segment)
+        if named is None or self._alike(place) != [named]:
+            return None
+        near = self._near(place, place.road.length_m + _NEXT_ROAD_M)
+        ends = set(junctions(place.road))
+        return named if all(ends.isdisjoint(junctions(s)) for s in near) else None
+
     def by_neighbours(self, places: Iterable[Place]) -> dict[Place, Segment]:
         """For roads that have kept neither id nor junctions. The next road shows the direction."""
         lengths = {round(mark.road.length_m) for mark in self._landmarks if self._has_copy(mark)}
@@ -196,12 +206,16 @@ class MapChange:
         return any(map(place.is_copied_by, self._alike(place)))
 
     def _alike(self, place: Place) -> list[Segment]:
+        return [s for s in self._near(place, place.reach_m) if self._is_at(place, s)]
+
+    def _near(self, place: Place, reach_m: float) -> list[Segment]:
+        """All within that distance, and some more."""
         road, along = place.road, self._west_to_east
         unit_m = distance_m(road, road.x + 1, road.y, place.geographic) or 1.0
-        reach = 2 * (place.reach_m + place.slack_m) / unit_m
+        reach = 2 * (reach_m + place.slack_m) / unit_m
         first = bisect_left(along, road.x - reach, key=_X)
         near = along[first : bisect_right(along, road.x + reach, first, key=_X)]
-        return [s for s in near if abs(s.y - road.y) <= reach and self._is_at(place, s)]
+        return [s for s in near if abs(s.y - road.y) <= reach]
 
     def _joining(self, road: Segment) -> list[Segment]:
         return self._by_junctions.get(junctions(road), [])

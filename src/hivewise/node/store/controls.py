@@ -108,12 +108,17 @@ class ControlFiles:
             )
         if self._suspended.exists():
             wishes = replace(wishes, suspended=True)
+        is_foreign = in_store is not None and in_store.secret not in (b"", wishes.secret)
+        if in_store is not None and is_foreign:
+            wishes = _with_past_of(in_store, wishes)
         self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
-        if is_outdated:
+        if is_outdated or is_foreign:
             self.note_gap()
         elif found != [self.wishes] * 2:
             self.change(self.wishes)
         elif not all(map(is_original, self._copies)):
+            # Trips since the backup may be missing. The serial stays, as no control was given.
+            self.wishes = replace(self.wishes, gap_at=self._next_serial())
             self._save()
         elif self._stamp and not (is_original(self._stamp) and stamp == _Stamp.of(self.wishes)):
             self._keep_stamp()
@@ -178,7 +183,9 @@ class ControlFiles:
         with suppress(OSError):
             if len(kept := self._fingerprints.read_bytes()) >= end:
                 places = range(start, end, FINGERPRINT_BYTES)
-                return {kept[place : place + FINGERPRINT_BYTES] for place in places}
+                found = {kept[place : place + FINGERPRINT_BYTES] for place in places}
+                if bytes(FINGERPRINT_BYTES) not in found:  # a hole, where a new file began
+                    return found
         return set()
 
     def drop_fingerprints(self) -> None:
@@ -231,6 +238,24 @@ def _reconciled(own: Wishes | None, in_store: Wishes | None, own_is_latest: bool
         suspended=own.suspended or in_store.suspended,
         areas=tuple(dict.fromkeys(own.areas + in_store.areas)),
         landmarks=own.landmarks + in_store.landmarks,
+    )
+
+
+def _with_past_of(in_store: Wishes, own: Wishes) -> Wishes:
+    """A folder that has erased nothing becomes that of the store which is put into it.
+
+    Its secret chose where the ends of trips stop, and its later copies are then known again.
+    """
+    if own.emptied or own.erased or own.pending:
+        return own
+    return replace(
+        own,
+        secret=in_store.secret,
+        serial=max(own.serial, in_store.serial),
+        emptied=in_store.emptied,
+        erased=in_store.erased,
+        erased_at=max(own.erased_at, in_store.erased_at),
+        trusted_from=max(own.trusted_from, in_store.trusted_from),
     )
 
 

@@ -28,6 +28,7 @@ from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import (
     FORMAT,
     KEY_TABLES,
+    READINGS,
     Database,
     Row,
     StoreDamaged,
@@ -67,9 +68,12 @@ def _drop_foreign_log(database: Database) -> None:
     path, log = database.path, database.log
     if not (path.exists() and path.stat().st_size and log.exists() and log.stat().st_size):
         return
-    if _adds_up(path, "mode=ro") is False and _adds_up(path, "immutable=1"):
-        _log.warning("%s is of another copy of the store, and is left out", log)
-        log.unlink()
+    for _ in range(READINGS):
+        if not (_adds_up(path, "mode=ro") is False and _adds_up(path, "immutable=1")):
+            return
+        database.read_through()
+    _log.warning("%s is of another copy of the store, and is left out", log)
+    log.unlink()
 
 
 def _adds_up(path: Path, how: str) -> bool | None:

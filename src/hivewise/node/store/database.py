@@ -26,6 +26,8 @@ from hivewise.pki.disk import sync_folder as sync  # it serves for a file as wel
 FILE_NAME: Final = "observations.db"
 FORMAT: Final = 4
 KEY_TABLES: Final = ("keys_new", "keys_middle", "keys_old")
+READINGS: Final = 3
+"""SQLite reports a failed read as damage, so damage is believed only if it is found this often."""
 SCHEMA: Final = (
     "CREATE TABLE trips (number INTEGER PRIMARY KEY, sent_as INTEGER, time INTEGER,"
     " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER,"
@@ -191,6 +193,14 @@ class Database:
         if small and (verdict := self.select("PRAGMA quick_check(1)")[0][0]) != "ok":
             raise StoreDamaged(self.path, " ".join(verdict.split()))
         return found
+
+    def read_through(self) -> None:
+        """Closes the store, and raises if the disk itself cannot give its files' bytes."""
+        self.close()
+        for path in filter(Path.exists, (self.path, self.log, self._journal)):
+            with explained(path), path.open("rb") as file:
+                while file.read(1 << 20):
+                    pass
 
     def size(self) -> int:
         return int(self.select("PRAGMA page_count")[0][0] * self.select("PRAGMA page_size")[0][0])

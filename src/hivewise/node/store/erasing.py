@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable, Iterator
 from datetime import datetime, tzinfo
-from typing import Any, Final
+from typing import Final
 
-from msgspec.structs import asdict
+from msgspec.structs import replace
 
 from hivewise.api.device import Erasure
 from hivewise.model.citymap import CityMap, Segment
@@ -15,26 +15,34 @@ _TWO_DAYS_US: Final = 2 * 86_400_000_000  # more than any two zones differ by
 
 
 class Pinned(Erasure, frozen=True, omit_defaults=True):
-    """An erasure that may have to wait, and must mean the same under the next map."""
+    """An erasure that may have to wait. It is pinned before a new map gives its ids other roads.
+
+    Not sooner, as a long list of roads would need room on a disk that may be full.
+    """
 
     roads: list[RoadKey] | None = None
     """In place of its segments and its area."""
 
 
-def pinned(erasure: Erasure, city: CityMap, roads: Roads) -> Pinned:
-    fields: dict[str, Any] = asdict(erasure)
+def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
+    """`city` is the map that `roads` are on, if that is still at hand."""
     if erasure.segments is None and erasure.area is None:
-        return Pinned(**fields)
+        return erasure
     keys = roads.in_use()
     if erasure.segments is not None:
         named = set(erasure.segments)
         keys = {key for key in keys if _id_of(key, roads) in named}
     if (area := erasure.area) is not None:
-        on_map, off_map = area.segments(city), _off_map(city, roads)
-        lost = {key for key, road in off_map.items() if area.segments(city, [road])}
-        keys = {key for key in keys if roads.now(key) in on_map or key in lost}
-    fields.update(segments=None, area=None, roads=sorted(keys))
-    return Pinned(**fields)
+        on_map = area.segments(city) if city else set()
+        rows = _lacking(city, roads) if city else roads.described()
+        # Coordinates that may be another map's count only if the area means nothing on this one.
+        places = {
+            k: row.lies_at for k, row in rows.items() if row and (row.is_placed or not on_map)
+        }
+        keys = {
+            k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
+        }
+    return replace(erasure, segments=None, area=None, roads=sorted(keys))
 
 
 def unplaced(city: CityMap, roads: Roads) -> list[int]:

@@ -141,6 +141,7 @@ class Roads:
             known = [row.lies_at for row in map(_decoded, rows.values()) if row]
             changes.append(MapChange(city, landmarks_of(known)))
             traced = changes[-1].by_neighbours(known)
+        was_searched = self._name == city.digest  # by release 0.5.0, whose name had no revision
         changed: set[int | None] = set(city.segments) if self._in_doubt else set()
         moves: dict[RoadKey, tuple[int | None, int | None]] = {}
         for key, value in rows.items():
@@ -152,7 +153,10 @@ class Roads:
             elif (row := _decoded(value)) is None:
                 now = None
             else:
-                now, after = _followed(row, changes, traced.get(row.lies_at), city)
+                clue = traced.get(row.lies_at)
+                if was_searched and before is not None and not clue:
+                    clue = changes[0].bears_out(row.lies_at, before)
+                now, after = _followed(row, changes, clue, city)
                 if after != row:
                     described[key] = _encoded(after)
             moves[key] = before, now
@@ -175,17 +179,22 @@ class Roads:
         for context, trips in waiting.items():
             segment, slot = split(context)
             by_segment.setdefault(segment, {})[slot] = trips
-        carried, aside = Counter[Context](), {}
+        # A segment's roads share its counts, and so do those that were lost with each other.
+        carried: dict[int | None, Counter[Context]] = {}
+        aside = {}
         for key, (before, now) in moves.items():
             by_slot = self._waiting.get(key, {}) if before is None else by_segment.get(before, {})
-            if now is not None:
+            if by_slot and now is not None:
+                counts = carried.setdefault(before, Counter())
                 for slot, trips in by_slot.items():
-                    context = context_of(now, slot)
-                    carried[context] = max(carried[context], trips)
+                    counts[context_of(now, slot)] = max(counts[context_of(now, slot)], trips)
             elif by_slot:
                 aside[key] = by_slot
         self._waiting = aside
-        return carried
+        total = Counter[Context]()
+        for counts in carried.values():
+            total.update(counts)
+        return total
 
     def is_on(self, city: CityMap) -> bool:
         return _name_of(city) == self._name
@@ -279,11 +288,11 @@ class Roads:
 
 
 def _followed(
-    row: Described, changes: list[MapChange], traced: Segment | None, city: CityMap
+    row: Described, changes: list[MapChange], clue: Segment | None, city: CityMap
 ) -> tuple[int | None, Described]:
     """A road's id on the new map, if it has one, and its row from then on."""
     change, last = changes[0], row.places[0]
-    for found in chain(_candidates(row, changes), [traced]):
+    for found in chain(_candidates(row, changes), [clue]):
         if found and as_long(found, row.road, _SURVEYS):
             row = Described(row.geographic, row.road, row.later)
             return found.segment, row.seen_at(Place(city.geographic, found))

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from hivewise.api.device import MAX_AREAS, AreaChanges, Erased, Erasure, Switches, Withheld
 from hivewise.model.areas import Area
@@ -26,7 +26,7 @@ from hivewise.model.rounding import REVISION
 from hivewise.node.store import erasing
 from hivewise.node.store.controls import ControlFiles, Wishes
 from hivewise.node.store.conversion import load_state
-from hivewise.node.store.database import Database, explained, stored_ids
+from hivewise.node.store.database import READINGS, Database, explained, stored_ids
 from hivewise.node.store.database import StoreDamaged as StoreDamaged
 from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
@@ -78,6 +78,11 @@ class Store:
                 self._controls.store_lost()
             if not (self._controls.exist() or self._database.path.exists()):
                 self._database.open()  # with no room, a first start ends before it leaves a mark
+            for _ in range(READINGS - 1):
+                with suppress(StoreDamaged):
+                    self._open(city, today, calendar)
+                    return
+                self._database.read_through()
             self._open(city, today, calendar)
         except BaseException as error:
             if isinstance(error, StoreDamaged):
@@ -99,6 +104,9 @@ class Store:
                 known = Roads(self._database, city).described().values()
                 former = [row.road for row in known if row]
             self._controls.change(with_areas(self.wishes, self.wishes.areas, city, former))
+        if self.wishes.pending and not (roads := Roads(self._database, city)).is_on(city):
+            pending = tuple(erasing.pinned(one, None, roads) for one in self.wishes.pending)
+            self._controls.change(replace(self.wishes, pending=pending))
         wishes = self.wishes
         if state is None:
             state = State(today, wishes, revision=REVISION, calendar=calendar)
@@ -118,8 +126,6 @@ class Store:
         self._stored.adopt(on_disk)
         self._database.accept()
         self._to_erase = set()
-        if (pending := tuple(map(self._pinned, wishes.pending))) != wishes.pending:
-            self._wish(replace(wishes, pending=pending))  # an earlier release kept their filters
         self._tend(today)
         if self._follow_tally():
             self._controls.note_gap()
@@ -129,7 +135,9 @@ class Store:
     def _may_have_erased_trips(self, state: State) -> bool:
         """Whether the store may have some that doing the erasures again would miss."""
         is_old = state.wishes.serial < self.wishes.trusted_from
-        return is_old and state.count > 0 and state.emptied >= self.wishes.emptied
+        is_own = state.wishes.secret in (b"", self.wishes.secret)
+        will_be_emptied = is_own and state.emptied < self.wishes.emptied
+        return is_old and state.count > 0 and not will_be_emptied
 
     def _stop_sharing(self) -> None:
         self._controls.change(replace(self.wishes, share=False, lost=True))
@@ -311,6 +319,8 @@ class Store:
 
     def set_map(self, city: CityMap) -> None:
         """If it raises, the last map is still in force."""
+        if self.wishes.pending:
+            self._wish(replace(self.wishes, pending=tuple(map(self._pinned, self.wishes.pending))))
         self._stored.follow(city)
         self._to_erase = self._doomed()
         self._review(self.today)
@@ -323,7 +333,7 @@ class Store:
         city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
         erasing.check(erasure, city, roads, self._zone)
         wishes = self._controls.erasing(wishes)
-        before, by_area, erasure = self.count, erasure.area, self._pinned(erasure)
+        before, erasure = self.count, erasing.Pinned(**asdict(erasure))
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
@@ -341,7 +351,7 @@ class Store:
                     " room; if the node restarts before that, erase them again"
                 )
             count = count if erasure.everything else sum(map(len, self._matching(erasure)))
-        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if by_area else []
+        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if erasure.area else []
         return Erased(count, str(self.delay) if self.delay else None, unplaced)
 
     def close(self) -> None:
@@ -447,8 +457,8 @@ class Store:
         if self.erased_ids is not None:
             self.erased_ids += ids
 
-    def _pinned(self, erasure: Erasure) -> erasing.Pinned:
+    def _pinned(self, erasure: erasing.Pinned) -> erasing.Pinned:
         return erasing.pinned(erasure, self._stored.city, self._stored.roads)
 
     def _matching(self, erasure: erasing.Pinned) -> Iterator[list[Trip]]:
-        return erasing.matching(erasure, self._stored.table, self._zone)
+        return erasing.matching(self._pinned(erasure), self._stored.table, self._zone)

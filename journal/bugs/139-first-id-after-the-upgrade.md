@@ -1,0 +1,21 @@
+# 139. An erase by its first id misses a trip that 0.5.0 gave a source
+
+**Status:** open
+
+**Found by:** the independent test of the store's fixes
+
+**How it showed.** A log was imported on 0.5.0, and again with `--source van`. After the upgrade, `erase --id
+5-0` erased nothing.
+
+**Cause.** 0.5.0 dropped the shorter id's key, so its store cannot tell a renamed trip from one that always
+had the longer id.
+
+**Fix.** None. Erase it as `van/5-0`, or import the log once more with no source.
+
+**Cost.** None.
+
+**What failed.** Giving every converted trip a key for what follows each slash was rejected on paper: `--id
+5-0` would then take that row of every source, which never had that id.
+
+**Test.** `tests/store/test_former_releases.py::test_a_trip_that_it_renamed_is_erased_by_its_first_id`, which
+is expected to fail.
