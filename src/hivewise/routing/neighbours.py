@@ -7,7 +7,7 @@ import msgspec
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Goodbye, Hello, Landmarks, Member, Revoked
+from hivewise.routing.messages import Goodbye, Hello, Landmarks, Member, Members, Revoked
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.other_maps import OtherMaps
 from hivewise.routing.ring import layout_of
@@ -154,6 +154,11 @@ class Links:
         link.hello, link.member = hello, member if own and role != "phone" else None
         link.layout = hello.layout
         if items := self._lacks(link):
+            hubs = self._host.hubs.current
+            unlisted = self._host.settings.name not in hubs.seat_of
+            if unlisted and link.member is not None and hello.list_number < hubs.number:
+                # These may revoke this very node, and so end the link before the list is asked for.
+                link.send(Members([], hubs.signed))
             for first in range(0, len(items), _REVOCATIONS):
                 link.send(Revoked(items[first : first + _REVOCATIONS]))
         elif news:

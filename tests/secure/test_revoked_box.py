@@ -1,0 +1,29 @@
+"""The operator may load the authority's file into any hub, even the one that it revokes."""
+
+from tests.client.conftest import town  # noqa: F401
+from tests.client.town import eventually
+
+# ruff: noqa: F811
+
+
+async def test_the_list_spreads_from_the_box_that_it_revokes(town):
+    town.authority.list_hubs(["first", "stolen"])
+    first, _ = await town.start("first")
+    _, stolen = await town.start("stolen", kind="fog", seeds=(first.peer,))
+
+    async def linked():
+        return first.device.status().gauges["hub_links"] and (await stolen.status()).settled
+
+    async def refused():
+        return (
+            "stolen" not in first.device.status().neighbours
+            and first.device.peering.wire.revocations
+        )
+
+    await eventually(linked)
+    (town.folder / "stolen/credentials/revoked.pem").write_bytes(town.authority.revoke("stolen"))
+    await stolen.reload()
+    await eventually(refused)
+    assert (
+        first.device.desk.router.hub.mesh.directory.seating.number == town.authority.hubs().number
+    )
