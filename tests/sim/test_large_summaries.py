@@ -3,6 +3,7 @@
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.context import SLOTS, context_of
 from hivewise.routing.messages import Deliver, encode
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import listen
 
@@ -17,3 +18,16 @@ def test_one_expert_s_offers_are_delivered_in_batches_of_a_bounded_size():
     story.run_until(lambda: story.status("f1").gauges["contexts_kept"] == len(knows), 5)
     bodies = [getattr(message, "body", None) for _, _, message in said]
     assert max(len(encode(one)) for one in bodies if isinstance(one, Deliver)) < 80_000
+
+
+def test_nothing_is_vouched_for_past_offers_that_are_still_on_a_slow_link():
+    story = Story(Peer, links="none")
+    story.fog("box", {(last := context_of(255, 0)): 0.3})
+    story.phone("van", relay=False)
+    story.settle()
+    story.impair("van", delay_s=0.3)
+    knows = {context_of(road, slot): 0.9 for road in range(256) for slot in range(SLOTS)}
+    story.publish("van", knows)
+    story.run(GRACE_S)
+    poor = [one for one in story.load(["box"], [last], 2, 3) if one.node == "box"]
+    assert poor and all(one.degraded for one in poor)

@@ -332,6 +332,8 @@ class Summary(Message, tag=9):
     """Where keepers may have its offers from another agent."""
     roads: list[Road] = []
     """Those of these offers, if the home has another map."""
+    coming: list[Zone] = []
+    """Those of the parts that are to follow. On a slow link they may take longer than a grace."""
 
 
 class SummaryAck(Message, tag=10):

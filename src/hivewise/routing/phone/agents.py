@@ -6,13 +6,17 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda
-from hivewise.routing.messages import MAX_HOMES, Summary, SummaryAck
+from hivewise.routing.messages import MAX_HOMES, Summary, SummaryAck, ZoneOffers
 from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, UNSEEN, Home
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.summary import OwnSummary
 
 _FORMER: Final = 3
+
+
+def _zones_of(parts: list[list[ZoneOffers]]) -> list[int]:
+    return [zone for part in parts for zone, _, _ in part]
 
 
 class Agents:
@@ -36,8 +40,10 @@ class Agents:
     def tell(self, zones: list[int], agents: list[Home] | None = None) -> None:
         summary = self._summary
         agents = [home for home in self._homes if home.is_agent] if agents is None else agents
-        for part in summary.parts(zones) if agents else ():
+        parts = summary.parts(zones) if agents else []
+        for number, part in enumerate(parts):
             message = summary.message(part, 1, first=False)
+            message.coming = _zones_of(parts[number + 1 :])
             for home in agents:
                 self._send(home, message)
 
@@ -54,7 +60,9 @@ class Agents:
         zones = [zone for zone, changed in summary.stamps.items() if changed > stamp]
         parts = summary.parts(zones)
         for number, part in enumerate([*parts, []] if base and zones else parts):
-            self._send(home, summary.message(part, 1 if number else base, first=not number))
+            message = summary.message(part, 1 if number else base, first=not number)
+            message.coming = _zones_of(parts[number + 1 :])
+            self._send(home, message)
 
     def on_ack(self, home: Home, ack: SummaryAck) -> None:
         name = home.link.name

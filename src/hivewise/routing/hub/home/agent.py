@@ -18,7 +18,15 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, GRACE_S, PROBE_S, REFRESH_S, REST_S, SPREAD_S
+from hivewise.routing.params import (
+    EPOCH_S,
+    GRACE_S,
+    OVERDUE_S,
+    PROBE_S,
+    REFRESH_S,
+    REST_S,
+    SPREAD_S,
+)
 from hivewise.routing.pressure import RoundTrip
 
 _GATHER_S: Final = 0.02
@@ -53,6 +61,8 @@ class Agent:
         """Those that may have become settled since the last look."""
         self._former: dict[str, Registration] = {}
         """Of phones that have left, the earliest first. Most are resting, and will be back."""
+        self._coming: dict[Registration, tuple[float, list[int]]] = {}
+        """Since when the rest of a summary has been on its way, and its zones."""
         self._in_zone: dict[int, dict[Registration, None]] = {}
         self._gathering = False
         self._mixed = False
@@ -82,6 +92,9 @@ class Agent:
                 link.send(m.SummaryAck(0, [], 0))
             return
         r.link, r.version, r.acked = link, summary.version, []
+        since, _ = self._coming.pop(r, (self._agenda.now, []))
+        if summary.coming:
+            self._coming[r] = since, summary.coming
         if link is not None and link.other_map is not None:
             zones, rebuilt = link.other_map.translated(zones, summary.roads)
             r.rebuilt |= rebuilt
@@ -146,6 +159,7 @@ class Agent:
         for zone in sorted(r.unchecked):  # they stood, so they are remembered
             self._show(r, zone, r.above_cut_offs(zone))
         self.unsettled.pop(r, None)
+        self._coming.pop(r, None)
         r.lost_at, r.link, r.cut_offs = self._agenda.now, None, {}
         self._courier.post_whereabouts(r)
         self._gather()
@@ -303,7 +317,7 @@ class Agent:
     def _review(self) -> None:
         now, rejoined_at = self._agenda.now, self._mesh.trust.rejoined_at
         self._review_at = now + EPOCH_S / 2
-        overdue = self._courier.overdue() | self._checks.overdue()
+        overdue = self._courier.overdue() | self._checks.overdue() | self._still_coming()
         self._mesh.owed = overdue & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
         self._stirred.update(self.unsettled)
         self._follow_maps()
@@ -322,6 +336,16 @@ class Agent:
             self._checks.forget_expired()
             back_by = now - REST_S - GRACE_S
             self._former = {name: r for name, r in self._former.items() if r.lost_at > back_by}
+
+    def _still_coming(self) -> int:
+        """The keepers whose offers have been too long on a phone's link."""
+        now, hubs, known = self._agenda.now, 0, self._city.place_of
+        for r, (since, zones) in self._coming.items():
+            if now > since + OVERDUE_S and r.link is not None and now < r.link.heard_at + PROBE_S:
+                # The zones of another map may be none of this one's.
+                for zone in zones if all(zone in known for zone in zones) else self._city.zones:
+                    hubs |= sum([1 << seat for seat in self._mesh.ring.keepers(zone)])
+        return hubs
 
     def _follow_maps(self) -> None:
         was, self._mixed = self._mixed, any(link.other_map for link in self._mesh.peers)
