@@ -86,3 +86,18 @@ def test_a_phone_that_restarts_with_less_at_another_home_stops_voting(seed, how)
     assert_bob_is_forgotten(story, keeper)
     told = {one.to for _, _, one in said if isinstance(getattr(one, "body", None), NewRuns)}
     assert len(told) == (7 if how == "wiped" else 1)
+
+
+def test_an_idle_expert_drops_its_links_to_homes_that_crashed_and_are_back(seed):
+    story, roads = Story(Peer, seed=seed), [Story.context(n) for n in range(0, 256, 5)]
+    story.boxes(f"f{n}" for n in range(10))
+    story.phone("van", dict.fromkeys(roads, 0.9), dialable=False)
+    story.settle()
+    story.run(REST_S)
+    agent = agent_of(story, "van")
+    for home in [name for name in story.status("van").neighbours if name != agent]:
+        story.start(home)
+    story.run(15)
+    assert all("van" in story.status(home).neighbours for home in story.status("van").neighbours)
+    nodes = [story.load([agent], [road], 1, 1)[0].node for road in roads[::3]]
+    assert nodes.count("van") >= 0.9 * len(nodes)

@@ -398,7 +398,10 @@ class OtherHomes(Message, tag=49):
 
 
 class Restarted(Message, tag=50):
-    """This device has run before, and these hubs may still be agents for that run."""
+    """This device has run before, and these hubs may still be agents for that run.
+
+    From an agent, it names another of the phone's homes, which has restarted.
+    """
 
     agents: Homes | None
     """None if it has lost its memory of them."""

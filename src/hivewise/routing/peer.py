@@ -96,6 +96,7 @@ class Peer:
                 m.View: homes.on_view,
                 m.NetworkAge: homes.on_network_age,
                 m.SummaryAck: homes.on_summary_ack,
+                m.Restarted: homes.on_restarted,
                 m.CalledBack: homes.on_called_back,
                 m.Advise: homes.on_advise,
                 m.Advice: homes.on_advice,

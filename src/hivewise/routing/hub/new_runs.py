@@ -80,6 +80,14 @@ class NewRuns:
         self._doubted.update(runs.phones)
         if runs.sender and origin != self._mesh.seat:
             self._mesh.restarted_at[origin] = self._agenda.now
+            self._warn_phones(origin)
+
+    def _warn_phones(self, seat: int) -> None:
+        """An idle expert would take minutes to find that its link to that home is dead."""
+        if (hub := self._mesh.directory.members.get(seat)) is not None:
+            for r in self._registrations.values():
+                if r.link is not None and hub.name in r.homes and any(r.shown.values()):
+                    r.link.send(m.Restarted([hub.name]))
 
     def tick(self) -> None:
         if self._notices:

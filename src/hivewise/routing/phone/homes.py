@@ -264,6 +264,12 @@ class Homes:
             self.placement.note_expertise()
             self.wake()
 
+    def on_restarted(self, link: Neighbour, restarted: m.Restarted) -> None:
+        """Only a link that was opened since then will answer."""
+        for home in self.all if home_of(self.all, link) is not None else ():
+            if home.link.name in (restarted.agents or ()):
+                home.link.probe()
+
     def on_called_back(self, link: Neighbour, _: m.CalledBack) -> None:
         self.watch.called_back(link)
         self.wake()
