@@ -8,7 +8,7 @@ from bench.network.idle import listen
 from bench.phones import BUSY_ROAD, back_after_s, city, first_answers, named, notify, reached_share
 from hivewise.lab.citylinks import Nat
 from hivewise.routing.params import KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S
-from tests.sim.town import any_seed
+from tests.sim.town import any_seed, road
 
 
 def periods(story):
@@ -21,7 +21,9 @@ def forget_after(story, nat_s):
 
 
 @any_seed
-@pytest.mark.parametrize(("nat_s", "period_s"), [(15, 13), (20, 18), (60, USUAL_KEEP_ALIVE_S)])
+@pytest.mark.parametrize(
+    ("nat_s", "period_s"), [(15, 13), (16, 13), (20, 18), (26, 18), (60, USUAL_KEEP_ALIVE_S)]
+)
 def test_an_idle_expert_learns_how_long_its_nat_remembers_it(seed, nat_s, period_s):
     story = city(6, 0, "city", seed, hubs=3, nat_s=nat_s)
     assert periods(story) == {period_s}
@@ -115,3 +117,23 @@ def test_a_phone_that_was_frozen_while_it_dialled_dials_again(seed):
     asked = [story.send(name, BUSY_ROAD) for name in named(story, "r")]
     story.run(1)
     assert sum(one.node == "busy" for one in asked) >= 59
+
+
+@pytest.mark.xfail(strict=True, reason="the longest period cannot be tried in full")
+def test_a_nat_that_remembers_for_32_s_fails_the_trial_of_33():
+    story = city(1, 0, "city", 1, hubs=1, nat_s=32)
+    story.kill("busy")
+    story.run(4500)
+    assert periods(story) == {USUAL_KEEP_ALIVE_S}
+
+
+@pytest.mark.xfail(strict=True, reason="each reply to its only home voids the trial")
+def test_an_expert_that_is_asked_often_learns_its_nat_too():
+    story = city(3, 0, "city", 1, hubs=1, nat_s=15)
+    for name in named(story, "e"):
+        notify(story, name, "network_changed")
+    for _ in range(20):
+        for name in named(story, "e"):
+            story.send("f0", road(name))
+        story.run(8)
+    assert periods(story) == {13}

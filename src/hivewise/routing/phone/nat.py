@@ -1,8 +1,9 @@
 """How often an idle expert must send, so that its NAT still lets its homes' packets in.
 
-Only a packet from outside can show that. So the phone has a home call it back just before its next
-keep-alive. If the NAT has forgotten it, the call gets in only after that keep-alive, and the phone
-shortens the period. journal/phones.md has the other ways that were weighed.
+Only a packet from outside can show that. So the phone has a home call it back at the end of a
+period, and puts its keep-alive off for a moment. If the NAT has forgotten it, the call gets in only
+after that keep-alive, and the phone shortens the period. journal/phones.md has the other ways that
+were weighed.
 """
 
 from math import inf
@@ -18,11 +19,11 @@ _PERIODS_S: Final[tuple[float, ...]] = KEEP_ALIVE_S, USUAL_KEEP_ALIVE_S, 18.0, 1
 _UNPROVEN_S: Final = 18.0
 """The longest period that is used with no trial. Few carriers forget sooner."""
 _LEAD_S: Final = 2.5
-"""The call comes this long before the period ends, which leaves time for paging."""
+"""In a trial the keep-alive waits this long after the call is due, to leave time for paging."""
 _RETRIAL_S: Final = 600.0
 """A phone may change networks with no word from its app."""
 _PASSES: Final = 6
-"""It tries a longer period after so many. One that fails leaves it out of reach for up to 8 s."""
+"""It tries a longer period after so many. One that fails leaves it out of reach for a while."""
 _ROUND_S: Final = 1.0
 
 
@@ -41,6 +42,16 @@ class Nat:
         period_s = _PERIODS_S[self._step]
         return period_s if self._passes or self._trial is not None else min(period_s, _UNPROVEN_S)
 
+    @property
+    def quiet_s(self) -> float:
+        """Until its next keep-alive. A trial must show that the NAT remembers a whole period."""
+        return self.period_s if self._trial is None else self._call_s + _LEAD_S
+
+    @property
+    def _call_s(self) -> float:
+        """No silence may be longer than `KEEP_ALIVE_S`, so that period is not tried in full."""
+        return min(_PERIODS_S[self._step], KEEP_ALIVE_S - _LEAD_S)
+
     def begin_period(self, homes: list[Neighbour], idle: bool) -> Neighbour | None:
         """Returns the home that has a part in a trial, and so must not miss this keep-alive."""
         now, overdue, self._trial = self._agenda.now, self._trial, None
@@ -50,7 +61,7 @@ class Nat:
             self._step, self._passes = self._step - 1, 0
         home = self._trial = min(homes, key=lambda link: link.heard_at)
         self._began_at = now
-        home.send(CallBack(int(1000 * (_PERIODS_S[self._step] - _LEAD_S))))
+        home.send(CallBack(int(1000 * self._call_s)))
         return home
 
     def called_back(self, others: list[Neighbour]) -> bool:

@@ -143,11 +143,11 @@ class Watch:
         elif self.active and (not watched or not watched[0].view.supermajority):
             watched.append(max(sure, key=lambda home: home.link.heard_at))
         spaced = not (sure or unsure) and len(live) == len(self._homes) > 1
-        if now >= self._kept_alive_at + self.nat.period_s:
+        if now >= self._kept_alive_at + self.nat.quiet_s:
             self._kept_alive_at = now
             if self._needs_keep_alive(live):
                 self._send_keep_alives(live, watched, vigilant)
-        due = self._kept_alive_at + self.nat.period_s
+        due = self._kept_alive_at + self.nat.quiet_s
         for home in live if self.active else ():
             home.link.retest()
             due = min(due, home.link.retest_at) if home.link.retest_at > now else due
