@@ -99,7 +99,10 @@ def test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly(seed,
     story.phone("van", dict.fromkeys(roads, 0.9), dialable=False, capacity=20)
     askers = [story.phone(f"p{n}", dialable=False).name for n in range(6)]
     story.settle()
-    nodes = [one.node for one in story.load(askers, roads, 100, 10) if one.node]
+    asked = story.load(askers, roads, 100, 10)
+    reasons = [one.outcome.reason for one in asked]
+    assert reasons.count("timeout") <= 0.02 * reasons.count("busy")
+    nodes = [one.node for one in asked if one.node]
     assert nodes.count("van") >= max(0.9 * len(nodes), 150)
 
 

@@ -156,7 +156,7 @@ class Asking:
         if reply.gap_ms and not link.is_paced:  # or all phones' turns would come together
             link.turn_at = self._agenda.now + reply.gap_ms / 1000 * (1 + self._random())
         link.gap_s = reply.gap_ms / 1000
-        if reply.reason == "busy":
+        if reply.reason == "busy" and not reply.best:
             self._homes.want_advice()
         elif reply.answer is not None and reply.load < FILLING and not reply.gap_ms:
             self._throttle.met_room()
@@ -178,6 +178,8 @@ class Asking:
             return
         del self.pending[question.id]
         failed = reply.answer is None and reply.reason in ("busy", "timeout")
+        # With a best offer, it is one expert that is busy. The hubs have room for other roads.
+        failed = failed and not (reply.reason == "busy" and reply.best)
         if question.ways and failed and question.interim is None:
             self._throttle.failed()
         own, name = self._answering.own(question.context), self._name

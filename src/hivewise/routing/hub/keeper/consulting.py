@@ -234,6 +234,10 @@ class Consulting:
                 query.shortfall = "hop_limit"
             may_refer = query.referred is None and query.target == query.context
             return -1 if may_refer and self._reaching.is_behind(expert, query) else 0
+        if fetch.refused:
+            query.shortfall = "busy"
+            if fetch.refused_try == fetch.tries and fetch.due_at > query.deadline - _SPARE_S:
+                return 0  # the reply to another try could come too late
         fetch.urgent = True
         fetch.waiters.append(query)
         if fetch.paged and holding not in (query.idle or ()):

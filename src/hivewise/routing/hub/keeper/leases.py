@@ -41,8 +41,8 @@ class Fetch:
 
     __slots__ = (
         "carried", "context", "due_at", "expert", "first", "holding", "leases", "nonce", "opinion",
-        "paged_by", "refused", "route", "sent_at", "starter", "timer", "tried", "tries", "urgent",
-        "waiters", "zone",
+        "paged_by", "refused", "refused_try", "route", "sent_at", "starter", "timer", "tried",
+        "tries", "urgent", "waiters", "zone",
     )  # fmt: skip
 
     def __init__(
@@ -57,6 +57,8 @@ class Fetch:
         self.nonce = self.tries = self.tried = 0
         """The last is the homes that it has been sent to."""
         self.opinion = self.refused = self.carried = self.first = False
+        self.refused_try = 0
+        """Its tries when it was last refused."""
         self.urgent = False
         """Whether some query wants it for its answer."""
         self.starter: Call | None = None
@@ -169,7 +171,8 @@ class Leases:
             expert.late_by = route.home
         silent = link is not None and not link.usable
         dead_end |= link is not None and not link.open
-        if fetch.refused and fetch.tries >= MAX_TRIES:
+        # A full expert's capacity is for queries that still wait.
+        if fetch.refused and (fetch.tries >= MAX_TRIES or not fetch.waiters):
             self._end(fetch, "busy")
             return
         if dead_end or silent or (fetch.tries % 2 == 0 and not fetch.refused):
@@ -230,7 +233,7 @@ class Leases:
         if not fetch.urgent or fetch.tries >= MAX_TRIES:
             self._end(fetch, "busy" if fetch.urgent else None)
         else:  # the resend may find room, and a runner-up may do meanwhile
-            fetch.refused = True
+            fetch.refused, fetch.refused_try = True, fetch.tries
             self._wake(fetch, "busy")
 
     def hold_own(self, holding: Holding, context: Context, zone: int, reply: AskReply) -> None:
