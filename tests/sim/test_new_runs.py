@@ -5,7 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.messages import NewRuns
-from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S
+from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import agent_of, any_seed, keepers, listen, named, revoke
 
@@ -101,3 +101,15 @@ def test_an_idle_expert_drops_its_links_to_homes_that_crashed_and_are_back(seed)
     assert all("van" in story.status(home).neighbours for home in story.status("van").neighbours)
     nodes = [story.load([agent], [road], 1, 1)[0].node for road in roads[::3]]
     assert nodes.count("van") >= 0.9 * len(nodes)
+
+
+def test_a_keeper_catches_up_though_it_began_under_a_list_that_has_been_dropped(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(4))
+    story.settle()
+    story.run(ACTIVE_S)
+    story.start("f0")
+    for zone in story.devices["f0"].router.hub.keeper.unsure.values():
+        zone.list_number += 1
+    assert story.status("f0").gauges["zones_catching_up"]
+    story.run_until(lambda: not story.status("f0").gauges["zones_catching_up"], UNAIDED_S)

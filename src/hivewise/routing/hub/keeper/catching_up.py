@@ -40,6 +40,8 @@ class CatchingUp:
         useful_at = max(now, trust.steady_at() + SPREAD_S)
         for number, zone in list(unsure.items()):
             tenure = zone.tenure
+            # The list's number falls if the authority that signed it is dropped.
+            zone.list_number = min(zone.list_number, mesh.directory.seating.number)
             tenure.agree(now, mesh.agreed_list, zone.list_number, trust.has_quorum)
             sure_at = tenure.sure_at(trust.born_at)
             if now >= sure_at:
