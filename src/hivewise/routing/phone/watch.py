@@ -157,7 +157,8 @@ class Watch:
             quiet_until = home.link.heard_at + (PATIENCE_S / 2 if split else gap_s)
             if now >= quiet_until:
                 self._probe(home)
-                due = min(due, now + PROBE_S)
+                # `judge` sees only the latest packet, so it must look before the silence counts.
+                due = min(due, now + (PROBE_S if gap_s == _GAP_S else PATIENCE_S / 2))
             elif len(watched) == 1 and sure and not split and self._between_questions:
                 self.beacon = home.link
             else:
