@@ -59,17 +59,16 @@ class _Borrowing(Leases):
 
     hub: Neighbour
     sought: dict[Context, float]
-    """When each context's opinions were last sought from the hub."""
+    """When the hub first replied about each context, unless it said that it is disputed."""
 
     def fetch(
         self, holding: Holding, context: Context, zone: int, call: Call | None,
         opinion: bool = False,
     ) -> Fetch | None:  # fmt: skip
-        now = self._agenda.now
         if not holding.expert.present:
             return None
         # A full hub gives up asking for opinions, but those that it holds may dispute the answer.
-        if opinion and self.hub.load > FILLING and self.sought.setdefault(context, now) < now:
+        if opinion and self.hub.load > FILLING and context in self.sought:
             return None
         fetch = Fetch(self, holding, context, zone, Route(None, -1))
         fetch.tries = 1
@@ -78,6 +77,15 @@ class _Borrowing(Leases):
 
 class _Deputising(Serving):
     way: Way
+    borrowing: _Borrowing
+
+    def on_reply(self, link: Neighbour, reply: m.Reply) -> None:
+        if (query := self.pending.get(reply.id)) is not None and link is self.way.link:
+            if reply.reason == "disputed":
+                self.borrowing.sought.pop(query.context, None)
+            elif reply.answer is not None:
+                self.borrowing.sought.setdefault(query.context, self._agenda.now)
+        super().on_reply(link, reply)
 
     def _route(self, query: Served) -> None:
         zone, hub, reply = self._keeper.zones.get(query.zone), self.way.link, None
@@ -113,6 +121,7 @@ class Deputy:
         consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
         self.serving = _Deputising(host, mesh, paths, keeper, leases, consulting, answering)
         leases.hub, leases.sought, self.serving.way = hub, {}, Way(hub, KEEPS)
+        self.serving.borrowing = leases
         self.on_duty = hub.twice = True
         homes.deputies.serves = hub
         self._askers: dict[Neighbour, None] = {}
