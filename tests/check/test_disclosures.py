@@ -61,7 +61,7 @@ PLAIN = {
     "Hello": "map layout revocations capacity address willing list_number member",
     "Member": "seat term name version address capacity alias_key standbys",
     "Revoked": "items",
-    "Summary": "incarnation version homes base shown roads",  # the roads of `zones`
+    "Summary": "incarnation version homes base shown roads coming",  # the last two are of offers
     "SummaryAck": "version zones rest_ms",
     "View": "zones steady supermajority may_sleep seats absent search list_number oldest_list "
     "edition retiring",
