@@ -148,6 +148,13 @@ def test_a_young_repeat_in_a_quiet_zone_is_warned_of(run):
     assert broken(report) == [] and report["warnings"]["unexplained_ask"]["count"] == 1
 
 
+def test_a_device_on_another_map_excuses_only_its_own_young_repeats(run):
+    run.log.event(-1, "other_map", ["c"])
+    run.ask(1, run.offer("b", 0.8), path="a fog", age_ms=40)
+    run.ask(5, run.offer("c", 0.8), path="a fog", age_ms=40)
+    assert run.check()["warnings"]["unexplained_ask"]["count"] == 1
+
+
 @pytest.mark.parametrize(
     ("reason", "age_ms", "wait_s", "expected"),
     [

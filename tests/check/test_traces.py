@@ -100,9 +100,10 @@ class Phone:
 
 @pytest.fixture
 def play(tmp_path):
-    def play(shown=lambda name, zone: alias(name.encode(), zone)):
+    def play(shown=lambda name, zone: alias(name.encode(), zone), other_map=False, folder=tmp_path):
         """Rider 0 asks about each leg, and rider 1 answers."""
-        world, log, replies = commutes(), RunLog(tmp_path), ReplyLog(tmp_path)
+        folder.mkdir(exist_ok=True)
+        world, log, replies = commutes(), RunLog(folder), ReplyLog(folder)
         phones = [Phone(world, rider) for rider in range(RIDERS)]
         asker, expert = phones[:2]
         for row, (segment, answer) in enumerate(zip(ROUTE, expert.answers, strict=True)):
@@ -111,13 +112,15 @@ def play(tmp_path):
             replies.outcome(row, 1.1, row, Outcome([asker.name, name], answer, "timeout"))
             asker.recorder.visited(row, None)
             expert.recorder.visited(row, True)
+        if other_map:
+            log.event(-1.0, "other_map", [phones[-1].name])
         log.info(RunInfo(world="world", hold_back=True, end_s=END_S))
         log.close()
         replies.close()
         names = Names({phone.name: [phone.name.encode()] for phone in phones})
         tapes = {phone.name: phone.disk.tapes for phone in phones}
-        merge(tmp_path, 0.0, tapes, world=world, names=names)
-        report = check_run(tmp_path, world)
+        merge(folder, 0.0, tapes, world=world, names=names)
+        report = check_run(folder, world)
         return {name for name, found in report["promises"]["privacy"].items() if found["count"]}
 
     return play
@@ -144,6 +147,17 @@ def test_a_name_beside_a_refusal_is_caught_too(run):
 
 def test_an_alias_for_all_zones_is_caught(play):
     assert play(lambda name, zone: alias(name.encode(), CITY.zones[0])) == {"alias_links_zones"}
+
+
+def test_another_map_lets_an_alias_span_two_neighbouring_zones_and_no_more(play, tmp_path):
+    zones = list(dict.fromkeys(CITY.zone_of[segment] for segment in ROUTE))
+
+    def spanning(count):
+        return lambda name, zone: alias(name.encode(), zones[0] if zone in zones[:count] else zone)
+
+    assert play(spanning(2), folder=tmp_path / "one map") == {"alias_links_zones"}
+    assert play(spanning(2), other_map=True, folder=tmp_path / "two") == set()
+    assert play(spanning(3), other_map=True, folder=tmp_path / "three") == {"alias_links_zones"}
 
 
 def test_one_version_for_a_whole_model_is_caught(play, monkeypatch):

@@ -88,3 +88,40 @@ def test_a_new_box_is_no_way_for_a_phone_until_an_older_one_can_have_named_it():
 
     assert ways(5, "f0", "f1") == [(10, "block"), (25, "unblock")]
     assert not ways(5, "f0") and not ways(10.1, "f0", "f1")
+
+
+def small_city(*faults):
+    boxes = [Device(f"f{n}", "fog", 5000) for n in range(2)]
+    return Schedule(0, boxes + [Device(f"p{n}", "phone", 200, False) for n in range(8)], [*faults])
+
+
+def test_a_run_s_events_are_those_that_happened(tmp_path):
+    schedule = small_city(Fault("burst", 2, 3, ("p0",)), Fault("starve", 3, 1, ("f1",)))
+    rows = (schedule.play(tmp_path) / "events.csv").read_text().splitlines()[1:]
+    assert [row.partition(",")[2] for row in rows if float(row.partition(",")[0]) > 0] == [
+        "burst,p0",
+        "starve,f1",
+        "end_starve,f1",
+        "end_burst,p0",
+    ]
+
+
+def test_only_phones_with_nobody_to_dial_are_mute_and_only_for_that_long():
+    def mute(*island):
+        return sorted(small_city(Fault("partition", 5, 40, island)).mute_phones())
+
+    assert mute("p0", "p1") == [
+        (at_s, action, (name,))
+        for at_s, action in ((5, "partition"), (45, "heal"))
+        for name in ("p0", "p1")
+    ]
+    assert not mute("p0", "p1", "f0")
+
+
+def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path):
+    phones = tuple(f"p{n}" for n in range(8))
+    schedule = small_city(Fault("partition", 5, 80, phones))
+    run = schedule.play(tmp_path)
+    assert schedule.verdict(run) == ([], {"phones with nobody to dial: poor_stable_period": 1})
+    unexcused = small_city(Fault("partition", 5, 80, (*phones, "f0"))).verdict(run)
+    assert not unexcused.known and unexcused.wrong[0].startswith("poor_stable_period")

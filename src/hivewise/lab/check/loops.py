@@ -177,6 +177,10 @@ class Journeys:
         scores = self._scores
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
+        if self._run.other_maps.any():  # these go by zones of their own
+            vouchers = self._run.devices(scores.replies["vouched_by"])
+            for devices in (scores.node, vouchers):
+                unexplained &= ~np.isin(devices, np.flatnonzero(self._run.other_maps))
         due_s, replied_s = scores.asked.due_s, scores.column("replied_s")
         alone = self._alone(unexplained, due_s - scores.age_s, replied_s - scores.age_s)
         return found(alone, scores.describe)

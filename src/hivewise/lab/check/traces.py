@@ -8,6 +8,7 @@ import polars as pl
 from hivewise.lab.check.findings import Finding, Findings, listed
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
+from hivewise.model.citymap import ZONE_M
 from hivewise.model.context import SLOTS
 
 _CLOSE: Final = 2**53 // 1000
@@ -58,12 +59,34 @@ def _names(run: Run) -> Findings:
     )
     is_real = pl.col("name").is_in(run.names)
     real, aliases = names.filter(is_real), names.filter(~is_real, pl.col("zones") > 1)
+    if run.other_maps.any():
+        aliases = aliases.join(_within_a_zone_s_width(run, shown), on="name", how="anti")
     return {
         "real_name": listed([f"{name} was shown to other riders" for name in real["name"]]),
         "alias_links_zones": listed(
             [f"{device} was {name} in {zones} zones" for name, device, zones in aliases.rows()]
         ),
     }
+
+
+def _within_a_zone_s_width(run: Run, shown: pl.DataFrame) -> pl.DataFrame:
+    """The names whose zones one zone of another map can overlap.
+
+    A phone's alias goes by the zone on its own map, on the asker's or on the keeper's.
+    """
+    zone_of = run.world.city.zone_of
+    roads = pl.DataFrame(
+        [(zone_of[road.segment], road.x, road.y) for road in run.world.segments],
+        {"zone": pl.Int64, "x": pl.Float64, "y": pl.Float64},
+        orient="row",
+    )
+    places = pl.col("x", "y")
+    edges = roads.group_by("zone").agg(
+        places.min().name.prefix("first_"), places.max().name.prefix("last_")
+    )
+    gaps = [pl.col(f"first_{axis}").max() - pl.col(f"last_{axis}").min() for axis in "xy"]
+    names = shown.join(edges, on="zone").group_by("name").agg(gap_m=pl.max_horizontal(gaps))
+    return names.filter(pl.col("gap_m") < ZONE_M)
 
 
 def _telling_versions(rows: pl.DataFrame) -> Finding:

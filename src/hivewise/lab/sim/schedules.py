@@ -1,19 +1,20 @@
 """Random fault schedules: each seed is a city and what goes wrong in it. The checker judges it."""
 
 import csv
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
-from itertools import product
+from itertools import pairwise, product
 from math import inf
 from pathlib import Path
 from random import Random
-from typing import Final
+from typing import Final, NamedTuple
 
-from hivewise.lab.check import check_run
+from hivewise.lab.check import check_run, check_supposing
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
-from hivewise.lab.check.findings import Finding, listed
+from hivewise.lab.check.findings import Finding, Findings, listed
+from hivewise.lab.check.lookup import Section
 from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
@@ -51,6 +52,15 @@ _SURGED_CAPACITY: Final = 400
 """Of all the boxes together, where there is a surge, so that it takes few questions."""
 _BUSY_START_S: Final = 0.3, 8.0
 """The longest stall of a box that is busy as the city starts, and how long that goes on."""
+_STABILITY: Final[tuple[str, ...]] = ("poor_stable_period",)
+_QUALITY: Final[tuple[str, ...]] = ("missing_label", *_STABILITY)
+
+
+class Verdict(NamedTuple):
+    wrong: list[str]
+    """Broken promises, and failures to join or recover, that no known issue accounts for."""
+    known: Counter[str]
+    """The other breaches, by the issue and the kind of breach."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,7 +163,7 @@ class Schedule:
 
         world = Traffic(self.seed, self.devices, self.faults, self.seconds).world(self.happening)
         write_world(world, folder / "world")
-        run, everyone = folder / "run", tuple(device.name for device in self.devices)
+        run = folder / "run"
         # No measured waits: a seed that found a bug must not change when they are measured again.
         simulate(
             folder / "world",
@@ -165,18 +175,41 @@ class Schedule:
             waits=False,
             speed=self.speed,
         )
-        notes = [event for fault in self.happening for event in fault.notes(everyone)]
-        for at_s in filter(self.has_mute_island, range(0, round(self.seconds), 5)):
-            notes += [Event(at_s, "partition", everyone), Event(at_s, "heal", everyone)]
-        _add_events(run, [*notes, *self.unknown_ways()])
+        _add_events(run, list(self._other_events()))
         return run
 
-    def has_mute_island(self, at_s: float) -> bool:
-        """Whether phones share a side on which nobody can be dialled, or only unheard-of boxes.
+    def _other_events(self) -> Iterator[tuple[float, str, tuple[str, ...]]]:
+        """The start and the end of each fault that a world's events do not tell, by its name."""
+        if self.old_maps:
+            yield -1.0, "other_map", self.old_maps
+        for fault in self.happening:
+            if fault.kind in ("retire", "switch_off") or not any(fault.events()):
+                yield fault.at_s, fault.kind, fault.names
+                yield fault.end_s, f"end_{fault.kind}", fault.names
 
-        The checker counts them as in reach of each other, though no packet can pass. So such a
-        time is not judged as stable. Labels, replies and loops are judged as ever.
-        """
+    def lossy_uplinks(self) -> Iterator[Event]:
+        """A device that loses most packets, or whose address changes unseen, as if cut off."""
+        return self._as_cuts(f for f in self.happening if f.kind in ("burst", "roam"))
+
+    def mixed_maps(self) -> Iterator[Event]:
+        """The time for which a hub has another map, as if it were not stable. Every zone moves."""
+        hubs = {device.name for device in self.devices if device.dialable}
+        remapped = (fault for fault in self.happening if fault.kind == "other_map")
+        return self._as_cuts(fault for fault in remapped if not hubs.isdisjoint(fault.names))
+
+    def _as_cuts(self, faults: Iterable[Fault]) -> Iterator[Event]:
+        everyone = tuple(device.name for device in self.devices)
+        return (event for fault in faults for event in fault.notes(everyone))
+
+    def mute_phones(self) -> Iterator[Event]:
+        """A phone on a side where it knows nobody who can be dialled, as if it were alone there."""
+        turns_s = sorted({at_s for f in self.happening for at_s in f.span_s if abs(at_s) < inf})
+        for from_s, to_s in pairwise(turns_s):
+            for name in self._mute_at(from_s):
+                yield Event(from_s, "partition", (name,))
+                yield Event(to_s, "heal", (name,))
+
+    def _mute_at(self, at_s: float) -> Iterator[str]:
         faults = [fault for fault in self.happening if fault.span_s[0] <= at_s < fault.span_s[1]]
         cuts = [fault.names for fault in faults if fault.kind == "partition"]
         stopped = {name for fault in faults if fault.stops for name in fault.names}
@@ -184,14 +217,11 @@ class Schedule:
         for device in self.devices:
             if device.name not in stopped:
                 sides[tuple(device.name in cut for cut in cuts)].append(device)
-        return any(
-            all(
-                self.heard_of_at(hub.name, phone.name, at_s) >= at_s for hub in side if hub.dialable
-            )
-            for side in sides.values()
-            for phone in side
-            if len(side) > 1 and not phone.dialable
-        )
+        for side in (side for side in sides.values() if len(side) > 1):
+            hubs = [device.name for device in side if device.dialable]
+            for phone in (device.name for device in side if not device.dialable):
+                if all(self.heard_of_at(hub, phone, at_s) > at_s for hub in hubs):
+                    yield phone
 
     def heard_of_at(self, box: str, phone: str, at_s: float) -> float:
         """When an earlier hub can first have told a phone the address that a box has at `at_s`."""
@@ -216,7 +246,7 @@ class Schedule:
     def unknown_ways(self) -> Iterator[Event]:
         """A phone that is blocked from all older boxes cannot learn a new one's address.
 
-        The checker would count it as in reach through that box, so it is told of a block there too.
+        So it is as if it were blocked from that box too.
         """
         new = [(name, f.end_s) for f in self.happening if f.kind == "add" for name in f.names]
         kinds = {device.name: device.kind for device in self.devices}
@@ -229,15 +259,29 @@ class Schedule:
                     yield Event(until_s, "unblock", (phone, ARROW, box))
 
     def judge(self, run: Path) -> list[str]:
-        """All that is wrong with the run: broken promises, and failures to join or recover."""
-        report = check_run(run)
-        findings = {**report["warnings"], "late_ready": self._late_without_excuse(Run(run))}
-        for promise in report["promises"].values():
-            findings |= promise
-        if self.old_maps or any(fault.kind == "other_map" for fault in self.happening):
-            # These two go by the world's zones, and a zone of that map can be two of them.
-            findings.pop("alias_links_zones", None)
-            findings.pop("unexplained_ask", None)
+        return self.verdict(run).wrong
+
+    def verdict(self, run: Path) -> Verdict:
+        """The run is judged as it happened. A breach is put down to a known issue only if it is
+        none once the devices that the issue keeps apart are supposed cut off, for just that long.
+        """
+        report, known = check_run(run), Counter[str]()
+        findings = _findings(report)
+        findings["late_ready"] = self._late_without_cause(Run(run), known)
+        supposed: list[Event] = []
+        for issue, apart, kinds in (
+            ("heavy loss", self.lossy_uplinks, _QUALITY),
+            ("a box that a phone has not heard of", self.unknown_ways, _QUALITY),
+            ("phones with nobody to dial", self.mute_phones, _STABILITY),
+            ("hubs on different maps", self.mixed_maps, _STABILITY),
+        ):
+            if any(findings[kind]["count"] for kind in kinds) and (events := list(apart())):
+                supposed += events
+                otherwise = _findings(check_supposing(run, supposed))
+                for kind in kinds:
+                    if (fewer := findings[kind]["count"] - otherwise[kind]["count"]) > 0:
+                        known[f"{issue}: {kind}"] += fewer
+                        findings[kind] = otherwise[kind]
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()
@@ -249,21 +293,24 @@ class Schedule:
         good, answerable = sum(seconds["good"][last]), sum(seconds["answerable"][last])
         if good < RECOVERED_SHARE * answerable:
             wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
-        return wrong
+        return Verdict(wrong, known)
 
-    def _late_without_excuse(self, run: Run) -> Finding:
+    def _late_without_cause(self, run: Run, known: Counter[str]) -> Finding:
         late = []
         for start in late_starts(run):
             earlier = (s for s in run.timeline.starts if s.device == start.device and s.ready)
             ready_s = max((s.to_s for s in earlier if s.to_s <= start.from_s), default=-inf)
             to_s = min(start.to_s, run.end_s)
             name = run.names[start.device]
-            starved = any(  # the lab sees that it is ready only while it runs
+            if any(  # the lab sees that it is ready only while it runs
                 f.kind == "starve" and name in f.names and f.at_s < start.from_s + READY_WITHIN_S
                 for f in self.happening
                 if f.end_s > start.from_s
-            )
-            if not starved and not self.strands(name, start.from_s, to_s, ready_s):
+            ):
+                known["a stalled process: late_ready"] += 1
+            elif self.strands(name, start.from_s, to_s, ready_s):
+                known["a new device with no seed in reach: late_ready"] += 1
+            else:
                 late.append(describe_start(run, start))
         return listed(late)
 
@@ -353,7 +400,12 @@ def _draw_next_s(random: Random, last: Fault) -> float:
     return last.at_s + max(random.choices([within, around, later], [4, 5, 1])[0], 0)
 
 
-def _add_events(run: Path, events: Sequence[Event]) -> None:
+def _findings(report: Section) -> Findings:
+    parts = report["warnings"], *report["promises"].values()
+    return {name: finding for part in parts for name, finding in part.items()}
+
+
+def _add_events(run: Path, events: Sequence[tuple[float, str, tuple[str, ...]]]) -> None:
     with (run / "events.csv").open(newline="", encoding="utf-8") as file:
         header, *rows = csv.reader(file)
     rows += [[f"{at_s:.6f}", action, " ".join(names)] for at_s, action, names in events]
