@@ -1,0 +1,26 @@
+# 83. Refusals outlast a flood, and labels outlast a few quick restarts
+
+**Status:** open
+
+**Found by:** the independent test under load, and `bench.rollout`
+
+**How it showed.** In the simulator, four phones ask 2,000 questions a second of two boxes that can serve 200, and then 20 a second.
+They refuse 85% of those as `busy` in the first second, half in the seventh, and none from the tenth. Separately, two boxes of 20 stop, and
+come back after 4 s and 14 s. A minute later 100 of 100 good answers are labelled. With 12 s and 22 s, under half are.
+
+**Cause.** Both come from reading the code beside those stories. A phone's `Throttle` sends about twice what was lately
+served, out of what was lately asked, and forgets by a factor of e in 2 s. A flood a hundred times the usual rate thus takes about 9 s to forget.
+
+A hub that is back from a short absence, while one that left with it is not, is a suspect: an asker may have been with both,
+and the missing one may hold an offer. If that lasts 7 s, `HubTrust.judge` counts a break on every hub, which labels for 130 s. The hubs cannot
+tell two restarts from a cut that healed in part.
+
+**Fix.** None was tried. The second is the price of a clause without which the model check finds a missing label. A hub that said that it had
+restarted might be cleared, but the asker that was with it has not forgotten, so that needs a proof first.
+
+**Cost.** None.
+
+**What failed.** Nothing. Not traced: the refusals at 120,000 questions a second, and the labels after the city lost machines.
+
+**Test.** In `tests/known/test_coming_back.py`, expected to fail: `test_no_question_is_refused_as_busy_once_the_boxes_have_room_again` and
+`test_two_boxes_of_twenty_restart_and_most_answers_are_soon_unlabelled`.
