@@ -22,9 +22,9 @@ period, the checker judges it again in memory, supposing what each known issue a
 Late starts are counted likewise, for a stalled process and for a new device with no seed in reach. The middle of a retirement is now judged as stable.
 With another map in the run, an alias may span only zones that one zone could overlap, and only that device's repeats are spared.
 
-Of CI's 1,600 schedules, 681 were picked as those that this judges more strictly, and the 511 cheapest were played. 21 of those have over 15 boxes, and none over 37.
+Of CI's 1,600 schedules, 681 were picked as those that this judges more strictly, and 519 of the cheapest were played. 29 of those have over 15 boxes, and none over 60.
 It uncovered one breach that the old excuses hid: in four, only 68 to 82% of answers were near the best while hubs had different maps. That is now a known
-issue. No other failed. 13 had a poor period among phones with nobody to dial, 30 a late start with no seed in reach, and 17 one in a stall.
+issue. No other failed. 13 had a poor period among phones with nobody to dial, 31 a late start with no seed in reach, and 17 one in a stall.
 
 The old forms of three loosened tests still fail. A paged answer can come in 1.294 s, so the bound of 1.3 s was wrong. A phone is unsettled while it dials homes
 from which its story blocks it. A dead idle expert is given up as much as 5 s later than its test once allowed.

@@ -36,7 +36,7 @@ def test_a_phone_that_is_back_from_a_cut_learns_of_the_boxes_that_were_added(str
     should_be_answered_by("ann", ask_for(story, "new0", 10))
 
 
-@unless_spared("an idle expert learns that its homes restarted only at its next keep-alive")
+@unless_spared("an idle expert learns that its homes were wiped only at its next keep-alive")
 def test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped(struck):
     story = town(1, boxes=4)
     story.publish("ann", {ROAD: 0.9})
