@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, the options with their numbers, and the wrong guesses.
 Its figures and words are those of its time. [The docs](../README.md#docs) describe the present.
+[Bugs](bugs/README.md) have an index of their own.
 
 | Entry | Decision | Superseded |
 | --- | --- | --- |
@@ -53,12 +54,12 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [publishing](publishing.md) | Publishing without giving away a trip | |
 | [hold-back](hold-back.md) | Holding fresh trips back | |
 | [linking](linking.md) | Fields that link a phone's aliases | Its aim, by trip-ends |
-| [trip-ends](trip-ends.md) | Hiding the ends of trips, and the rider's own questions | |
+| [trip-ends](trip-ends.md) | Hiding the ends of trips, and the rider's own questions | In part, by bug 39 |
 | [restores](restores.md) | Controls after a restore or a new map | |
 | **The node** | | |
 | [store](store.md) | The store, and controls that fail closed | In part, by losses and restores |
-| [losses](losses.md) | The write-ahead log, and converting a store | |
-| [map-changes](map-changes.md) | Trips and a map that changes | |
+| [losses](losses.md) | The write-ahead log, and converting a store | In part, by bugs 1 to 3 |
+| [map-changes](map-changes.md) | Trips and a map that changes | In part, by bugs 4, 7 and 13 |
 | [rollout](rollout.md) | Restarting every box, and a new map | |
 | [input](input.md) | Files, bodies and connections | In part, by installs |
 | [client](client.md) | The client, its stream and its throttle | In part, by lag |

@@ -9,7 +9,7 @@
 **Cause.** The client seeded its ids before the fork, and the node sent an app's id into the network, where a
 hub replayed a reply by id.
 
-**Fix.** The node draws every query's id. An app's id means something on its own stream alone, and one that is
+**Fix.** The node draws a query's id if the app's is in use there, and routing salts each (see 153). An app's id means something on its own stream alone, and one that is
 in use there is refused. The client keeps its state by process and loop.
 
 **Cost.** Each reply on the stream has one more field, `routed`, with the network's id. The node keeps a table

@@ -4,7 +4,7 @@ import asyncio
 import datetime as dt
 import math
 import os
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -246,7 +246,7 @@ class Client:
 
     async def observe(self, observations: Iterable[Observation | Mapping[str, Any]]) -> Stored:
         """Returns once all are on the disk. Give each an `id`, and a retry is harmless."""
-        rows = observations[:] if isinstance(observations, list) else observations
+        rows = list(observations) if isinstance(observations, Collection) else observations
         return await self._send("POST", "observations", Stored, await encode_rows(rows), _CALL_S)
 
     async def status(self) -> Status:

@@ -111,6 +111,16 @@ def test_experts_whose_medians_fall_on_either_side_of_a_light_do_not_dispute():
 def test_one_expert_cannot_dictate_a_road_through_its_stops(stops):
     pooled, _, _ = weigh([expert(60), replace(expert(60, 96), stops=stops), expert(60), expert(60)])
     assert 50 < pooled.seconds < 70 and 50 < mean_s(pooled.stops) < 70
+    assert pooled.low_s > 40 and pooled.high_s < 90
+    # What stops add to the others' 60 s. Those of the second kind may be part of that time.
+    assert pooled.stops.moving_s + pooled.stops.share * pooled.stops.wait_s - 60 < 10
+
+
+@pytest.mark.parametrize("idle", [0, 3])
+def test_riders_who_met_no_queue_outvote_an_expert_who_mostly_did(idle):
+    van = replace(expert(134, 96, idle=idle), stops=Stops(0.83, 90, 7, 45, 0.05))
+    _, lead, disputed = weigh([van, expert(45, 6), expert(44, 6), expert(46, 6)])
+    assert lead and disputed
 
 
 def test_an_expert_whose_every_trip_stopped_is_not_taken_to_have_seen_none():

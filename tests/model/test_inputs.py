@@ -107,6 +107,18 @@ def test_a_queue_at_walking_pace_is_not_taken_for_walks(cars, spread, jammed):
     assert said.seconds == pytest.approx(median(s for *_, s in samples), rel=0.15)
 
 
+def test_a_walk_there_and_back_is_no_queue():
+    walks = iter(trips(40, 380, 0.06))
+    samples = [(0, DAY - ago + way / 60, next(walks)) for ago in range(20) for way in (0, 1)]
+    assert not Model.from_history(samples, TODAY, roads=ROAD).estimates
+
+
+def test_a_clock_that_is_behind_does_not_make_real_trips_misdated():
+    model = Model.from_history([(0, DAY - ago, 60.0) for ago in range(90)], TODAY)
+    model.apply(model.review(TODAY.fromordinal(DAY - 45), 2))
+    assert not model.misdated()
+
+
 def test_a_box_that_also_sees_passers_by_publishes_the_cars():
     samples = [(0, DAY - ago, s) for ago in range(12) for s in trips(12, 60) + trips(4, 400, 0.1)]
     said = Model.from_history(samples, TODAY, roads=ROAD).estimates[0]

@@ -9,7 +9,8 @@ import pytest
 
 from hivewise.files.observations import read_rows
 from hivewise.node.store.database import FILE_NAME, KEY_TABLES
-from tests.store.trips import erase
+from hivewise.node.store.store import Receipt
+from tests.store.trips import MORNING, erase, trip
 
 
 @pytest.fixture(params=["ids", "no ids"])
@@ -45,3 +46,9 @@ def test_a_replaced_id_leaves_no_key_behind(start, stop, load, data):
     with closing(sqlite3.connect(data / FILE_NAME)) as connection:
         for table in (*KEY_TABLES, "roads"):
             assert not connection.execute(f"SELECT * FROM {table}").fetchall()
+
+
+def test_a_retry_is_known_again_though_an_earlier_release_rounded_its_time(start):
+    cut = trip(60, time=MORNING.replace(microsecond=123_456))
+    (store := start()).add([[trip(60, time=MORNING.replace(microsecond=123_457))]])
+    assert store.add([[cut]])[0] == [Receipt(0, 1)]

@@ -1,6 +1,7 @@
 """A client's connections on one event loop. Sockets and timers cannot be used from another."""
 
 import asyncio
+import socket
 from collections import defaultdict
 from collections.abc import AsyncGenerator
 from contextlib import suppress
@@ -9,6 +10,7 @@ from typing import Final
 import aiohttp
 
 from hivewise.api.asker import Asker
+from hivewise.api.forks import keep_from_children
 from hivewise.api.target import Target
 
 CALLS_OF_A_KIND: Final = 100
@@ -30,7 +32,7 @@ class Line:
     def session(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=0),
+                connector=aiohttp.TCPConnector(limit=0, socket_factory=_own_socket),
                 headers={"Content-Type": "application/json"},
                 timeout=aiohttp.ClientTimeout(),  # each call has its own
             )
@@ -49,3 +51,8 @@ class Line:
             yield
         finally:
             await self.close()
+
+
+def _own_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    keep_from_children(made := socket.socket(*address[:3]))
+    return made

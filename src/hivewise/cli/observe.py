@@ -1,5 +1,6 @@
 """`hivewise observe`."""
 
+import re
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -11,7 +12,7 @@ from zoneinfo import ZoneInfo
 import typer
 
 from hivewise.api.device import Stored
-from hivewise.api.errors import Conflict, HivewiseError
+from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
@@ -35,6 +36,13 @@ LONGEST_BATCH: Final = 10 * BATCH
 IN_FLIGHT: Final = 2
 """So that one batch is on its way while the node stores the other."""
 ERRORS_SHOWN: Final = 20
+_MOST_TRIES: Final = 100
+"""The node names one bad row at a time. A batch with more has a fault of its own."""
+_NAMED: Final = re.compile(r"observation (\d+): (.*); nothing was stored")
+_CONFLICT: Final = (
+    "id {!r} already names a different trip; correct the id, erase that trip, or give each log a"
+    " --source of its own"
+)
 
 
 @dataclass
@@ -55,16 +63,12 @@ class Tally:
         if self.bad_rows <= ERRORS_SHOWN:
             self.errors.append(str(error))
 
-    def count(self, receipt: Stored, conflicting: list[Row]) -> None:
+    def count(self, receipt: Stored, left_out: list[tuple[int, str]]) -> None:
         self.stored += receipt.stored
         self.duplicates += receipt.duplicates
         if receipt.unknown_segments:
             self.unknown_segments = sorted({*self.unknown_segments, *receipt.unknown_segments})
-        for line, observation in conflicting:
-            cause = (
-                f"id {observation.id!r} already names a different trip; correct the id, erase that"
-                " trip, or give each log a --source of its own"
-            )
+        for line, cause in left_out:
             self.reject(FileError(Path(self.file), line, cause))
 
 
@@ -137,7 +141,7 @@ def _batches(rows: Iterable[Row], city: CityMap | None, tally: Tally) -> Iterato
 
 
 def _import(client: "BlockingClient", batches: Iterable[list[Row]], tally: Tally) -> None:
-    sending: deque[Future[tuple[Stored, list[Row]]]] = deque()
+    sending: deque[Future[tuple[Stored, list[tuple[int, str]]]]] = deque()
 
     def settle(keep: int) -> None:
         while len(sending) > keep:
@@ -155,17 +159,23 @@ def _import(client: "BlockingClient", batches: Iterable[list[Row]], tally: Tally
         settle(keep=0)
 
 
-def _send(client: "BlockingClient", batch: list[Row]) -> tuple[Stored, list[Row]]:
-    """Also returns the rows that were left out because their id names another trip."""
-    conflicting: list[Row] = []
+def _send(client: "BlockingClient", batch: list[Row]) -> tuple[Stored, list[tuple[int, str]]]:
+    """Also returns the line and the cause of each row that the node would not take."""
+    left_out: list[tuple[int, str]] = []
+    tries = 0
     while True:
         try:
-            return client.observe([observation for _, observation in batch]), conflicting
+            return client.observe([observation for _, observation in batch]), left_out
         except Conflict as conflict:
-            if not (positions := set(conflict.positions)):
+            if not conflict.positions:
                 raise
-            conflicting += [batch[position] for position in sorted(positions)]
-            batch = [row for position, row in enumerate(batch) if position not in positions]
+            causes = {n: _CONFLICT.format(batch[n][1].id) for n in sorted(conflict.positions)}
+        except BadRequest as error:  # by the node's map, which is not the one on the disk
+            if (tries := tries + 1) > _MOST_TRIES or not (named := _NAMED.fullmatch(str(error))):
+                raise
+            causes = {int(named[1]): named[2]}
+        left_out += [(batch[position][0], cause) for position, cause in causes.items()]
+        batch = [row for position, row in enumerate(batch) if position not in causes]
 
 
 def _report(tally: Tally, source: str | None) -> None:

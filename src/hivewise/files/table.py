@@ -20,6 +20,8 @@ _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _MAX_LINE_CHARS: Final = 1 << 20
 _TEXT_COLUMNS: Final = ("", "note", "notes", "comment", "comments", "remark", "remarks", "name")
+_MEASURE: Final = re.compile(r"speed|k[mp]_?h|mph|length|dist|count|^l(at|on)$|_(m|km|s|ms)$")
+"""Names of columns of numbers, for a first row, when no cell has shown what they hold."""
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -97,6 +99,8 @@ def read_table(
 
         def is_comment(row: list[str]) -> bool:
             """Of a line that starts with #. An id, a note or #N/A may start so too."""
+            if set(required) <= {column_name(cell[:64]) for cell in row}:
+                return False  # the header of a joined file
             if not row[0].startswith("# "):
                 return not "".join(row[1:]).strip()
             if header[0] not in required and looks_whole(row, columns[0], needed):
@@ -115,10 +119,11 @@ def read_table(
 
         def may_leave_out(column: int) -> bool:
             """A column of numbers may be what is left, where an earlier cell was left out."""
-            seen = [cell for other in recent if (cell := other[column].strip())]
-            if seen:
-                return not any(map(is_number, seen))
-            return header[column] in (*optional, *_TEXT_COLUMNS)
+            if header[column] in _TEXT_COLUMNS:
+                return True
+            if not recent:
+                return not _MEASURE.search(header[column])
+            return 2 * sum(is_number(other[column]) for other in recent) <= len(recent)
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
@@ -131,7 +136,8 @@ def read_table(
                 continue  # a comment that a spreadsheet has put in quotes
             # Nearly every row has a number there, and need not be looked at any closer.
             is_data = columns[0] < len(row) and row[columns[0]].isdigit()
-            if not is_data and (again := _header_again(path, line, row, required)):
+            is_first = line == above + 1  # it may give the units
+            if not is_data and (again := _header_again(path, line, row, required, is_first)):
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
@@ -168,11 +174,13 @@ def _columns(path: Path, line: int, header: list[str], names: Sequence[str]) -> 
     return [header.index(name) if name in header else -1 for name in names]
 
 
-def _header_again(path: Path, line: int, row: list[str], required: Sequence[str]) -> list[str]:
+def _header_again(
+    path: Path, line: int, row: list[str], required: Sequence[str], is_first: bool
+) -> list[str]:
     """Empty if the row is no header. In joined files, each says how its own rows are read."""
     header = [column_name(cell[:64]) for cell in row]
     missing = [name for name in required if name not in header]
-    if len(required) - len(missing) < min(len(required), 2):
+    if len(required) - len(missing) < min(len(required), 2) or (missing and is_first):
         return []
     if missing:
         raise FileError(path, line, f"this further header has no column named {', '.join(missing)}")

@@ -30,6 +30,7 @@ _NARROWER: Final = 0.98  # than one expert's interval, which allows for the erro
 _WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
 _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is clamped to this
 _ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
+_LEAST_LUCK: Final = 0.002  # a chance that one of a busy road's hundreds of riders will have had
 _COMMON_STOPS: Final = 0.25  # a share from which another rider may well have seen over half
 _LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on one expert's word
 _SURE_TO_SHOW: Final = 4.5  # stops expected. Two or more then happen 19 times in 20
@@ -116,11 +117,22 @@ def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
         return 0
     # Where about half of the trips stop, the median falls among the quick or the slow by chance.
     # And a rider with few trips may have met the one kind only.
-    if _explains(other, one) or (
-        other.count < _ENOUGH_TRIPS <= one.count and _explains(one, other)
-    ):
+    if _explains(other, one) or (_explains(one, other) and _may_be_luck(other, one)):
         return 0
     return 1 if gap > 0 else -1
+
+
+def _may_be_luck(rider: _Opinion, one: _Opinion) -> bool:
+    """Whether a rider may have met only one kind of that one's trips, on the road as it is now."""
+    if one.stops is None or not rider.count < _ENOUGH_TRIPS <= one.count or _is_newer(rider, one):
+        return False
+    is_quick = _stopped_share(rider, one.stops) < 0.5
+    share = 1 - one.stops.share if is_quick else one.stops.share
+    return bool(share**rider.count >= _LEAST_LUCK)
+
+
+def _is_newer(other: _Opinion, one: _Opinion) -> bool:
+    return 2 * other.idle + 2 <= one.idle
 
 
 def _explains(one: _Opinion, other: _Opinion) -> bool:
@@ -149,7 +161,7 @@ def _is_apart(one: _Opinion, opinions: list[_Opinion]) -> bool:
 
 def _outdated(one: _Opinion, opinions: list[_Opinion]) -> bool:
     """Whether all who drove the road much more recently contradict it: the road has changed."""
-    newer = [other for other in opinions if 2 * other.idle + 2 <= one.idle]
+    newer = [other for other in opinions if _is_newer(other, one)]
     return bool(newer) and all(_side(one, other, TWO_AGAINST) for other in newer)
 
 

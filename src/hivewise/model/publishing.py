@@ -33,6 +33,8 @@ from hivewise.model.sifting import counted
 from hivewise.model.walks import may_hold_walks, without_walks
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
+_GAP_DAYS: Final = 30
+"""Trips that are dated less far ahead weigh under 1.5 times too much, and only until then."""
 _T = TypeVar("_T")
 
 Timed: TypeAlias = tuple[Context, float, float]
@@ -164,14 +166,16 @@ class Model(Snapshot):
     def misdated(self) -> set[Context]:
         """Those to learn again: trips from when the clock was ahead outweigh their real ones.
 
-        One with no trip up to today is left alone, as it may be now that the clock is behind.
+        It may instead be now that the clock is behind. So one is left alone if it has no trip up to
+        today, or if its trips go on from today with no long gap.
         """
         today, self._ahead = self.today.toordinal(), self._dated_ahead(self._ahead)
         return {
             context
             for context in self._ahead
             for cell in [self.cells[context]]
-            if trips_of(cell.history + cell.waiting_history)[0][0] <= today
+            for days in [[day for day, _ in trips_of(cell.history + cell.waiting_history)]]
+            if min(days) <= today and not any(today < day <= today + _GAP_DAYS for day in days)
         }
 
     def review(

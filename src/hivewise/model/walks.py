@@ -22,7 +22,7 @@ _ONE_WALKER: Final = 0.1
 """To drop most of a road's trips and publish the rest is the worse mistake, so it takes more."""
 _CHANCE: Final = 1.5  # over the root of their number, by which a sample's deviation may exceed it
 
-_TRIPS_A_DAY: Final = 1.5  # nobody walks one road so often within one hour, day after day
+_TRIPS_A_DAY: Final = 2.5  # within one hour, day after day. A walk there and back makes two
 
 
 def may_hold_walks(road: Segment, evidence: Evidence) -> bool:

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Final
 
 from hivewise.api.errors import Unavailable
-from hivewise.node.forks import keep_from_children
+from hivewise.api.forks import keep_from_children
 
 _URL: Final = re.compile(rb"https?://[!-~]+:\d+")
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import Final, TypeAlias, cast
 
-from hivewise.node.forks import keep_from_children
+from hivewise.api.forks import keep_from_children
 
 STRANGER_S: Final = 10.0
 """How long a connection may go without showing a token."""

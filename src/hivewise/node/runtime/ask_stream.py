@@ -138,7 +138,7 @@ class AskStream(Frames):
             self._replies.add(invalid(tag, error))
             return
         left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
-        query_id = desk.new_id()
+        query_id = desk.new_id(tag)
         self._replies.expect(query_id, tag, now)
         desk.ask(
             query_id, context, left_s, hop_limit, explain, self._replies, waited_s, self._by_rider

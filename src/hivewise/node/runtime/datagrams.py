@@ -11,10 +11,10 @@ from contextlib import suppress
 from typing import Any, Final, TypeAlias
 
 from hivewise._build import native
+from hivewise.api.forks import keep_from_children
 from hivewise.links.handshake import is_call
 from hivewise.links.session import AnyAddress
 from hivewise.links.wire import Address
-from hivewise.node.forks import keep_from_children
 from hivewise.node.runtime.reserve import HEARD, SILENT, Reserve
 from hivewise.node.runtime.syscalls import clock, handle_of
 

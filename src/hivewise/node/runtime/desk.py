@@ -185,8 +185,10 @@ class Desk:
             oldest(Outcome([self.name], reason="timeout"))
         return forgotten
 
-    def new_id(self) -> int:
-        """Other nodes tell queries apart by it, so it is never left to an app."""
+    def new_id(self, wanted: int | None = None) -> int:
+        """An app's own id if that is free, so that a refusal by its client has the query's id."""
+        if wanted is not None and wanted not in self._pending:
+            return wanted
         return self._random.getrandbits(_ID_BITS)
 
     def ended(self, began: float, reply: Reply) -> None:

@@ -253,7 +253,8 @@ class Cluster:
             self.options.progress(f"going on with {len(unsettled)} not settled, such as {some}")
         for founder in (node for node in nodes if node.number == self.site.seeds[0]):
             async with Client(founder.api, founder.token) as client:
-                await client.init()
+                if (await client.status()).role != "leaf":  # some rivals have no hubs
+                    await client.init()
             await asyncio.sleep(INIT_S)
 
     def _begin_at(self, zero: float) -> None:

@@ -1,6 +1,7 @@
-"""Keeps a node's lock and sockets from the children that its app forks.
+"""Keeps a node's lock, and its and its clients' sockets, from the children that its app forks.
 
-A worker that shared them would hold the data folder and the ports after the node had stopped.
+A worker that shared them would hold the data folder and the ports after the node had stopped. It
+would also keep open a connection that a client has closed to call off its request.
 """
 
 import os

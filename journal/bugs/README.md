@@ -1,0 +1,149 @@
+# Bugs
+
+One file for each bug found in 0.5.0 or in its fixes: who found it, how it showed, its cause, the fix, what that
+cost, what failed, and its test. A bug with several causes may have a file for each. Those that are still open are
+among the [known issues](../../README.md#known-issues).
+
+A *script* is an independent tester's own reproduction on real processes. The scripts are not part of the project.
+
+| Bug | What went wrong | Status |
+| --- | --- | --- |
+| [1](01-deleted-log.md) | Trips were acknowledged into a log that had been deleted | fixed |
+| [2](02-old-store-under-new-log.md) | An old store had the newer log played over it | fixed |
+| [3](03-bad-bit-in-the-log.md) | One bad bit in the log lost the last minute's trips | fixed |
+| [4](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
+| [5](05-erase-command.md) | The erase command dropped or misread a filter | fixed |
+| [5](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
+| [5](05-times-of-an-erase.md) | An erase misread its times | fixed |
+| [6](06-restore-erases-twin.md) | An erase that was done again took equal trips too | fixed |
+| [7](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
+| [8](08-no-warning-after-erasing-all.md) | A copy from before `erase --everything` lost trips with no warning | fixed |
+| [9](09-analyze-called-damage.md) | A sound store was called damaged after `ANALYZE` | fixed |
+| [10](10-ids-chosen-by-apps.md) | Forked workers got the answer to another worker's question | fixed |
+| [10](10-reply-repeated-by-id.md) | A hub repeated a reply by its id alone, whatever the road | fixed |
+| [11](11-old-map-answers-for-another-road.md) | A node on another map answered, or was answered, for the road that had the id there | fixed |
+| [12](12-failed-read-in-reload.md) | One failed read during a reload gave every road another's time | fixed |
+| [13](13-other-carriageway.md) | A road's trips were published for the opposite carriageway | fixed |
+| [14](14-queued-across-reload.md) | Trips that waited for the store were tied to the wrong road by a reload | fixed |
+| [15](15-same-size-map.md) | `reload` kept the old map if size and file time were the same | fixed |
+| [16](16-silent-misreads.md) | `1_5` was read as 15, and rows under a second header by the first | fixed |
+| [17](17-retry-gets-a-conflict.md) | A retry got 409 if its time had over six decimals | fixed |
+| [17](17-twice-after-new-ids.md) | After new ids, a longer export counted every trip twice | fixed |
+| [18](18-jam-taken-for-walks.md) | A road that is jammed on most days got its empty-day time | partly fixed |
+| [19](19-no-stops-taken-for-none.md) | An expert or an hour with no `stops` was taken to have seen none | fixed |
+| [20](20-clock-was-ahead.md) | Trips stored while the clock was ahead outweighed all others for good | fixed |
+| [21](21-equal-trips-one-draw.md) | Equal trips shared one draw in the sample | fixed |
+| [22](22-never-asked-again.md) | After one missed ask, a phone was never asked for an opinion again | fixed |
+| [23](23-trip-hides-a-label.md) | A trip that leaned on a labelled hour had no label | fixed |
+| [24](24-roadworks-unseen.md) | On 2 to 3% of roads a doubling was unseen after 16 trips | fixed |
+| [25](25-only-four-are-heard.md) | Only the four most confident experts were heard | partly fixed |
+| [26](26-stops-on-a-route.md) | Lights and a ferry gave a time that no trip takes, and a night got the rush through `stops` | fixed |
+| [27](27-one-day-counts-as-many.md) | One morning alone gave a `count` of 96 | fixed |
+| [28](28-restarted-experts-hide-offers.md) | Experts that came back with less hid the offers that their cut-off held back | fixed |
+| [29](29-expert-wakes-from-sleep.md) | An expert whose device had slept was unheard for up to 28 s after waking | fixed |
+| [30](30-deputy-with-old-map.md) | A deputy with the old map said `unknown` for roads that had an expert | fixed |
+| [31](31-large-summary-from-old-map.md) | A summary of over 64 KB from another map lost offers for good | fixed |
+| [32](32-box-configured-as-phone.md) | A fog certificate with no `kind` gave a node that was ready and unheard | fixed |
+| [33](33-revoked-box-vouches.md) | A revoked box went back to vouching for its own answers | fixed |
+| [34](34-round-trip-of-zero.md) | A round trip measured as 0 made a phone's node spin for good | fixed |
+| [34](34-timer-set-for-now.md) | A waiting question's timer was set for the present moment, again and again | fixed |
+| [35](35-paused-node-freezes-app.md) | A paused node froze the app's event loop for good | fixed |
+| [36](36-blocking-client-hangs.md) | `BlockingClient` never returned after a close or a fork | fixed |
+| [37](37-second-loop-and-callbacks.md) | A `Client` never replied on a second loop, or after a callback was cancelled | fixed |
+| [38](38-blocked-log.md) | A stalled reader of the log froze the node | fixed |
+| [39](39-home-road-published.md) | The rider's home road was published | fixed |
+| [40](40-metrics-time-legs.md) | A phone's `/metrics` timed each leg of a trip under way | fixed |
+| [41](41-private-area-dropped.md) | `private --add` dropped an area | fixed |
+| [42](42-controls-undone.md) | Confirmed controls were undone | fixed |
+| [43](43-abandoned-call.md) | An abandoned call undid a later one | fixed |
+| [43](43-erase-overtakes-trips.md) | An erase overtook observations that had come before it | fixed |
+| [44](44-erase-leaves-trips.md) | An erase left trips behind | partly fixed |
+| [44](44-erased-held-leg.md) | An erased leg's times stayed in the record of its held-back trip | fixed |
+| [45](45-opinions-outlive-a-restart.md) | Erased opinions shaped replies for up to 47 s after a quick restart | fixed |
+| [46](46-new-ids-publish-one-trip.md) | A map with new ids published the one trip that was waiting | fixed |
+| [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
+| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
+| [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
+| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
+| [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
+| [51](51-new-authority-readmits.md) | A device that was revoked while the authority was being replaced got back in | fixed |
+| [52](52-file-copied-during-start.md) | Credentials that were copied in during a start were never loaded | fixed |
+| [53](53-relay-admits-revoked.md) | A relay that stepped up as a hub admitted revoked phones | fixed |
+| [54](54-revocation-on-full-disk.md) | A revocation that was heard on a full disk was never saved | fixed |
+| [55](55-restored-authority-unseen.md) | A restored authority was not seen as a copy | fixed |
+| [56](56-recover-retires-rekeyed-box.md) | `ca recover` retired a running box that had got a new key | fixed |
+| [57](57-killed-ca-calls-itself-a-copy.md) | A killed `ca` command made the authority call itself a copy | fixed |
+| [58](58-resting-runner-up.md) | When a road's six experts leave, resting phones cannot be recalled | open |
+| [59](59-full-expert-gives-way-to-poor-answers.md) | One van that was the expert in many zones left most answers poor | fixed |
+| [60](60-volunteers-behind-the-box.md) | Volunteers that reached only the box could not be asked | fixed |
+| [61](61-lost-experts-refuse-the-road.md) | Lost experts had a road refused, and hid `nearby` | fixed |
+| [62](62-false-answer-at-a-box-s-address.md) | Whatever answered pings at a missing box's address made phones label without end | fixed |
+| [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | partly fixed |
+| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | fixed |
+| [65](65-summary-too-large-to-deliver.md) | A box with 760,000 contexts never delivered them | fixed |
+| [66](66-uplink-fails-over.md) | A node with two uplinks was cut off for good when one went down | fixed |
+| [67](67-dead-lan-mutes-the-box.md) | A LAN that lost its link muted the whole box | fixed |
+| [68](68-embedded-node-stays-down.md) | An embedded node failed after the main thread's end, after a fork, and on uvloop | fixed |
+| [69](69-new-port-and-url-path.md) | The client did not follow its node, and `ask` dropped a URL's path | fixed |
+| [70](70-far-node.md) | Over a real network the client missed replies that used their deadline | fixed |
+| [71](71-observe-holds-up-others.md) | `observe` made other calls late, or fail | fixed |
+| [72](72-large-trips.md) | Trips within the limits overran their deadline, and stalled a box | fixed |
+| [73](73-no-start-on-full-disk.md) | The node did not start on two kinds of full disk | fixed |
+| [74](74-init-dropped-and-sighup.md) | `init` was acknowledged and dropped, and SIGHUP killed a starting node | fixed |
+| [75](75-small-mtu-after-joining.md) | A small MTU was never reported once a phone had a ticket | fixed |
+| [76](76-check-passes-false-replies.md) | `lab check` passed false replies | fixed |
+| [77](77-check-fails-sound-runs.md) | `lab check` called sound runs broken | fixed |
+| [78](78-console-misleads.md) | The console misled | fixed |
+| [80](80-erased-trips-in-the-spread.md) | Erased trips stayed in the usual spread until midnight | fixed |
+| [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | partly fixed |
+| [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | partly fixed |
+| [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
+| [90](90-backend-signs-with-old-key.md) | A running backend went on signing with the old key after the authority was replaced | fixed |
+| [91](91-restore-undoes-lapsed-revocation.md) | A restore undid a revocation whose certificate had since expired | fixed |
+| [92](92-revoked-relay-unknown-to-phones.md) | After `ca recover`, phones were not told that a promoted relay was revoked | fixed |
+| [93](93-roles-of-hubs-after-recover.md) | After `ca recover`, the authority took relays for boxes, and boxes for relays | fixed |
+| [94](94-recover-keeps-revoked-box.md) | A box that was revoked by `--key` before `ca recover` stayed on the list | fixed |
+| [95](95-reload-takes-expired-certificate.md) | `reload` replaced a valid certificate with an expired one | fixed |
+| [96](96-list-loaded-into-revoked-box.md) | The list of hubs did not spread from the box that it revoked | fixed |
+| [97](97-newer-store-undoes-controls.md) | The store from before a restore undid later controls | fixed |
+| [98](98-new-map-shows-erased-trips.md) | A new map put the trips of a waiting erase back on offer for a moment | fixed |
+| [99](99-upgrade-moves-private-area.md) | An upgrade that came with a new origin published a private road | fixed |
+| [100](100-upgrade-with-new-origin.md) | An upgrade that came with a new origin set every trip aside | fixed |
+| [101](101-autumn-trip-shows-at-once.md) | A fresh trip was on offer 4 s after its end, in autumn's repeated hour | fixed |
+| [102](102-trip-across-a-clock-change.md) | A drive across a change of the clocks was taken for two | fixed |
+| [103](103-erase-in-the-repeated-hour.md) | An erase in autumn's repeated hour took trips outside its period | fixed |
+| [104](104-import-shows-home.md) | An import published the rider's home road for a moment | partly fixed |
+| [105](105-cancelled-close.md) | A cancelled close let two stores use one folder | fixed |
+| [106](106-comments-misread.md) | Rows that were commented out were stored, and a quote in a comment stopped the import | fixed |
+| [107](107-rows-between-quotes.md) | Two ditto marks dropped the rows between them | fixed |
+| [108](108-half-written-line.md) | A log's half-written last line was stored | partly fixed |
+| [109](109-walks-and-a-drive.md) | A few walks and one or two drives published a time that nobody drives | fixed |
+| [110](110-long-erase.md) | The client gave up on an erase after 300 s | fixed |
+| [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
+| [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | open |
+| [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
+| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
+| [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
+| [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
+| [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
+| [119](119-range-as-offset.md) | A range of over two hours was read as an offset from UTC | fixed |
+| [120](120-slow-summary-vouched-past.md) | Hubs vouched past a large summary that was still on a phone's link | fixed |
+| [121](121-idle-expert-keeps-dead-links.md) | An idle expert kept its links to homes that had crashed and were back | fixed |
+| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | open |
+| [123](123-runner-up-passed-over.md) | A runner-up that had once missed an ask was passed over when the best expert died | fixed |
+| [124](124-full-expert-called-timeout.md) | Questions beyond an expert's capacity were refused as `timeout` | fixed |
+| [125](125-nat-of-16-s.md) | A NAT that remembers for 16 s passed the trial of an 18 s period | partly fixed |
+| [126](126-false-breaks.md) | With a third of the boxes missing, a phone's labels outlasted its restart by minutes | fixed |
+| [127](127-list-falls-back-at-last-step.md) | Labels never ended if the old authority signed a list while it was being replaced | fixed |
+| [128](128-reload-skips-the-map.md) | `reload` skipped a good map if the credentials were unusable | fixed |
+| [129](129-failed-read-deletes-the-log.md) | One failed read during the upgrade deleted acknowledged trips | fixed |
+| [130](130-copy-from-a-lost-folder.md) | A copy from before the data folder was lost undid later erases, and drew new ends | fixed |
+| [131](131-area-by-old-coordinates.md) | An erase by area took trips by another map's coordinates | fixed |
+| [132](132-erase-after-a-restore.md) | An erase after the data folder was restored missed trips that came back later | fixed |
+| [133](133-returning-road-moves-by-one.md) | One trip moved an answer when its road returned to the map | fixed |
+| [134](134-upgrade-sets-kept-trips-aside.md) | The upgrade set aside trips that 0.5.0 had kept | fixed |
+| [135](135-large-erase-on-a-full-disk.md) | On a full disk, an erase of thousands of roads failed | fixed |
+| [136](136-hole-in-the-fingerprints.md) | A later erase hid that earlier fingerprints were gone | fixed |
+| [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
+| [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | open |
+| [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
