@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 import traceback
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import replace
 from functools import partial
@@ -30,6 +30,7 @@ _SEEDS_SHOWN: Final = 12
 class Game(NamedTuple):
     schedule: Schedule
     wrong: list[str]
+    known: Counter[str]
     took_s: float
     """Of processor time."""
 
@@ -50,10 +51,11 @@ def trace(from_s: float, to_s: float, city: City) -> None:
 
 def play(schedule: Schedule, keep: Path | None = None, window: list[float] | None = None) -> Game:
     watch, began = partial(trace, *window) if window else None, time.process_time()
+    known = Counter[str]()
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep / str(schedule.seed) if keep else Path(scratch)
         try:
-            wrong = schedule.judge(schedule.play(folder, watch=watch))
+            wrong, known = schedule.verdict(schedule.play(folder, watch=watch))
         except Exception as error:
             *_, where = traceback.extract_tb(error.__traceback__)
             place = f"{Path(where.filename).name} line {where.lineno}"
@@ -62,7 +64,7 @@ def play(schedule: Schedule, keep: Path | None = None, window: list[float] | Non
             ]
             if keep or window:
                 traceback.print_exc()
-    return Game(schedule, wrong, time.process_time() - began)
+    return Game(schedule, wrong, known, time.process_time() - began)
 
 
 def shrink(schedule: Schedule) -> Game:
@@ -101,6 +103,9 @@ def summary(games: list[Game]) -> str:
     lines += [
         f"{kind} in {len(its)}: {' '.join(its[:_SEEDS_SHOWN])}" for kind, its in seeds.items()
     ]
+    for issue, count in sorted(sum((game.known for game in games), Counter[str]()).items()):
+        its = [str(game.schedule.seed) for game in games if issue in game.known]
+        lines.append(f"known issue, {issue}: {count} in {len(its)}: {' '.join(its[:_SEEDS_SHOWN])}")
     return "\n".join(lines)
 
 

@@ -1,7 +1,7 @@
 """The faults that random schedules are made of.
 
-The checker knows only those that `events.csv` can express. Each of the others is written there as
-an event that excuses as little as it can: see `Fault.notes`.
+The checker knows only those that `events.csv` can express. Each of the others is written there by
+its own name, and only ends a stable period.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -131,18 +131,17 @@ class Fault:
                     yield Event(at_s, action, names)
 
     def notes(self, everyone: tuple[str, ...]) -> Iterator[Event]:
-        """What the checker is told of a fault that is not among the world's events.
+        """The cuts to suppose, in seeing whether this fault accounts for a breach.
 
-        A device whose uplink misbehaves counts as cut off, alone: its new offers need not be known
-        yet, and its old ones still call for labels. One that is starved, or whose clock steps,
-        counts as running. That is noted as cuts that part nobody, so the period is not stable. So
-        are a surge, a new list and a spell with two maps.
+        A device whose uplink misbehaves is cut off, alone: its new offers need not be known yet,
+        and its old ones still call for labels. A spell with two maps is cuts that part nobody, so
+        that it is not stable.
         """
         if self.kind in ("burst", "roam"):
             for name in self.names:
                 yield Event(self.at_s, "partition", (name,))
                 yield Event(self.end_s, "heal", (name,))
-        elif self.kind not in _EVENTS or self.kind in ("retire", "switch_off"):
+        elif self.kind == "other_map":
             steps = range(int(self.for_s / UNSTABLE_S) + 1)
             for at_s in (*(self.at_s + step * UNSTABLE_S for step in steps), self.end_s):
                 yield from (Event(at_s, "partition", everyone), Event(at_s, "heal", everyone))
