@@ -94,10 +94,18 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [76](76-check-passes-false-replies.md) | `lab check` passed false replies | fixed |
 | [77](77-check-fails-sound-runs.md) | `lab check` called sound runs broken | fixed |
 | [78](78-console-misleads.md) | The console misled | fixed |
+| [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | open |
 | [80](80-erased-trips-in-the-spread.md) | Erased trips stayed in the usual spread until midnight | fixed |
 | [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | partly fixed |
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | partly fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
+| [82](82-untraced-findings.md) | Findings that nobody had traced | open |
+| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | open |
+| [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
+| [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | open |
+| [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | open |
+| [87](87-late-in-a-stall.md) | A process that gets no processor time replies late | open |
+| [88](88-what-a-reader-works-out.md) | A reader can name homes, join aliases, and time a trip from two answers | open |
 | [90](90-backend-signs-with-old-key.md) | A running backend went on signing with the old key after the authority was replaced | fixed |
 | [91](91-restore-undoes-lapsed-revocation.md) | A restore undid a revocation whose certificate had since expired | fixed |
 | [92](92-revoked-relay-unknown-to-phones.md) | After `ca recover`, phones were not told that a promoted relay was revoked | fixed |
@@ -120,6 +128,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [109](109-walks-and-a-drive.md) | A few walks and one or two drives published a time that nobody drives | fixed |
 | [110](110-long-erase.md) | The client gave up on an erase after 300 s | fixed |
 | [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
+| [112](112-other-calendar-or-zone.md) | Nothing notices a node with another `time_zone`, `weekend` or `holidays` | open |
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | open |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
 | [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
@@ -147,3 +156,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
 | [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | open |
 | [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
+| [144](144-old-queue-outlasts-new-riders.md) | Three riders who agreed on 45 s could not dispute an old expert's 134 s | fixed |
+| [145](145-walk-there-and-back.md) | A walk there and back was published as the road's time | fixed |
+| [146](146-clock-behind.md) | A boot with the date behind brought back a road's old time | fixed |
+| [147](147-abandoned-call-and-a-fork.md) | An abandoned call still undid a later one, if the app had forked | fixed |
+| [148](148-further-header-like-a-comment.md) | A further header that starts with `# ` was skipped | fixed |
+| [149](149-bad-row-before-a-reload.md) | While a new map waited for its reload, one bad row stopped an import | fixed |
+| [150](150-sound-logs-refused.md) | Logs that 0.5.0 imported whole lost most of their rows | fixed |
+| [151](151-observe-of-a-live-buffer.md) | `observe` of a deque raised if another task added to it | fixed |
+| [152](152-retry-across-the-upgrade.md) | A trip that 0.5.0 stored with nine decimals got 409 when it was sent again | fixed |
+| [153](153-long-tests-of-the-first-fixes.md) | Two fixes broke the lab | fixed |
