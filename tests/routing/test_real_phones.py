@@ -40,11 +40,12 @@ def test_paging_is_not_taken_for_a_nat_that_forgets(seed):
 
 
 @any_seed
-def test_a_freeze_is_not_taken_for_a_nat_that_forgets(seed):
+@pytest.mark.parametrize("after_s", [24, 26.5])
+def test_a_freeze_is_not_taken_for_a_nat_that_forgets(seed, after_s):
     story = city(1, 0, "city", seed, hubs=3, nat_s=60)
     notify(story, "e0", "network_changed")
     story.run_until(lambda: periods(story) == {USUAL_KEEP_ALIVE_S}, 20)  # a trial has begun
-    story.run(24)
+    story.run(after_s)
     story.pause("e0")
     story.run(6)
     story.resume("e0")

@@ -181,3 +181,4 @@ def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_quer
             link.fault = 0.5 * (link.name != keeper)
         asked = story.ask(corner, ROAD)
     assert asked.path == [corner, keeper, expert]
+    assert expert in story.status(keeper).neighbours  # a referral would give that path too

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.aliases import alias
-from hivewise.model.citymap import ZONE_M, CityMap
+from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.routing.messages import Check, Deliver, Query
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD, assert_poor_answers_are_labelled, hubs, town
-from tests.sim.town import agent_of, any_seed, lose, named, shares, vouched_for
+from tests.sim.town import agent_of, any_seed, larger_city, lose, named, shares, vouched_for
 
 pytestmark = any_seed
 ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
@@ -20,16 +20,17 @@ ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
 
 def redrawn(place):
     """The same roads and ids, at other places."""
-    roads = grid_city().segments.values()
-    return CityMap(replace(r, **dict(zip("xy", place(r.x, r.y), strict=True))) for r in roads)
+    step_m = ZONE_M / 2
+    return CityMap(
+        Segment(n, n, n + 1, *place((n % 16 + 0.5) * step_m, (n // 16 + 0.5) * step_m), step_m, 20)
+        for n in range(256)
+    )
 
 
 MAPS = {
     "shifted": redrawn(lambda x, y: (x + ZONE_M / 2, y)),
     "turned": redrawn(lambda x, y: (y, x)),
-    "larger": CityMap(
-        [*grid_city().segments.values(), *list(grid_city(20).segments.values())[256:]]
-    ),
+    "larger": larger_city(),
 }
 
 

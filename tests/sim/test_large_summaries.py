@@ -31,3 +31,19 @@ def test_nothing_is_vouched_for_past_offers_that_are_still_on_a_slow_link():
     story.run(GRACE_S)
     poor = [one for one in story.load(["box"], [last], 2, 3) if one.node == "box"]
     assert poor and all(one.degraded for one in poor)
+
+
+def test_a_batch_that_is_long_on_its_way_is_overtaken_by_no_probe():
+    story = Story(Peer, links="none", city=grid_city(4))
+    story.boxes(["f0", "f1"])
+    story.settle()
+    story.impair("f0", delay_s=0.1)
+    story.run(GRACE_S)
+    knows = {context_of(road, slot): 0.5 for road in range(16) for slot in range(SLOTS)}
+    said = listen(story)
+    story.publish("f0", knows)
+    story.run(GRACE_S)
+    assert story.status("f1").gauges["contexts_kept"] == len(knows)
+    bodies = [getattr(message, "body", None) for _, _, message in said]
+    batches = [one for one in bodies if isinstance(one, Deliver)]
+    assert batches and all(one.number for one in batches)  # a probe would have it sent again

@@ -120,3 +120,18 @@ def test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left(se
     story.leave(*vans)
     story.run(15)
     assert story.ask("f0", ROAD).node == "rider"
+
+
+def test_a_full_expert_costs_a_phone_no_answer_about_other_roads(seed):
+    story, roads = Story(Peer, seed=seed, links="none"), [Story.context(n) for n in range(256)]
+    story.fog("f0", {roads[0]: 0.8})
+    story.phone("van", dict.fromkeys(roads[4:], 0.9), dialable=False, capacity=5)
+    story.phone("ann", dialable=False)
+    story.settle()
+    nodes = []
+    for _ in range(20):
+        for road in story.random.sample(roads[4:], 20):
+            story.send("ann", road)
+            story.run(0.01)
+        nodes.append(story.ask("ann", roads[0]).node)
+    assert set(nodes) == {"f0"}

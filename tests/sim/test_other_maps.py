@@ -50,7 +50,8 @@ def test_a_road_is_followed_to_its_id_on_the_other_map(seed, who):
 @pytest.mark.parametrize(("who", "reason"), [("van", "unknown"), ("rider", "no_route")])
 def test_an_id_that_names_another_road_there_is_refused(seed, who, reason, change):
     story = town(seed, **{who: CityMap(WITHOUT_THE_ROAD[change])})
-    assert replies(story, ["rider"], ROAD) == {(False, reason)}
+    in_doubt = who == "van" and change != "longer"
+    assert replies(story, ["rider"], ROAD) == {(False, "expert_lost" if in_doubt else reason)}
     assert replies(story, ["rider"], Story.context(8)) == {(True, None)}
 
 
@@ -69,13 +70,30 @@ def test_a_resting_phone_with_another_origin_is_answered_on_its_first_question(s
     assert story.ask("rider", ROAD).node == "van"
 
 
-def test_on_an_even_grid_roads_that_are_all_elsewhere_are_in_doubt(seed):
-    even = [replace(road, length_m=250.0) for road in ROADS]
-    story = Story(Peer, seed=seed, city=CityMap(even))
-    story.fog("f0", {ROAD: 0.8})
-    story.phone("rider", relay=False, city=CityMap(replace(r, x=r.x + 250) for r in even))
+def test_on_a_grid_that_is_numbered_afresh_roads_are_refused_or_labelled(seed):
+    story = town(seed, van=grid_city(20), rider=grid_city(20))
+    story.publish("van", {(far := Story.context(100)): 0.8})
+    story.run(GRACE_S)
+    assert replies(story, ["rider"], far) == {(False, "no_route")}
+    assert replies(story, ["f0"], far) == {(False, "expert_lost")}
+
+
+def test_a_road_that_is_just_within_the_tolerance_one_way_is_the_same_both_ways(seed):
+    longer = CityMap(replace(r, length_m=r.length_m / 0.951) for r in ROADS)
+    assert replies(town(seed, van=longer, rider=longer), ["rider", "f0"], ROAD) == {(True, None)}
+
+
+def test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids(seed):
+    back = [replace(r, segment=r.segment + 256, from_node=r.to_node, to_node=r.from_node)
+            for r in ROADS]  # fmt: skip
+    old = [*ROADS, *back]
+    new = [replace(r, from_node=r.from_node + 1000, to_node=r.to_node + 1000) for r in old]
+    story = Story(Peer, seed=seed, city=CityMap(new))
+    story.fog("f0")
+    story.phone("van", {ROAD: 0.8}, relay=False, city=CityMap(old))
     story.settle()
-    assert replies(story, ["rider"], ROAD) == {(False, "no_route")}
+    assert replies(story, ["f0"], ROAD) == {(True, None)}
+    assert replies(story, ["f0"], Story.context(7 + 256)) == {(False, "unknown")}
 
 
 def test_every_offer_of_a_large_summary_arrives_from_another_map(seed):

@@ -2,16 +2,15 @@
 
 import pytest
 
-from hivewise.lab.sim.story import grid_city
 from hivewise.routing.params import GRACE_S, UNAIDED_S
-from tests.sim.town import any_seed, named, road, town
+from tests.sim.town import any_seed, larger_city, named, road, town
 
 pytestmark = any_seed
 
 
 @pytest.mark.parametrize("first", ["f", "p"], ids=["boxes first", "phones first"])
 def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(seed, first):
-    story, larger = town(fog=2, phones=4, seed=seed), grid_city(20)
+    story, larger = town(fog=2, phones=4, seed=seed), larger_city()
     phones = named(story, "p")
 
     def volunteers():

@@ -5,7 +5,8 @@ from collections import Counter
 
 import pytest
 
-from hivewise.lab.sim.story import Story
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.citymap import CityMap
 from hivewise.routing.peer import Peer
 
 any_seed = pytest.mark.parametrize("seed", range(1, 1 + int(os.environ.get("HIVEWISE_SEEDS", 1))))
@@ -101,3 +102,8 @@ def lose(story, kind, senders):
 def revoke(story, name, at):
     device, hub = story.devices[at], story.devices[name].kind == "fog"
     story.network.call(device, lambda _: device.wire.revocations.revoke(name, hub=hub))
+
+
+def larger_city():
+    """The stories' map with more roads. `grid_city(20)` has other roads under the same ids."""
+    return CityMap([*grid_city().segments.values(), *list(grid_city(20).segments.values())[260:]])

@@ -104,7 +104,7 @@ class MapChange:
         return named if self._is_at(place, named) and place.is_copied_by(named) else None
 
     def has_alike(self, place: Place) -> bool:
-        return bool(self._alike(place))
+        return bool(self.alike(place))
 
     def find(self, place: Place, *, exactly: bool = False) -> Segment | None:
         """This map's segment for a road in its coordinates, or None if it is gone or in doubt.
@@ -117,7 +117,7 @@ class MapChange:
         named = self._city.segments.get(road.segment)
         if named is not None and not self._is_at(place, named):
             named = None
-        alike = self._alike(place)
+        alike = self.alike(place)
         copies = [s for s in alike if place.is_copied_by(s)]
         # A new id is believed only for a copy, as a service road runs beside a main one.
         joined = [s for s in copies if junctions(s) == junctions(road)]
@@ -129,19 +129,19 @@ class MapChange:
             return None
         if junctions(named) == junctions(road):
             # It was surveyed again, unless all ids have shifted and the road is still there.
-            is_there = any(junctions(s) != turned for s in copies) and not self._keeps_ids
+            is_there = any(junctions(s) != turned for s in copies) and not self.keeps_ids
             return None if exactly or is_there or self.renames_junctions else named
         if junctions(named) == turned:
             return None
         # With new junctions, only the id tells it from the other direction or carriageway.
-        if not copies and not exactly and self.renames_junctions and self._keeps_ids:
+        if not copies and not exactly and self.renames_junctions and self.keeps_ids:
             copies = alike
         return named if copies == [named] else None
 
     def bears_out(self, place: Place, segment: int) -> Segment | None:
         """A segment that was once taken for this road, if nothing on the map speaks against it."""
         named = self._city.segments.get(segment)
-        if named is None or self._alike(place) != [named]:
+        if named is None or self.alike(place) != [named]:
             return None
         near = self._near(place, place.road.length_m + _NEXT_ROAD_M)
         ends = set(junctions(place.road))
@@ -152,7 +152,7 @@ class MapChange:
         lengths = {round(mark.road.length_m) for mark in self._landmarks if self._has_copy(mark)}
         if len(lengths) < _LEAST_LENGTHS or not self._mostly(self._has_copy):
             return {}
-        alike = {place: self._alike(place) for place in places}
+        alike = {place: self.alike(place) for place in places}
         copies = {p: s[0] for p, s in alike.items() if len(s) == 1 and p.is_copied_by(s[0])}
         arriving = {(p.road.to_node, s.to_node) for p, s in copies.items()}
         through = arriving & {(p.road.from_node, s.from_node) for p, s in copies.items()}
@@ -168,7 +168,7 @@ class MapChange:
         return self._mostly(lambda mark: self.has_alike(mark) and not self._is_joined(mark))
 
     @cached_property
-    def _keeps_ids(self) -> bool:
+    def keeps_ids(self) -> bool:
         return self._mostly(self._is_named)
 
     def _mostly(self, holds: Callable[[Place], bool]) -> bool:
@@ -203,9 +203,9 @@ class MapChange:
         return place.away_m(segment) <= _ROUNDING_M if exactly else place.resembles(segment)
 
     def _has_copy(self, place: Place) -> bool:
-        return any(map(place.is_copied_by, self._alike(place)))
+        return any(map(place.is_copied_by, self.alike(place)))
 
-    def _alike(self, place: Place) -> list[Segment]:
+    def alike(self, place: Place) -> list[Segment]:
         return [s for s in self._near(place, place.reach_m) if self._is_at(place, s)]
 
     def _near(self, place: Place, reach_m: float) -> list[Segment]:

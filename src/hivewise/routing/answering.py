@@ -81,10 +81,11 @@ class Answering:
             return self.reply_to(ask)
         other = self._unknown_map if link is None or link.other_map is None else link.other_map
         segment = other.find(ask.road)
-        if segment is None and other.number != ask.map:
-            # The keeper's landmarks might show the road, and it would hold "no answer" for minutes.
-            return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")
-        answer = None if segment is None else self.own(segment << 8 | ask.slot)
+        if segment is None:
+            if other.number is None and link is not None and link.other_map is not None:
+                return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")  # landmarks are coming
+            return AskReply(ask.nonce, 0, None, [], ask.keeper, "no_road")
+        answer = self.own(segment << 8 | ask.slot)
         # It cannot tell which of its answers share the keeper's zone, so any change ends the lease.
         return AskReply(ask.nonce, self._summary.stamp, answer, [], ask.keeper)
 

@@ -278,8 +278,9 @@ class AskReply(Message, tag=5):
     beside: Annotated[list[tuple[int, Slot, int, Estimate]], Meta(max_length=MAX_BESIDE)] = []
     """Other answers in the zone, each as segment, slot, version and estimate."""
     keeper: Seat | None = None
-    refusal: Literal["busy", "absent", "idle"] | None = None
-    """With `idle` a home has passed the ask on, but the expert's radio has yet to be paged."""
+    refusal: Literal["busy", "absent", "idle", "no_road"] | None = None
+    """With `idle` a home has passed the ask on, but the expert's radio has yet to be paged.
+    With `no_road` the expert cannot find the road on its map, which withdraws no offer."""
 
 
 # Between any two linked nodes, on the link's stream
@@ -303,6 +304,8 @@ class Landmarks(Message, tag=52):
     """A sample of the sender's map, for a peer with another. It shows a change of coordinates."""
 
     map: Count
+    shape: Count
+    """A checksum of every segment's id, junctions and length."""
     roads: Annotated[list[Road], Meta(max_length=MAX_LANDMARKS)]
 
 

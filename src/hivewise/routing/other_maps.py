@@ -1,13 +1,15 @@
 """A segment's id means something only on one map, so what crosses to another names the road itself.
 
 The receiver looks for that road on its own map, by the rule that stored trips follow. A road that
-is gone or in doubt has no id there: a query about it is refused, and an offer for it is left out.
+is gone or in doubt has no id there, and a query about it is refused. An offer for one in doubt is
+filed under each road that it may be, where it gives no answer but has poorer ones labelled.
 """
 
 from typing import Final
+from zlib import crc32
 
 from hivewise.model.citymap import CityMap, Segment, junctions
-from hivewise.model.same_road import MapChange, Place, landmarks_of
+from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
     Landmarks,
@@ -26,6 +28,12 @@ _KEPT: Final = 8
 
 def number_of(city: CityMap) -> int:
     return int(city.digest, 16)
+
+
+def _shape_of(city: CityMap) -> int:
+    """Equal for maps that differ only in coordinates and times."""
+    roads = [(n, *junctions(s), round(s.length_m, 1)) for n, s in city.segments.items()]
+    return crc32(repr(sorted(roads)).encode())
 
 
 def describe(city: CityMap, segment: int) -> Road:
@@ -51,7 +59,10 @@ class OtherMap:
         places = [place for road in roads if (place := _place(road)) is not None]
         # Roads that only one of the two has say nothing of their coordinates.
         shared = [place for place in places if place.road.segment in city.segments]
-        self._change = MapChange(city, shared or places)
+        self._change = change = MapChange(city, shared or places)
+        moved = 2 * sum([change.has_in_place(place) for place in places]) < len(places)
+        self._only_moved = moved and landmarks is not None and landmarks.shape == _shape_of(city)
+        """Whether every id, junction and length is the same, as on a grid with a new origin."""
 
     def describe(self, segment: int) -> Road:
         return describe(self._city, segment)
@@ -64,9 +75,33 @@ class OtherMap:
         """Its id on this node's map."""
         if road is None or (place := _place(road)) is None:
             return None
-        change = self._change
-        found = change.find(change.carried(place) if change.is_redrawn else place)
+        if self._only_moved and not self._change.is_redrawn:
+            return road.segment if self._has_ends_of(road) else None
+        place = self._here(place)
+        found = self._change.find(place) or self._named(place)
         return None if found is None else found.segment
+
+    def _here(self, place: Place) -> Place:
+        return self._change.carried(place) if self._change.is_redrawn else place
+
+    def _named(self, place: Place) -> Segment | None:
+        """Two cases in which the id is believed, though no stored trip would follow it."""
+        own, change = self._city.segments.get(place.road.segment), self._change
+        if own is None or place.geographic != self._city.geographic:
+            return None
+        if place.resembles(own):  # a street with two directions, between junctions with new ids
+            return own if change.renames_junctions and change.keeps_ids else None
+        # The tolerance is a share of the length, and the peer goes by this map's.
+        mutual = Place(place.geographic, own, place.slack_m).resembles(place.road)
+        return own if mutual and junctions(own) == junctions(place.road) else None
+
+    def _may_be(self, road: Road) -> list[int]:
+        """The segments that a road which was not found could be."""
+        if (place := _place(road)) is None:
+            return []
+        alike = [segment.segment for segment in self._change.alike(self._here(place))]
+        moved = self._has_ends_of(road) and as_long(self._city.segments[road.segment], place.road)
+        return [*alike, road.segment] if moved else alike
 
     def translated(
         self, zones: list[ZoneOffers], roads: list[Road]
@@ -76,14 +111,18 @@ class OtherMap:
         Also returns the ids of those that are for a rebuilt road. It has its id and junctions here,
         but is not the same, though it may be on the map of a hub with this one's layout.
         """
-        ids = {road.segment: own for road in roads if (own := self.find(road)) is not None}
-        rebuilt = {road.segment for road in roads if self._has_ends_of(road)}
-        rebuilt -= {*ids, *ids.values()}
-        ids.update({segment: segment for segment in rebuilt})
+        found = {road.segment: own for road in roads if (own := self.find(road)) is not None}
+        lost, taken = [road for road in roads if road.segment not in found], set(found.values())
+        ids = {road.segment: [n for n in self._may_be(road) if n not in taken] for road in lost}
+        ids.update({theirs: [own] for theirs, own in found.items()})
+        taken.update(*ids.values())
+        rebuilt = {road.segment for road in lost if self._has_ends_of(road)} - taken
+        ids.update({segment: [*ids[segment], segment] for segment in rebuilt})
         result: list[ZoneOffers] = []
         for zone, stamp, offers in zones:
-            known = [(c, value) for c, value in unpack(offers).items() if c >> 8 in ids]
-            result.append((zone, stamp, pack([(ids[c >> 8] << 8 | c & 255, v) for c, v in known])))
+            every = unpack(offers).items()
+            known = [(own << 8 | c & 255, v) for c, v in every for own in ids.get(c >> 8, ())]
+            result.append((zone, stamp, pack(known)))
         return result, rebuilt
 
     def _has_ends_of(self, road: Road) -> bool:
@@ -102,7 +141,7 @@ class OtherMaps:
         if self._own is None:
             sample = landmarks_of(self._city.segments)[:MAX_LANDMARKS]
             roads = [describe(self._city, segment) for segment in sample]
-            self._own = Landmarks(number_of(self._city), roads)
+            self._own = Landmarks(number_of(self._city), _shape_of(self._city), roads)
         return self._own
 
     def with_landmarks(self, landmarks: Landmarks) -> OtherMap:

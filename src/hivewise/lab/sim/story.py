@@ -46,17 +46,12 @@ from hivewise.routing.interface import (
 
 
 def grid_city(side: int = 16) -> CityMap:
-    """Segments 0 to side² - 1, row by row, four to a zone.
-
-    Their lengths differ a little. On an even grid a new origin could not be told from new ids.
-    """
+    """Segments 0 to side² - 1, row by row, four to a zone."""
     step_m = ZONE_M / 2
-
-    def road(n: int) -> Segment:
-        x, y = (n % side + 0.5) * step_m, (n // side + 0.5) * step_m
-        return Segment(n, n, n + 1, x, y, step_m + n % 23, 20.0)
-
-    return CityMap(map(road, range(side * side)))
+    return CityMap(
+        Segment(n, n, n + 1, (n % side + 0.5) * step_m, (n // side + 0.5) * step_m, step_m, 20.0)
+        for n in range(side * side)
+    )
 
 
 @dataclass(slots=True)

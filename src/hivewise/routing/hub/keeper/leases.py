@@ -36,6 +36,10 @@ HELD_S: Final = 600.0
 _BUSY_S: Final = 1.0
 
 
+def _road_key(expert: Expert, context: Context) -> int:
+    return context >> 8 << 64 | expert.incarnation
+
+
 class Fetch:
     """An ask that has yet to be answered."""
 
@@ -85,6 +89,8 @@ class Leases:
         self._room = min(HELD_FOR_CAPACITY * host.settings.capacity, MAX_HELD)
         self._by_nonce: dict[int, Fetch] = {}
         self._given_up: Recent[Fetch] = Recent()
+        self._no_road: Recent[bool] = Recent()
+        """By segment and incarnation: the roads that experts have lately failed to find."""
         self._by_expert: dict[Expert, list[Fetch]] = {}
         self.held: deque[tuple[float, Holding, Context]] = deque()
         self.direct = self.via_home = self.opinions = 0
@@ -111,6 +117,8 @@ class Leases:
         expert, reaching = holding.expert, self._reaching
         shunned = expert.is_shunned(self._agenda.now)
         if shunned and expert in self._by_expert:
+            return None
+        if self._no_road and self._no_road.get(_road_key(expert, context)):
             return None
         taken = None
         if call is not None and not opinion and not shunned:
@@ -230,7 +238,10 @@ class Leases:
             self._end(fetch, None)
             return
         expert.busy_until = now + _BUSY_S
-        if not fetch.urgent or fetch.tries >= MAX_TRIES:
+        if reply.refusal == "no_road":
+            self._no_road.new[_road_key(expert, fetch.context)] = True
+            self._end(fetch, None)
+        elif not fetch.urgent or fetch.tries >= MAX_TRIES:
             self._end(fetch, "busy" if fetch.urgent else None)
         else:  # the resend may find room, and a runner-up may do meanwhile
             fetch.refused, fetch.refused_try = True, fetch.tries
@@ -291,6 +302,7 @@ class Leases:
 
     def tick(self) -> None:
         self._given_up.turn()
+        self._no_road.turn()
         while self.held and self.held[0][0] < self._agenda.now:
             self._let_go()
 
