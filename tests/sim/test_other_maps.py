@@ -138,3 +138,15 @@ def test_an_offer_for_a_rebuilt_road_reaches_the_keepers_that_have_it_so(seed, n
             story.remap(name, story.devices[agent].city)
     story.run(2 * GRACE_S)
     assert ROAD not in story.devices[agent].router.entries()
+
+
+def test_a_hub_passes_a_query_about_a_rebuilt_road_to_one_with_the_asker_s_map(seed):
+    story = town(seed, boxes=4)
+    newer = next(name for name in named(story, "f") if name != agent_of(story, "van"))
+    story.sever(["rider"], [name for name in named(story, "f") if name != newer])
+    story.remap(newer, CityMap(WITHOUT_THE_ROAD["longer"]))
+    story.run(1)
+    story.publish(newer, {ROAD: 0.99})  # for the road as it has it
+    story.load(["rider"], [ROAD], 1, 2 * GRACE_S)
+    assert {one.node for one in story.load(["rider"], [ROAD], 10, 1)} == {"van"}
+    assert story.ask(newer, ROAD).node == newer

@@ -76,7 +76,7 @@ class OtherMap:
         if road is None or (place := _place(road)) is None:
             return None
         if self._only_moved and not self._change.is_redrawn:
-            return road.segment if self._has_ends_of(road) else None
+            return road.segment if self.has_ends_of(road) else None
         place = self._here(place)
         found = self._change.find(place) or self._named(place)
         return None if found is None else found.segment
@@ -100,7 +100,7 @@ class OtherMap:
         if (place := _place(road)) is None:
             return []
         alike = [segment.segment for segment in self._change.alike(self._here(place))]
-        moved = self._has_ends_of(road) and as_long(self._city.segments[road.segment], place.road)
+        moved = self.has_ends_of(road) and as_long(self._city.segments[road.segment], place.road)
         return [*alike, road.segment] if moved else alike
 
     def translated(
@@ -116,7 +116,7 @@ class OtherMap:
         ids = {road.segment: [n for n in self._may_be(road) if n not in taken] for road in lost}
         ids.update({theirs: [own] for theirs, own in found.items()})
         taken.update(*ids.values())
-        rebuilt = {road.segment for road in lost if self._has_ends_of(road)} - taken
+        rebuilt = {road.segment for road in lost if self.has_ends_of(road)} - taken
         ids.update({segment: [*ids[segment], segment] for segment in rebuilt})
         result: list[ZoneOffers] = []
         for zone, stamp, offers in zones:
@@ -125,7 +125,7 @@ class OtherMap:
             result.append((zone, stamp, pack(known)))
         return result, rebuilt
 
-    def _has_ends_of(self, road: Road) -> bool:
+    def has_ends_of(self, road: Road) -> bool:
         own = self._city.segments.get(road.segment)
         return own is not None and junctions(own) == (road.from_node, road.to_node)
 

@@ -22,7 +22,7 @@ from hivewise.routing.hub.keeper.leases import Leases
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Host, Outcome, Reason
-from hivewise.routing.messages import InformedQuery, Query, Reply, Working, unpack_seats
+from hivewise.routing.messages import InformedQuery, Query, Reply, Road, Working, unpack_seats
 from hivewise.routing.neighbour import UNTRUSTED, Neighbour
 from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way, choose, score
 from hivewise.routing.pressure import NEW, PASSED_ON, RELAYED, Shares
@@ -114,10 +114,13 @@ class Serving:
         elif (segment := link.other_map.find(message.road)) is not None:
             self._take(link, message, segment)
         elif link.other_map.number is not None:  # else a resend may find the road
-            self._take(link, message, None)
+            rebuilt = link.other_map.has_ends_of(message.road)
+            self._take(link, message, message.road.segment if rebuilt else None, message.road)
 
-    def _take(self, link: Neighbour, message: Query, segment: int | None) -> None:
-        """`segment` is the road's id on this hub's map."""
+    def _take(
+        self, link: Neighbour, message: Query, segment: int | None, road: Road | None = None
+    ) -> None:
+        """`segment` is the road's id on this hub's map. With `road`, it is not the same here."""
         agenda, query_id = self._agenda, message.id
         zone = None if segment is None else self._zone_of.get(segment)
         if not self._admit(link, message, zone in self._keeper.zones):
@@ -138,7 +141,7 @@ class Serving:
                 visited,
                 message.explain,
             )
-            query.salt = message.salt
+            query.salt, query.road = message.salt, road
             if message.avoid:
                 query.avoid = unpack_seats(message.avoid)
             if isinstance(message, InformedQuery) and message.answer and is_sound(message.answer):
@@ -160,6 +163,9 @@ class Serving:
         now = query.began_at = self._agenda.now
         query.serving, query.origin, query.open = self, origin, True
         self._mesh.catch_up_with_clock()
+        if query.road is not None:
+            self._pass_to_its_map(query)
+            return
         if query.context in self._estimates:
             own = self._answering.own(query.context)
             query.known = own if thousandths(own) > thousandths(query.known) else query.known
@@ -172,6 +178,17 @@ class Serving:
         query.unbroken = repeat.link.trusted
         reply = Reply(0, 0, old.answer, old.reason, age_ms, old.keeper, old.consensus, old.best)
         self._end_here(query, reply)
+
+    def _pass_to_its_map(self, query: Served) -> None:
+        """While a new map goes out in batches, other hubs have the road as the asker does."""
+        theirs = query.origin and query.origin.other_map
+        ways = [way for way in self._paths.toward(query.zone) if way.link.other_map is theirs]
+        ways = [way for way in ways if not query.avoid >> max(way.link.seat, 0) & 1]
+        way = choose(ways, query.visited, query.zone, self._agenda.now, self._random)
+        if way is not None and query.hops_left > 0 and query.in_time(way):
+            self._forward(query, way)
+        else:
+            self._end_here(query, refusal("no_route"))
 
     def _route(self, query: Served) -> None:
         zone = self._keeper.zones.get(query.zone)
@@ -232,6 +249,10 @@ class Serving:
             self._hold(query, reply)
             return
         query.replied(way, reply)
+        if query.road is not None:  # nothing that this hub knows or keeps is about that road
+            reply.referral = None
+            self.finish(query, reply)
+            return
         if reply.referral is not None and self._consulting.take_over(query, reply.referral):
             self._consult(query)
             return
@@ -304,7 +325,8 @@ class Serving:
             return
         query.open = False
         self.pending.pop(query.id, None)
-        own = self._answering.own(query.context) if query.context in self._estimates else None
+        knows = query.road is None and query.context in self._estimates
+        own = self._answering.own(query.context) if knows else None
         query.conclude(reply, own, self._mesh.trust.steady)
         if query.origin is None:
             query.done(outcome(reply, self._name, self._answering.public(query.zone)))
