@@ -60,6 +60,9 @@ class OtherMap:
         # Roads that only one of the two has say nothing of their coordinates.
         shared = [place for place in places if place.road.segment in city.segments]
         self._change = change = MapChange(city, shared or places)
+        # On an even grid new ids look like a new origin, but leave roads where those were.
+        vacated = 2 * sum([change.has_alike(place) for place in shared]) < len(shared)
+        self._is_redrawn = change.is_redrawn or (vacated and change.keeps_ids)
         moved = 2 * sum([change.has_in_place(place) for place in places]) < len(places)
         self._only_moved = moved and landmarks is not None and landmarks.shape == _shape_of(city)
         """Whether every id, junction and length is the same, as on a grid with a new origin."""
@@ -75,14 +78,14 @@ class OtherMap:
         """Its id on this node's map."""
         if road is None or (place := _place(road)) is None:
             return None
-        if self._only_moved and not self._change.is_redrawn:
+        if self._only_moved and not self._is_redrawn:
             return road.segment if self.has_ends_of(road) else None
         place = self._here(place)
         found = self._change.find(place) or self._named(place)
         return None if found is None else found.segment
 
     def _here(self, place: Place) -> Place:
-        return self._change.carried(place) if self._change.is_redrawn else place
+        return self._change.carried(place) if self._is_redrawn else place
 
     def _named(self, place: Place) -> Segment | None:
         """Two cases in which the id is believed, though no stored trip would follow it."""
