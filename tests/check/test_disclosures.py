@@ -47,7 +47,7 @@ PLAIN = {
     "Ask": "nonce segment slot map query keeper expert alias_key opinion first patient "
     "resent_ms for_home salt road",
     "Road": "segment from_node to_node x y length_m geographic",  # from the public map
-    "Landmarks": "map roads",
+    "Landmarks": "map shape roads",
     "Restarted": "agents",
     "NewRuns": "phones sender",
     "AskReply": "nonce stamp keeper refusal",
