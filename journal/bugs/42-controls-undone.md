@@ -1,6 +1,6 @@
 # 42. Confirmed controls were undone
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the store, and of the operator's tools
 

@@ -1,6 +1,6 @@
 # 64. Labels lacked `best_confidence`, and disputed answers ignored `lease_ms`
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of a cluster under load, and of routing
 

@@ -54,7 +54,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [39](39-home-road-published.md) | The rider's home road was published | fixed |
 | [40](40-metrics-time-legs.md) | A phone's `/metrics` timed each leg of a trip under way | fixed |
 | [41](41-private-area-dropped.md) | `private --add` dropped an area | fixed |
-| [42](42-controls-undone.md) | Confirmed controls were undone | fixed |
+| [42](42-controls-undone.md) | Confirmed controls were undone | partly fixed |
 | [43](43-abandoned-call.md) | An abandoned call undid a later one | fixed |
 | [43](43-erase-overtakes-trips.md) | An erase overtook observations that had come before it | fixed |
 | [44](44-erase-leaves-trips.md) | An erase left trips behind | partly fixed |
@@ -79,7 +79,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [61](61-lost-experts-refuse-the-road.md) | Lost experts had a road refused, and hid `nearby` | fixed |
 | [62](62-false-answer-at-a-box-s-address.md) | Whatever answered pings at a missing box's address made phones label without end | fixed |
 | [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | partly fixed |
-| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | fixed |
+| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | partly fixed |
 | [65](65-summary-too-large-to-deliver.md) | A box with 760,000 contexts never delivered them | fixed |
 | [66](66-uplink-fails-over.md) | A node with two uplinks was cut off for good when one went down | fixed |
 | [67](67-dead-lan-mutes-the-box.md) | A LAN that lost its link muted the whole box | fixed |
@@ -156,6 +156,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
 | [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | open |
 | [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
+| [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | fixed |
+| [141](141-one-way-road-match.md) | A road matched from the old map to the new but not back, and hubs vouched past its expert | fixed |
+| [142](142-lengths-rollout-hides-experts.md) | A map that corrected lengths hid experts while it rolled out | fixed |
+| [143](143-busy-expert-refuses-other-roads.md) | One busy expert made a phone refuse questions about other roads | fixed |
 | [144](144-old-queue-outlasts-new-riders.md) | Three riders who agreed on 45 s could not dispute an old expert's 134 s | fixed |
 | [145](145-walk-there-and-back.md) | A walk there and back was published as the road's time | fixed |
 | [146](146-clock-behind.md) | A boot with the date behind brought back a road's old time | fixed |
