@@ -24,3 +24,4 @@ those releases that is put back with its credentials and without its modificatio
 `tests/store/test_order.py::test_a_control_that_cannot_be_saved_holds_and_is_not_confirmed`, and
 `tests/store/test_former_releases.py::test_a_backup_from_before_the_upgrade_shares_nothing`. Its scripts pass
 on an installed build.
+`test_a_backup_of_0_4_0_without_its_file_times_shares_nothing` is expected to fail.

@@ -21,3 +21,4 @@ answer, whose `age_ms` may pass a short lease by the ask's round trip.
 **Test.** `tests/sim/test_lost_experts.py::test_an_answer_that_its_asker_labels_has_the_best_confidence` and
 `test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease`. Both `label_without_best_confidence`
 scripts and `load/short_lease_is_not_kept` pass on an installed build.
+`test_a_lease_under_an_ask_s_round_trip_is_kept` is expected to fail.

@@ -156,7 +156,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
 | [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | open |
 | [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
-| [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | fixed |
+| [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | partly fixed |
 | [141](141-one-way-road-match.md) | A road matched from the old map to the new but not back, and hubs vouched past its expert | fixed |
 | [142](142-lengths-rollout-hides-experts.md) | A map that corrected lengths hid experts while it rolled out | fixed |
 | [143](143-busy-expert-refuses-other-roads.md) | One busy expert made a phone refuse questions about other roads | fixed |
@@ -170,3 +170,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [151](151-observe-of-a-live-buffer.md) | `observe` of a deque raised if another task added to it | fixed |
 | [152](152-retry-across-the-upgrade.md) | A trip that 0.5.0 stored with nine decimals got 409 when it was sent again | fixed |
 | [153](153-long-tests-of-the-first-fixes.md) | Two fixes broke the lab | fixed |
+| [154](154-old-certificate-ended.md) | During a replacement, `ca revoke` missed a device whose old certificate had ended | fixed |
+| [155](155-restore-during-replacement.md) | After a restore during a replacement, a revoked device got back in at the last step | fixed |
+| [156](156-late-boxes.md) | Boxes that are installed a month after their enrolment get no 31 days | open |
+| [157](157-dead-link.md) | A link to nowhere in `credentials` hid every later change | fixed |
+| [158](158-closed-standard-error.md) | With standard error closed, the log went into another file | fixed |

@@ -204,3 +204,14 @@ def test_a_network_that_has_grown_says_which_hubs_it_needs_and_its_remedy_works(
 @pytest.mark.xfail(strict=True, reason="no hub can tell that every phone knows the later boxes")
 def test_a_network_that_has_just_grown_can_do_without_its_first_box(authority):
     assert is_quorum(0b1110, held_by(grown(authority)).current.in_use)
+
+
+@pytest.mark.xfail(strict=True, reason="the 31 days run from a list's signing, not its first use")
+def test_boxes_that_are_installed_a_month_late_still_need_the_box_that_phones_know(authority):
+    (first,) = boxes(authority, "a")
+    Device(authority, "phone", role="phone")
+    clock = lambda: time.time() + 32 * DAY_S  # noqa: E731
+    held = KnownHubs(first.credentials(revoked=authority.revocations()), clock=clock)
+    boxes(authority, "b c d")
+    held.accept(authority.hubs().signed)
+    assert not is_quorum(0b1110, held.current.in_use)

@@ -253,7 +253,8 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     eventually(lambda: not machines.neighbours("van-1"))
     eventually(lambda: not json.loads(machines.get("van-1", "/v1/status"))["ready"])
 
-    metrics = machines.get("fog-a", "/metrics") + machines.get("van-1", "/metrics")
-    assert all(name in metrics for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]))
+    of_a_box, of_a_phone = (machines.get(name, "/metrics") for name in ("fog-a", "van-1"))
+    for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]):
+        assert name in (of_a_phone if name == "hivewise_routing_labelling" else of_a_box)
     assert list(machines.unread) == ["Watch it", "What it costs"]  # which have no commands
     assert not any("Traceback" in machines.log(name) for name in NODES)

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
+from hivewise.node.runtime import kept
 from hivewise.pki.authority import Authority
-from hivewise.pki.identity import CertificateError, Fault
+from hivewise.pki.identity import DAY_S, CertificateError, Fault
 from hivewise.pki.revocations import KnownRevocations
 from tests.secure.harness import Device, boxes
 
@@ -96,3 +97,66 @@ def test_the_list_does_not_fall_back_at_the_last_step(authority):
         change()
         assert successor.hubs().number >= later.hubs().number > before
         assert successor.hubs().names == {0: "a", 1: "b"}
+
+
+def both_trusted(hub, authority, successor, first_list, clock=time.time):
+    """Until the last step, a hub holds only the successor's first list."""
+    revoked = authority.revocations() + first_list
+    return KnownRevocations(hub.credentials(authority, successor, revoked=revoked), clock)
+
+
+@pytest.mark.parametrize("role", ["phone", "relay"])
+def test_a_device_stays_out_once_its_old_certificate_has_ended(authority, role):
+    (hub,) = boxes(authority, "hub")
+    van = Device(authority, "van", role="phone", days=1)
+    successor = replace(authority)
+    first_list = successor.revocations()
+    move(van, successor, role)
+    later = Authority(authority.folder, lambda: time.time() + 40 * DAY_S)
+    later.revoke("van")
+    known = both_trusted(hub, later, successor, first_list, lambda: time.time() + 40 * DAY_S)
+    assert known.fault(van.credentials().identity) is Fault.REVOKED
+    for_phones = hub.credentials(revoked=later.revocations("phone")).revoked
+    assert bool(for_phones & set(van.credentials().identity.marks)) == (role == "relay")
+
+
+def restore(authority, backup):
+    shutil.rmtree(authority.folder)
+    return Authority(shutil.copytree(backup, authority.folder))
+
+
+@pytest.mark.parametrize("new_key", [False, True])
+def test_a_restored_successor_revokes_what_it_has_forgotten_signing(authority, tmp_path, new_key):
+    (hub,) = boxes(authority, "hub")
+    van = Device(authority, "van", role="phone")
+    successor = replace(authority)
+    first_list = successor.revocations()
+    move(hub, successor, "fog")
+    backup = shutil.copytree(successor.folder, tmp_path / "backup")
+    if new_key:
+        van = Device(successor, "van", role="phone")
+    else:
+        move(van, successor, "phone")
+    successor = restore(successor, backup)
+    authority.revoke("van")
+    known = both_trusted(hub, authority, successor, first_list)
+    assert known.fault(van.credentials().identity) is Fault.REVOKED
+    assert fault(hub, successor.revocations(), van) is Fault.REVOKED
+
+
+async def test_a_backup_from_before_the_successor_learns_of_it_from_a_hub(authority, tmp_path):
+    (hub,) = boxes(authority, "hub")
+    Device(authority, "van", role="phone")
+    backup = shutil.copytree(authority.folder, tmp_path / "backup")
+    successor = replace(authority)
+    known = both_trusted(hub, authority, successor, successor.revocations())
+    hubs = authority.hubs()
+    for name, content in ("hubs", lambda: hubs.signed), ("revocations", known.save):
+        file = kept.KeptFile(tmp_path / name)
+        file.save(content)
+        await file.close()
+    authority = restore(authority, backup)
+    authority.recover(kept.read_bulletin(tmp_path, authority.roots))
+    with pytest.raises(CertificateError, match=f"{successor.identity.name} is replacing"):
+        authority.revoke("van")
+    authority.revoke("van", no_successor=True)

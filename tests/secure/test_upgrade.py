@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -26,9 +27,17 @@ def moved(release, folder):
     return folder
 
 
-@pytest.fixture
-def old(tmp_path):
-    return moved("0_3_0", tmp_path / "old")
+def in_place(release, folder):
+    """No copy can have the original's change times, so the look at them is left out."""
+    shutil.copytree(Path(__file__).parent / f"made_by_{release}", folder)
+    with mock.patch("hivewise.pki.ledger.looks_original", return_value=True):
+        assert not any("ca recover" in each for each in Authority(folder / "ca").warnings())
+    return folder
+
+
+@pytest.fixture(params=[in_place, moved])
+def old(request, tmp_path):
+    return request.param("0_3_0", tmp_path / "old")
 
 
 def start(network, folder):
@@ -65,10 +74,10 @@ def test_boxes_of_0_3_0_are_listed_as_they_get_their_role(old):
     assert authority.hubs().names == {0: "box"}
 
 
-@pytest.fixture
-def newer(tmp_path):
+@pytest.fixture(params=[in_place, moved])
+def newer(request, tmp_path):
     """Enrolled in this order: relay, box-a, gone (fog), box-b, phone, lost. Two are revoked."""
-    return moved("0_4_0", tmp_path / "newer")
+    return request.param("0_4_0", tmp_path / "newer")
 
 
 def test_the_first_list_has_the_unrevoked_boxes_of_0_4_0(newer):

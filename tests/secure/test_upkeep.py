@@ -21,7 +21,7 @@ from hivewise.node.runtime import kept
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.store.archive import Archive
 from hivewise.pki.authority import Authority
-from hivewise.pki.certs import DAY_S, CertificateError, Credentials
+from hivewise.pki.certs import DAY_S, CertificateError, Credentials, stamp_files
 from hivewise.routing.messages import Revoked
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually
@@ -212,3 +212,25 @@ async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town):
         with phone.device.driver:
             phone.device.desk.router.links.all["box"].send(Revoked([bytes(2000)]))
         await holds(lambda: any("large packets" in w for w in phone.device.status().warnings))
+
+
+@pytest.mark.parametrize("link", ["web.key", "web.pem"])
+def test_a_link_to_nowhere_hides_no_change_to_the_credentials(tmp_path, link):
+    (tmp_path / link).symlink_to("nowhere")
+    (tmp_path / "revoked.pem").write_text("old")
+    before = stamp_files(tmp_path)
+    (tmp_path / "revoked.pem").write_text("newer")
+    assert stamp_files(tmp_path) != before
+
+
+@pytest.mark.parametrize("closed", ["2>&-", "<&- >&- 2>&-"])
+def test_no_file_takes_the_place_of_a_closed_standard_stream(tmp_path, closed):
+    program = (
+        "import os, sys, hivewise.cli as cli; path = sys.argv.pop()\n"
+        "cli._start_node = lambda _: os.write(file := os.open(path, os.O_WRONLY), b'%d' % file)\n"
+        "cli.main()"
+    )
+    (number := tmp_path / "number").touch()
+    command = [sys.executable, "-c", program, "node", "--config=unread", number]
+    subprocess.run(["sh", "-c", f'exec "$@" {closed}', "sh", *command], check=True)
+    assert int(number.read_text()) > 2

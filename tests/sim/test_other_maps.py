@@ -83,17 +83,28 @@ def test_a_road_that_is_just_within_the_tolerance_one_way_is_the_same_both_ways(
     assert replies(town(seed, van=longer, rider=longer), ["rider", "f0"], ROAD) == {(True, None)}
 
 
-def test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids(seed):
+def two_way_town(seed, swap=0):
+    """The hub's map has new junction ids. With `swap`, each direction has the other's id too."""
     back = [replace(r, segment=r.segment + 256, from_node=r.to_node, to_node=r.from_node)
             for r in ROADS]  # fmt: skip
     old = [*ROADS, *back]
     new = [replace(r, from_node=r.from_node + 1000, to_node=r.to_node + 1000) for r in old]
-    story = Story(Peer, seed=seed, city=CityMap(new))
+    story = Story(Peer, seed=seed, city=CityMap(replace(r, segment=r.segment ^ swap) for r in new))
     story.fog("f0")
     story.phone("van", {ROAD: 0.8}, relay=False, city=CityMap(old))
     story.settle()
+    return story
+
+
+def test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids(seed):
+    story = two_way_town(seed)
     assert replies(story, ["f0"], ROAD) == {(True, None)}
     assert replies(story, ["f0"], Story.context(7 + 256)) == {(False, "unknown")}
+
+
+@pytest.mark.xfail(strict=True, reason="one road's place and length do not show its direction")
+def test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken(seed):
+    assert (True, None) not in replies(two_way_town(seed, swap=256), ["f0"], ROAD)
 
 
 def test_every_offer_of_a_large_summary_arrives_from_another_map(seed):

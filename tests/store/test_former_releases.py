@@ -193,3 +193,13 @@ def test_a_backup_from_before_the_upgrade_shares_nothing(former, start, tmp_path
     for _ in ("converted", "again"):
         store = start(tmp_path / "restored/data", stamp=tmp_path / "restored/keys/controls-stamp")
         assert not shown(store) and "restored" in store.warnings[0]
+
+
+@pytest.mark.xfail(strict=True, reason="0.4.0 left no note, and new file times look original")
+@pytest.mark.parametrize("former", [2], indirect=True)
+def test_a_backup_of_0_4_0_without_its_file_times_shares_nothing(former, start, tmp_path):
+    for folder in filter(Path.exists, (tmp_path / "data", tmp_path / "keys")):
+        shutil.copytree(folder, tmp_path / "restored" / folder.name, copy_function=shutil.copyfile)
+    assert not shown(
+        start(tmp_path / "restored/data", stamp=tmp_path / "restored/keys/controls-stamp")
+    )

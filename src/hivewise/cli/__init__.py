@@ -7,9 +7,12 @@ import sys
 
 
 def main() -> None:
-    if sys.argv[1:2] == [
-        "node"
-    ]:  # a reload that comes before it has read anything must not kill it
+    # A closed standard stream would go to the next file that is opened, and so would the log.
+    while (spare := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(spare, True)
+    os.close(spare)
+    if sys.argv[1:2] == ["node"]:
+        # A reload that comes before it has read anything must not kill it.
         signal.signal(signal.SIGHUP, signal.SIG_IGN)
     match sys.argv[1:]:
         case ["node", "--config", path] if not path.startswith("-"):

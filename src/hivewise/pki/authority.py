@@ -224,20 +224,10 @@ class Authority:
                 for name in names:
                     ledger.revoke_name(check_name(name), ban=ban)
                 with self._open_successor(ledger) as heir:
-                    # Nodes forget this authority's revocations once they stop trusting it.
-                    if heir is not None:
-                        found += [
-                            (n, key) for n in names for key in ledger.keys_of(n) + heir.keys_of(n)
-                        ]
-                    _revoke_keys(ledger, names, found, keep_seat)
-                    if heir is not None:
-                        heir.bar(ledger.marks())
-                        _revoke_keys(
-                            heir,
-                            names,
-                            [each for each in found if heir.knows_key(each[1])],
-                            keep_seat,
-                        )
+                    if heir is None:
+                        _revoke_keys(ledger, names, found, keep_seat)
+                    else:
+                        _revoke_in_both(ledger, heir, names, found, keep_seat)
         return self.revocations()
 
     def forget_earlier_lists(self) -> None:
@@ -271,6 +261,9 @@ class Authority:
         """After a restore: take up what hubs hold. With nothing, the folder was only moved."""
         with self._open() as ledger:
             ledger.recover(bulletins)
+            others = [name for each in bulletins for name in each.other_issuers]
+            if others and ledger.successor is None:  # it was made after the backup
+                ledger.successor = others[0], ""
             Seating(ledger).take_up([each.hubs for each in bulletins])
             if bulletins and (successor := self._successor(ledger)) is not None:
                 with successor._open() as heir:
@@ -393,10 +386,15 @@ class Authority:
         if (named := ledger.successor) is None:
             return nullcontext()
         if (successor := self._successor(ledger)) is None:
+            where = (
+                f"it is not in {(self.folder / named[1]).resolve()}"
+                if named[1]
+                else "the restored ledger does not know its folder"
+            )
             raise CertificateError(
                 f"nothing was revoked: {named[0]} is replacing this authority and must revoke too, "
-                f"but it is not in {(self.folder / named[1]).resolve()}. If it has moved, revoke "
-                "there from now on as well. Either way, go on here with --no-successor"
+                f"but {where}. Unless it was given up, revoke there from now on as well. "
+                "Either way, go on here with --no-successor"
             )
         return successor._open()
 
@@ -416,6 +414,23 @@ def _revoke_keys(
     ledger.sign_anew()
     if not keep_seat:
         Seating(ledger).retire_revoked([*names, *filter(None, holders)])
+
+
+def _revoke_in_both(
+    ledger: Ledger, heir: Ledger, names: Sequence[str], keys: list[tuple[str, bytes]], keep: bool
+) -> None:
+    """Nodes go by the old authority's list until they stop trusting it, and then by the heir's.
+    So each list must shut out whatever the heir has signed, or may have if it was restored."""
+    keys = keys + [(n, key) for n in names for key in ledger.keys_of(n) + heir.keys_of(n)]
+    of_heir = [(name, key) for name, key in keys if heir.knows_key(key) or not heir.whole]
+    for _, key in of_heir:
+        ledger.list_for_good(key, of_hubs=not heir.is_only_a_phone(key))
+    for name in () if heir.whole else names:
+        ledger.revoke_unknown_keys(name)
+        heir.revoke_unknown_keys(name)
+    _revoke_keys(ledger, names, keys, keep)
+    heir.bar(ledger.marks())
+    _revoke_keys(heir, names, of_heir, keep)
 
 
 def _read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:

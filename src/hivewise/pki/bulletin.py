@@ -98,6 +98,8 @@ class RevocationList(NamedTuple):
 class Bulletin(NamedTuple):
     lists: Sequence[RevocationList] = ()
     hubs: HubList = NO_HUBS
+    other_issuers: Sequence[str] = ()
+    """Whose lists a hub holds besides, while the authority is being replaced."""
 
     @classmethod
     def read(cls, pem: bytes, authorities: Roots) -> Self:

@@ -53,12 +53,12 @@ def _dates_of(root: x509.Certificate) -> tuple[float, float]:
 
 def stamp_files(folder: Path) -> frozenset[tuple[str, int, int]]:
     """Differs after any of the folder's keys, certificates or lists has changed."""
-    with suppress(OSError):
-        found = [
-            (each.name, each.stat()) for each in folder.iterdir() if each.suffix in (".pem", ".key")
-        ]
-        return frozenset((name, each.st_size, each.st_ctime_ns) for name, each in found)
-    return frozenset()
+    stamps = set()
+    for file in [*folder.glob("*.pem"), *folder.glob("*.key")]:
+        with suppress(OSError):  # such as a link to nowhere, which must not hide the others
+            found = file.stat()
+            stamps.add((file.name, found.st_size, found.st_ctime_ns))
+    return frozenset(stamps)
 
 
 @dataclass(frozen=True, slots=True)

@@ -162,6 +162,10 @@ class Ledger:
     def knows_key(self, public_key: bytes) -> bool:
         return bool(self._one("SELECT 1 FROM issued WHERE public_key = ?", public_key))
 
+    def is_only_a_phone(self, public_key: bytes) -> bool:
+        query = "SELECT 1 FROM issued WHERE public_key = ? AND role != 'phone'"
+        return self.whole and not self._one(query, public_key)
+
     def key_of(self, name: str) -> bytes:
         if (key := self._one(f"SELECT public_key FROM issued WHERE {_IN_FORCE}", name)) is None:
             raise CertificateError(f"{name!r} was never enrolled, or is revoked")
@@ -228,10 +232,10 @@ class Ledger:
                 "request or certificate with --key, or shut out the name itself with --ban"
             )
         elif not self.whole:
-            self._revoke_unknown_keys(name)
+            self.revoke_unknown_keys(name)
         self._revoke(name, self.now)
 
-    def _revoke_unknown_keys(self, name: str) -> None:
+    def revoke_unknown_keys(self, name: str) -> None:
         """The name may have got a key since the backup, so all that it has had until now goes."""
         starts = max(self.now - BACKDATE_S, self.revoked_until(name) + 1)
         of_hubs = (
@@ -248,13 +252,16 @@ class Ledger:
         query = "SELECT name, revoked_at FROM issued WHERE public_key = ?"
         row = self._db.execute(query, (public_key,)).fetchone()
         if row is None:  # its role and its dates are unknown, so all are told, for good
-            mark = key_mark(alias_key(public_key))
-            self._add_mark(mark, True, self._signer.authority.expires_at, self.now)
+            self.list_for_good(public_key, of_hubs=True)
             return None if self.has_key(claimed_name) else claimed_name
         if row[1] is not None:
             return None
         self._revoke(row[0], self.now)
         return str(row[0])
+
+    def list_for_good(self, public_key: bytes, *, of_hubs: bool) -> None:
+        mark = key_mark(alias_key(public_key))
+        self._add_mark(mark, of_hubs, self._signer.authority.expires_at, self.now)
 
     def is_banned(self, name: str) -> bool:
         return self._has(name_mark(name))
@@ -366,7 +373,8 @@ class Ledger:
 
     @property
     def successor(self) -> tuple[str, str] | None:
-        """The name of the authority that is replacing this one, and its folder, from this one's."""
+        """The name of the authority that is replacing this one, and its folder, from this one's.
+        The folder is empty if it is not known."""
         name = self._get("successor")
         return (name, os.fsdecode(self._get("successor_folder"))) if name else None
 

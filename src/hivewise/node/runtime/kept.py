@@ -158,11 +158,11 @@ def read_bulletin(source: Path, authority: Roots) -> Bulletin:
             f"{source} is no data folder of this authority's hubs: "
             f"it must have sound files named {HUBS_FILE} and {REVOCATIONS_FILE}"
         )
-    lists = map(RevocationList.parse, msgspec.msgpack.decode(saved, type=list[bytes]))
+    lists = [RevocationList.parse(der) for der in msgspec.msgpack.decode(saved, type=list[bytes])]
     own = [each for each in lists if each.issuer in authority]
     for each in own:
         each.verify(authority)
-    return Bulletin(own, hubs)
+    return Bulletin(own, hubs, sorted({each.issuer for each in lists}.difference(authority)))
 
 
 async def claim_first_run(folder: Path, credentials: Credentials) -> bool:
