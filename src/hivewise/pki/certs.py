@@ -113,7 +113,7 @@ class Credentials:
                 f"it names {identity.issuer}, and this node trusts {', '.join(authorities)}"
             ) from error
         bulletin = Bulletin() if revoked is None else Bulletin.read(revoked, authorities)
-        return cls(private, own, identity, authorities, *bulletin)
+        return cls(private, own, identity, authorities, bulletin.lists, bulletin.hubs)
 
     @property
     def name(self) -> str:
