@@ -61,3 +61,10 @@ def test_each_bug_is_listed_with_its_status_and_an_open_one_is_a_known_issue():
 
 def test_the_changelog_starts_with_this_version():
     assert re.search(r"^## (.*)", prose(ROOT / "CHANGELOG.md"), re.M)[1] == hivewise.__version__
+
+
+@pytest.mark.xfail(strict=True, reason="the figures have not been measured again")
+def test_the_figures_are_of_this_release():
+    assert (
+        re.search(r"of\s+release ([\d.]+\d)", prose(ROOT / "README.md"))[1] == hivewise.__version__
+    )
