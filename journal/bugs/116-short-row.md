@@ -1,6 +1,6 @@
 # 116. A row that lacked a cell took the next column's
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the clients, second pass
 
@@ -17,3 +17,7 @@ are named `id`, `note` or the like.
 
 **Test.** `tests/files/test_observation_files.py::test_a_short_row_is_read_only_if_what_it_lacks_is_text`. Its
 script passes on an installed build.
+
+**What is left.** Refusing every such row refused sound logs (bug 150). So a row that lacks an earlier cell is still
+misread if the last column is seldom filled, or if no whole row has yet shown that it holds numbers.
+`tests/files/test_sound_logs.py::test_a_row_that_lacks_its_seconds_does_not_take_a_seldom_filled_column_s` is expected to fail.

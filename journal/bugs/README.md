@@ -133,7 +133,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | open |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
 | [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
-| [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
+| [116](116-short-row.md) | A row that lacked a cell took the next column's | partly fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
 | [119](119-range-as-offset.md) | A range of over two hours was read as an offset from UTC | fixed |
@@ -176,3 +176,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [156](156-late-boxes.md) | Boxes that are installed a month after their enrolment get no 31 days | open |
 | [157](157-dead-link.md) | A link to nowhere in `credentials` hid every later change | fixed |
 | [158](158-closed-standard-error.md) | With standard error closed, the log went into another file | fixed |
+| [159](159-erase-by-an-unsaved-map.md) | An erase that waited on a full disk took another road's trips after a restart | fixed |
+| [160](160-erase-after-a-lost-folder.md) | An erase after the data folder was lost was undone by a copy of the store | fixed |
+| [161](161-moved-folder-stops-sharing.md) | A folder that had once been moved stopped sharing after an erase had waited | fixed |
+| [162](162-header-misread.md) | Rows were read by a header that was not theirs | fixed |
+| [163](163-retry-rounded-to-a-millisecond.md) | A retry across the upgrade got 409 if 0.5.0 had rounded its time up to a millisecond | fixed |
+| [164](164-two-directions-in-doubt.md) | Of two offers in doubt for one road, the later hid the better | fixed |

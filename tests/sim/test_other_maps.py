@@ -107,6 +107,23 @@ def test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken(seed):
     assert (True, None) not in replies(two_way_town(seed, swap=256), ["f0"], ROAD)
 
 
+@pytest.mark.parametrize("known", [7, 7 + 256])
+def test_two_directions_in_doubt_count_for_the_better_of_their_offers(seed, known):
+    back = [replace(r, segment=r.segment + 256, from_node=r.to_node, to_node=r.from_node)
+            for r in ROADS]  # fmt: skip
+    old = [*ROADS, *back]
+    renamed = {7: {"from_node": 9000}, 7 + 256: {"to_node": 9000}}
+    story = Story(
+        Peer, seed=seed, city=CityMap(replace(r, **renamed.get(r.segment, {})) for r in old)
+    )
+    story.fog("f0")
+    road, other = Story.context(known), Story.context(known ^ 256)
+    story.phone("van", {road: 0.9, other: 0.2}, relay=False, city=CityMap(old))
+    story.phone("poor", {road: 0.4}, relay=False)
+    story.settle()
+    assert all(one.node == "van" or one.outcome.reason for one in story.load(["f0"], [road], 20, 1))
+
+
 def test_every_offer_of_a_large_summary_arrives_from_another_map(seed):
     """The last road of each of its zones is in the hubs' next one."""
     roads = [replace(r, x=r.segment // 4 * ZONE_M + (495 if r.segment % 4 == 3 else 250), y=0)

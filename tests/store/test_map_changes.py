@@ -301,3 +301,18 @@ def test_under_any_run_of_maps_each_segment_has_its_own_roads_time(start, city, 
         found = {split(context)[0]: e.seconds for context, e in shown(store).items()}
         expected = {id: 60 * road for id, road in road_of.items() if road in driven}
         assert found == pytest.approx(expected, rel=0.05)
+
+
+def test_an_erase_by_a_map_that_the_disk_refused_keeps_to_its_road(
+    store, city, load, start, monkeypatch
+):
+    def refuse(*_):
+        raise StoreUnwritable("the disk is full")
+
+    new = shifted(city)
+    with monkeypatch.context() as full:
+        full.setattr(Database, "transaction", refuse)
+        store = load(store, new)
+        assert times(store) == {0: 1, 1: 2} and erase(store, segments=[1]).pending
+    store = start(city=new)
+    assert (times(store), store.count) == ({0: 1}, 3)

@@ -262,3 +262,25 @@ def test_a_later_erase_does_not_hide_that_earlier_fingerprints_are_gone(phone, d
     data.mkdir()
     erase(phone.put_back_store("tuesday"), segments=[2])
     assert ROAD not in shown(phone.put_back_store("monday"))
+
+
+def test_a_folder_that_was_once_moved_shares_on_after_an_erase_has_waited(phone, stop, data):
+    stop()
+    shutil.copytree(data.rename(data.with_name("before")), data)
+    add(phone.start(), 80, 81, 82, segment=3)
+    stop()
+    copy = (data / FILE_NAME).read_bytes()
+    erase(phone.start(), segments=[3])
+    stop()
+    replace_store(data, copy)
+    assert shown(phone.start()).keys() == {ROAD, OTHER_ROAD}
+
+
+def test_an_erase_between_a_lost_folder_and_the_store_s_return_stops_sharing(phone, stop, data):
+    stop()
+    copy = (data / FILE_NAME).read_bytes()
+    shutil.rmtree(data)
+    erase(phone.start(), segments=[1])
+    stop()
+    replace_store(data, copy)
+    assert not shown(store := phone.start()) and "erasures" in store.warnings[0]

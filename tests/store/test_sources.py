@@ -48,7 +48,8 @@ def test_a_replaced_id_leaves_no_key_behind(start, stop, load, data):
             assert not connection.execute(f"SELECT * FROM {table}").fetchall()
 
 
-def test_a_retry_is_known_again_though_an_earlier_release_rounded_its_time(start):
-    cut = trip(60, time=MORNING.replace(microsecond=123_456))
-    (store := start()).add([[trip(60, time=MORNING.replace(microsecond=123_457))]])
+@pytest.mark.parametrize("up", [123_457, 124_000])
+def test_a_retry_is_known_again_though_an_earlier_release_rounded_its_time(start, up):
+    cut = trip(60, time=MORNING.replace(microsecond=up - 1))
+    (store := start()).add([[trip(60, time=MORNING.replace(microsecond=up))]])
     assert store.add([[cut]])[0] == [Receipt(0, 1)]

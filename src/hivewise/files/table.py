@@ -88,7 +88,7 @@ def read_table(
     Such a log's rows may leave out their last cells only if those hold text.
     """
     with open_lines(path) as text:
-        above, delimiter, header = _find_header(path, text, required)
+        above, delimiter, header, is_marked = _find_header(path, text, required)
         names = [*required, *optional]
         columns = _columns(path, above, header, names)
         needed = 1 + max(columns[: len(required)])
@@ -136,8 +136,11 @@ def read_table(
                 continue  # a comment that a spreadsheet has put in quotes
             # Nearly every row has a number there, and need not be looked at any closer.
             is_data = columns[0] < len(row) and row[columns[0]].isdigit()
-            is_first = line == above + 1  # it may give the units
-            if not is_data and (again := _header_again(path, line, row, required, is_first)):
+            under = header if line == above + 1 else None  # it may give that one's units
+            if not is_data and (again := _header_again(path, line, row, required, under)):
+                if row[0].startswith("#") and not is_marked and again != header:
+                    cause = "this may be a comment or a further header; delete it, or its #"
+                    raise FileError(path, line, cause)
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
@@ -175,12 +178,18 @@ def _columns(path: Path, line: int, header: list[str], names: Sequence[str]) -> 
 
 
 def _header_again(
-    path: Path, line: int, row: list[str], required: Sequence[str], is_first: bool
+    path: Path, line: int, row: list[str], required: Sequence[str], under: list[str] | None
 ) -> list[str]:
     """Empty if the row is no header. In joined files, each says how its own rows are read."""
     header = [column_name(cell[:64]) for cell in row]
     missing = [name for name in required if name not in header]
-    if len(required) - len(missing) < min(len(required), 2) or (missing and is_first):
+    if len(required) - len(missing) < min(len(required), 2):
+        return []
+    if (
+        missing
+        and under
+        and all(header.index(n) == under.index(n) for n in required if n in header)
+    ):
         return []
     if missing:
         raise FileError(path, line, f"this further header has no column named {', '.join(missing)}")
@@ -189,8 +198,11 @@ def _header_again(
 
 def _find_header(
     path: Path, text: Iterator[str], required: Sequence[str]
-) -> tuple[int, str, list[str]]:
-    """The first line that names every required column decides the delimiter."""
+) -> tuple[int, str, list[str], bool]:
+    """The first line that names every required column decides the delimiter.
+
+    Also returns whether it starts with #.
+    """
     line, nearest, missing = 0, None, list(required)
     for line, content in enumerate(islice(text, _MAX_TITLE_LINES), 1):
         for delimiter in _DELIMITERS:
@@ -198,7 +210,7 @@ def _find_header(
             header = [column_name(cell) for cell in cells]
             absent = [name for name in required if name not in header]
             if not absent:
-                return line, delimiter, header
+                return line, delimiter, header, content.startswith("#")
             if len(absent) < len(missing):
                 nearest, missing = line, absent
     if not line:

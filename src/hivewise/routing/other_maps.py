@@ -123,9 +123,12 @@ class OtherMap:
         ids.update({segment: [*ids[segment], segment] for segment in rebuilt})
         result: list[ZoneOffers] = []
         for zone, stamp, offers in zones:
-            every = unpack(offers).items()
-            known = [(own << 8 | c & 255, v) for c, v in every for own in ids.get(c >> 8, ())]
-            result.append((zone, stamp, pack(known)))
+            best: dict[int, int] = {}  # several roads in doubt may be filed under one
+            for context, value in unpack(offers).items():
+                for own in ids.get(context >> 8, ()):
+                    here = own << 8 | context & 255
+                    best[here] = max(value, best.get(here, 0))
+            result.append((zone, stamp, pack(best.items())))
         return result, rebuilt
 
     def has_ends_of(self, road: Road) -> bool:

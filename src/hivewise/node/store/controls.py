@@ -112,7 +112,7 @@ class ControlFiles:
         if in_store is not None and is_foreign:
             wishes = _with_past_of(in_store, wishes)
         self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
-        if is_outdated or is_foreign:
+        if is_outdated or is_foreign or (stamp is not None and not is_same):
             self.note_gap()
         elif found != [self.wishes] * 2:
             self.change(self.wishes)

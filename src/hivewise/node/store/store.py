@@ -134,7 +134,7 @@ class Store:
 
     def _may_have_erased_trips(self, state: State) -> bool:
         """Whether the store may have some that doing the erasures again would miss."""
-        is_old = state.wishes.serial < self.wishes.trusted_from
+        is_old = max(state.wishes.serial, state.wishes.gap_at) < self.wishes.trusted_from
         is_own = state.wishes.secret in (b"", self.wishes.secret)
         will_be_emptied = is_own and state.emptied < self.wishes.emptied
         return is_old and state.count > 0 and not will_be_emptied
@@ -333,7 +333,11 @@ class Store:
         city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
         erasing.check(erasure, city, roads, self._zone)
         wishes = self._controls.erasing(wishes)
-        before, erasure = self.count, erasing.Pinned(**asdict(erasure))
+        before, by_area = self.count, erasure.area is not None
+        erasure = erasing.Pinned(**asdict(erasure))
+        with suppress(StoreError):
+            if not roads.is_saved():  # a restart would read it by the map that the disk has
+                erasure = self._pinned(erasure)
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
@@ -351,7 +355,7 @@ class Store:
                     " room; if the node restarts before that, erase them again"
                 )
             count = count if erasure.everything else sum(map(len, self._matching(erasure)))
-        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if erasure.area else []
+        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if by_area else []
         return Erased(count, str(self.delay) if self.delay else None, unplaced)
 
     def close(self) -> None:

@@ -235,7 +235,7 @@ class _Admission:
                 # A retry has the road's id as it was, and a later export has it as it is now.
                 renamed = trip.segment != trip.sent_as
                 contents = {sent, trip.under(trip.segment).content()} if renamed else {sent}
-                if trip.id and trip.time % 1000:
+                if trip.id:
                     # Release 0.5.0 rounded a seventh decimal up, where it is now cut off.
                     contents.add(
                         _CONTENT.pack(trip.sent_as, trip.time - 1, trip.weather, trip.seconds)
