@@ -18,4 +18,4 @@ the ask went on spent the expert's capacity on queries that had gone, and cut th
 
 **Test.**
 `tests/sim/test_lost_experts.py::test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly`. Its
-script passes on the plain build.
+script passes on an installed build.

@@ -25,4 +25,4 @@ answer. It now only adds roads, and a new story has the old one refused or label
 `tests/sim/test_other_maps.py::test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids` and
 `test_on_a_grid_that_is_numbered_afresh_roads_are_refused_or_labelled`, and `tests/sim/test_hidden_offers.py`.
 `test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken` is expected to fail.
-Its script passes both ways on the plain build.
+Its script passes on an installed build.

@@ -20,4 +20,5 @@ still goes one way only, the expert says `no_road`, its offer stands, and poorer
 
 **Test.**
 `tests/sim/test_other_maps.py::test_a_road_that_is_just_within_the_tolerance_one_way_is_the_same_both_ways`
-and `test_an_id_that_names_another_road_there_is_refused`. Its script passes on the plain build.
+and `test_an_id_that_names_another_road_there_is_refused`.
+Its script passes on an installed build.

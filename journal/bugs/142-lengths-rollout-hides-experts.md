@@ -20,3 +20,4 @@ asker's map. Once no keeper in reach has that map, the road is refused as `no_ro
 **Test.** `tests/sim/test_other_maps.py::test_an_offer_for_a_rebuilt_road_reaches_the_keepers_that_have_it_so`
 and `test_a_hub_passes_a_query_about_a_rebuilt_road_to_one_with_the_asker_s_map`. Its script gives 288 good
 answers of 288 on the plain build, also with `--new`; `--roll` was not run.
+Its script passes on an installed build.

@@ -17,4 +17,4 @@ advice.
 **What failed.** Nothing.
 
 **Test.** `tests/sim/test_lost_experts.py::test_a_full_expert_costs_a_phone_no_answer_about_other_roads`. Its
-script passes on the plain build.
+script passes on an installed build.

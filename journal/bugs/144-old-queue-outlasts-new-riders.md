@@ -18,3 +18,4 @@ hold for a rider who drove much later.
 **What failed.** Nothing.
 
 **Test.** `tests/model/test_consensus.py::test_riders_who_met_no_queue_outvote_an_expert_who_mostly_did`.
+Its script passes on an installed build.

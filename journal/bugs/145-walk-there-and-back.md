@@ -16,3 +16,4 @@ who walks one road three times within an hour, day after day, is taken for a que
 **What failed.** Nothing.
 
 **Test.** `tests/model/test_inputs.py::test_a_walk_there_and_back_is_no_queue`.
+Its script passes on an installed build.

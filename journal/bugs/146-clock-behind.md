@@ -17,3 +17,4 @@ is right.
 **What failed.** Nothing.
 
 **Test.** `tests/model/test_inputs.py::test_a_clock_that_is_behind_does_not_make_real_trips_misdated`.
+Its script passes on an installed build.

@@ -16,3 +16,4 @@ took effect after an acknowledged `share=False`.
 **What failed.** Nothing.
 
 **Test.** `tests/client/test_odd_apps.py::test_a_forked_worker_keeps_no_abandoned_call_open`.
+Its script passes on an installed build.

@@ -16,3 +16,4 @@ published as 20 s for road 33.
 **What failed.** Nothing.
 
 **Test.** `tests/files/test_sound_logs.py::test_a_further_header_may_start_like_a_comment`.
+Its script passes on an installed build.

@@ -15,3 +15,4 @@
 **What failed.** Nothing.
 
 **Test.** `tests/client/test_odd_apps.py::test_a_bad_row_is_named_while_a_new_map_waits_for_its_reload`.
+Its script passes on an installed build.

@@ -19,3 +19,4 @@ break that is much shorter than those above it (108). Each message says what to 
 **What failed.** Nothing.
 
 **Test.** `tests/files/test_sound_logs.py`.
+Its script passes on an installed build.

@@ -15,3 +15,4 @@
 **What failed.** Nothing.
 
 **Test.** `tests/client/test_odd_apps.py::test_a_buffer_may_grow_while_it_is_sent`.
+Its script passes on an installed build.

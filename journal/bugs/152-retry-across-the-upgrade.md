@@ -16,3 +16,4 @@
 
 **Test.**
 `tests/store/test_sources.py::test_a_retry_is_known_again_though_an_earlier_release_rounded_its_time`.
+Its script passes on an installed build.

@@ -18,3 +18,4 @@ unless the successor knows it only as a phone's.
 **What failed.** Nothing.
 
 **Test.** `tests/secure/test_succession.py::test_a_device_stays_out_once_its_old_certificate_has_ended`.
+Its script passes on an installed build.

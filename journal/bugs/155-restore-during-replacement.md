@@ -22,3 +22,4 @@ meanwhile.
 
 **Test.** `tests/secure/test_succession.py::test_a_restored_successor_revokes_what_it_has_forgotten_signing`
 and `test_a_backup_from_before_the_successor_learns_of_it_from_a_hub`.
+Its script passes on an installed build.

@@ -15,3 +15,4 @@
 **What failed.** Nothing.
 
 **Test.** `tests/secure/test_upkeep.py::test_a_link_to_nowhere_hides_no_change_to_the_credentials`.
+Its script passes on an installed build.

@@ -17,3 +17,4 @@ taken. 0.5.0 did not have this bug.
 **What failed.** Nothing.
 
 **Test.** `tests/secure/test_upkeep.py::test_no_file_takes_the_place_of_a_closed_standard_stream`.
+Its script passes on an installed build.

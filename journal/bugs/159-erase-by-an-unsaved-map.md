@@ -19,3 +19,4 @@ says so.
 **What failed.** Nothing. An older store that is put back while an erase waits was not tried.
 
 **Test.** `tests/store/test_map_changes.py::test_an_erase_by_a_map_that_the_disk_refused_keeps_to_its_road`.
+Its script passes on an installed build.

@@ -17,3 +17,4 @@ shared, with no warning.
 
 **Test.**
 `tests/store/test_restores.py::test_an_erase_between_a_lost_folder_and_the_store_s_return_stops_sharing`.
+Its script passes on an installed build.

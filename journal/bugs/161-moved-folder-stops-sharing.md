@@ -17,3 +17,4 @@ use since looked older than the gap.
 
 **Test.**
 `tests/store/test_restores.py::test_a_folder_that_was_once_moved_shares_on_after_an_erase_has_waited`.
+Its script passes on an installed build.

@@ -18,3 +18,4 @@ order is a header if the first starts with `#` too, and is otherwise refused as 
 **What failed.** Nothing.
 
 **Test.** `tests/files/test_sound_logs.py::test_no_row_is_read_by_a_header_that_may_not_be_its_own`.
+Its script passes on an installed build.

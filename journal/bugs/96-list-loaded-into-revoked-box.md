@@ -16,4 +16,4 @@ older one.
 
 **What failed.** Nothing.
 
-**Test.** `tests/secure/test_revoked_box.py`. Its script passes on the plain build.
+**Test.** `tests/secure/test_revoked_box.py`. Its script passes on an installed build.

@@ -182,3 +182,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [162](162-header-misread.md) | Rows were read by a header that was not theirs | fixed |
 | [163](163-retry-rounded-to-a-millisecond.md) | A retry across the upgrade got 409 if 0.5.0 had rounded its time up to a millisecond | fixed |
 | [164](164-two-directions-in-doubt.md) | Of two offers in doubt for one road, the later hid the better | fixed |
+| [165](165-offers-in-doubt-fill-the-row.md) | Offers from phones with the old map hold back an updated phone's | open |

@@ -178,3 +178,22 @@ def test_a_hub_passes_a_query_about_a_rebuilt_road_to_one_with_the_asker_s_map(s
     story.load(["rider"], [ROAD], 1, 2 * GRACE_S)
     assert {one.node for one in story.load(["rider"], [ROAD], 10, 1)} == {"van"}
     assert story.ask(newer, ROAD).node == newer
+
+
+@pytest.mark.parametrize(
+    "old_phones",
+    [2, pytest.param(7, marks=pytest.mark.xfail(strict=True, reason="they fill the road's row"))],
+)
+def test_offers_in_doubt_hold_back_no_offer_that_can_be_used(seed, old_phones):
+    """The new map has made the street one-way, and the old phones know the direction that went."""
+    gone = replace(ROADS[7], segment=256, from_node=8, to_node=7)
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(3))
+    for n in range(old_phones):
+        knows = {Story.context(256): 0.9 - n / 100}
+        story.phone(f"old{n}", knows, dialable=False, city=CityMap([*ROADS, gone]))
+    story.settle()
+    story.run(REST_S)
+    story.phone("van", {ROAD: 0.5}, dialable=False)
+    story.run(2 * GRACE_S)
+    assert all(answered for answered, _ in replies(story, ["f0"], ROAD))
