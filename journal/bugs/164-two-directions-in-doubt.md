@@ -16,3 +16,4 @@ direction well and the other poorly, and a poor answer was vouched for.
 **What failed.** Nothing.
 
 **Test.** `tests/sim/test_other_maps.py::test_two_directions_in_doubt_count_for_the_better_of_their_offers`.
+Its script passes on an installed build.
