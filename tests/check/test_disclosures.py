@@ -81,7 +81,7 @@ PLAIN = {
     "Loan": "expert name zone stamp asked_ms told_ms agent spared",
     "Refer": "name address",
     "Acting": "hub",
-    "Members": "members signed_list",
+    "Members": "members signed_list served",
     "Sync": "list_number known digests",
     "CatchUp": "zones blank",
     "Handover": "zone unsure_ms",

@@ -104,3 +104,16 @@ def test_every_hub_learns_where_a_box_has_moved_to_while_it_was_down(seed):
         story.devices["f5"].address
     }
     assert len({one.digest for one in directories}) == 1
+
+
+def test_hubs_tell_each_other_which_earlier_lists_were_lately_in_use():
+    records = [record(n) for n in range(3)]
+    one, other, heard = directory(3, 0, records), directory(3, 1, records), []
+    other.learn([one.own])
+    one.learn([other.own])
+    one._hubs.hear = heard.append
+    fetch(one, other)
+    assert not heard
+    other._hubs.served, other._hubs.served_digest = ((20_000, 1),), 7
+    fetch(one, other)
+    assert heard == [((20_000, 1),)]

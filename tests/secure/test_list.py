@@ -206,12 +206,40 @@ def test_a_network_that_has_just_grown_can_do_without_its_first_box(authority):
     assert is_quorum(0b1110, held_by(grown(authority)).current.in_use)
 
 
-@pytest.mark.xfail(strict=True, reason="the 31 days run from a list's signing, not its first use")
 def test_boxes_that_are_installed_a_month_late_still_need_the_box_that_phones_know(authority):
+    (first,) = boxes(authority, "a")
+    Device(authority, "phone", role="phone")
+    days = 32
+    clock = lambda: time.time() + days * DAY_S  # noqa: E731
+    held = KnownHubs(first.credentials(revoked=authority.revocations()), clock=clock)
+    held.note_use()
+    saved, use = held.current.signed, held.save_use()
+    *_, last = boxes(authority, "b c d")
+    held.accept(authority.hubs().signed)
+    newest = {"revoked": authority.revocations()}
+    restarted = KnownHubs(first.credentials(**newest), saved, clock, use)
+    other = KnownHubs(last.credentials(**newest), clock=clock)
+    assert other.current.in_use == [0b1111] and other.served_digest != held.served_digest
+    other.hear(held.served)
+    again = KnownHubs(last.credentials(**newest), other.current.signed, clock, other.save_use())
+    for days, needed in ((32, True), (61, True), (63, False)):  # noqa: B007
+        for hub in (held, restarted, other, again):
+            hub.age()
+            assert is_quorum(0b1110, hub.current.in_use) != needed
+            assert hub.served_digest == held.served_digest
+
+
+def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, monkeypatch):
+    monkeypatch.chdir(authority.folder.parent)
     (first,) = boxes(authority, "a")
     Device(authority, "phone", role="phone")
     clock = lambda: time.time() + 32 * DAY_S  # noqa: E731
     held = KnownHubs(first.credentials(revoked=authority.revocations()), clock=clock)
+    held.note_use()
     boxes(authority, "b c d")
-    held.accept(authority.hubs().signed)
-    assert not is_quorum(0b1110, held.current.in_use)
+    month_later = later(authority, 32)
+    month_later.enrol(Device(authority, "e", role="phone").request, role="fog")
+    assert held.accept(month_later.hubs().signed) and len(held.current.names) == 5
+    assert not is_quorum(0b11110, held.current.in_use)
+    ca("publish ca --phones-know")
+    assert held.accept(authority.hubs().signed) and held.current.in_use == [0b11111]

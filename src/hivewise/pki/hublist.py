@@ -6,14 +6,19 @@ counts its quorums on all of them. journal/list.md has the reasons.
 """
 
 from collections.abc import Callable, Iterable
-from typing import Annotated, Final
+from typing import Annotated, Final, TypeAlias
 
 import msgspec
 from msgspec import Meta
 
 MAX_SEATS: Final = 8192
-IN_USE_S: Final = 31 * 86_400
+_DAY_S: Final = 86_400
+IN_USE_S: Final = 31 * _DAY_S
 """How long a node may go on with a list that has been replaced."""
+SERVED_DAYS: Final = 32
+Served: TypeAlias = tuple[tuple[int, int], ...]
+"""Days on which a hub last served a phone by a list that has since been replaced, each with the
+lowest number of such a list. A list may reach the hubs long after it was signed."""
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -99,10 +104,11 @@ class HubList:
         self.in_use = [hubs for hubs in dict.fromkeys(versions) if hubs]
         """The members of each list that a node may still hold, this one included."""
 
-    def aged(self, unix_s: float) -> "HubList":
+    def aged(self, unix_s: float, served: Served = ()) -> "HubList":
         """Without the lists that have gone out of use since it was signed."""
-        oldest = self.contents.oldest_at(unix_s)
-        if oldest == self.contents.oldest:
+        lately = (number for day, number in served if day * _DAY_S > unix_s - IN_USE_S)
+        oldest = min([self.contents.oldest_at(unix_s), *lately])
+        if oldest <= self.contents.oldest:
             return self
         return HubList(self.contents.forgetting(oldest), self.signed)
 
@@ -122,6 +128,8 @@ class KnownList:
         self.current, self.verify = current, verify
         self.given = given
         """The one in its credentials. A phone hands it to a hub whose own is out of use."""
+        self.served: Served = ()
+        self.served_digest = 0
         self.on_change: Callable[[], None] = lambda: None
         """For the router."""
         self.on_unsaved: Callable[[], None] = lambda: None
@@ -132,7 +140,16 @@ class KnownList:
         found = self.verify(signed)
         if found is None or found.number <= self.current.number:
             return False
-        self.current = found
+        self._take(found)
         self.on_unsaved()
         self.on_change()
         return True
+
+    def _take(self, found: HubList) -> None:
+        self.current = found
+
+    def note_use(self) -> None:
+        """This hub vouches by the current list, for phones. Only a calendar makes that matter."""
+
+    def hear(self, served: Served) -> None:
+        """What another hub knows."""

@@ -2,21 +2,29 @@
 
 import time
 from collections.abc import Callable
+from zlib import crc32
+
+import msgspec
 
 from hivewise.pki.bulletin import verify_hubs
 from hivewise.pki.certs import Credentials
-from hivewise.pki.hublist import NO_HUBS, HubList, KnownList
-from hivewise.pki.identity import REVOKED_FILE
+from hivewise.pki.hublist import NO_HUBS, SERVED_DAYS, HubList, KnownList, Served
+from hivewise.pki.identity import DAY_S, REVOKED_FILE
 
 
 class KnownHubs(KnownList):
     def __init__(
-        self, credentials: Credentials, saved: bytes = b"", clock: Callable[[], float] = time.time
-    ) -> None:
-        """`saved` is the `current.signed` of an earlier run."""
+        self, credentials: Credentials, saved: bytes = b"", clock: Callable[[], float] = time.time,
+        use: bytes = b"",
+    ) -> None:  # fmt: skip
+        """`saved` is the `current.signed` of an earlier run, and `use` its `save_use()`."""
         super().__init__(verify=self._verify)
         self._credentials, self._clock = credentials, clock
+        self._as_signed = NO_HUBS
+        self._own: Served = ()
+        """The last day on which it served phones, if that was by the present list."""
         self.accept(saved)
+        self.hear(msgspec.msgpack.decode(use, type=Served) if use else ())
         self.reload(credentials)
 
     def reload(self, credentials: Credentials) -> None:
@@ -25,7 +33,7 @@ class KnownHubs(KnownList):
         held, self.given = self.current is not NO_HUBS, given
         if held and self._verify(self.current.signed) is None:
             # Its authority is trusted no longer, so its number counts for nothing.
-            self.current = given.aged(self._clock())
+            self._take(given)
             self.on_unsaved()
             self.on_change()
         elif held or own.role == "fog" or own.name in given.seat_of:
@@ -33,9 +41,39 @@ class KnownHubs(KnownList):
 
     def age(self) -> None:
         """Earlier lists go out of use by time alone, since the authority may sign no other."""
-        if (aged := self.current.aged(self._clock())) is not self.current:
+        aged = self._as_signed.aged(self._clock(), self.served)
+        if aged.contents.oldest != self.current.contents.oldest:
             self.current = aged
             self.on_change()
+
+    def note_use(self) -> None:
+        if (today := (int(self._clock() // DAY_S), self.current.number)) not in self._own:
+            self._own = (today,)
+            self.on_unsaved()
+
+    def hear(self, served: Served) -> None:
+        before = self.served
+        self._merge(served)
+        if self.served != before:
+            self.on_unsaved()
+            self.age()
+
+    def save_use(self) -> bytes:
+        known = self.served + self._own
+        return msgspec.msgpack.encode(known) if known else b""
+
+    def _take(self, found: HubList) -> None:
+        self._as_signed = found
+        self._merge(())
+        self.current = found.aged(self._clock(), self.served)
+
+    def _merge(self, heard: Served) -> None:
+        """The result does not depend on the order or on a clock, so all hubs come to agree."""
+        known, present = {*self.served, *self._own, *heard}, self._as_signed.number
+        self._own = tuple(sorted(one for one in known if one[1] == present)[-1:])
+        lowest = {day: number for day, number in sorted(known, reverse=True) if number < present}
+        self.served = tuple(lowest.items())[:SERVED_DAYS]
+        self.served_digest = crc32(msgspec.msgpack.encode(self.served)) if self.served else 0
 
     def warnings(self) -> list[str]:
         own = self._credentials.identity
@@ -52,5 +90,4 @@ class KnownHubs(KnownList):
         ]
 
     def _verify(self, signed: bytes) -> HubList | None:
-        found = verify_hubs(self._credentials.authorities, signed) if signed else None
-        return None if found is None else found.aged(self._clock())
+        return verify_hubs(self._credentials.authorities, signed) if signed else None

@@ -43,7 +43,7 @@ class Seating:
             self._ledger.on_first_list = True
 
     def publish(self) -> None:
-        """Forgets the lists that are out of use."""
+        """Frees the seats of boxes that were retired long ago."""
         self._sign(self._ledger.hubs)
         if self._ledger.hubs_number:
             self._ledger.on_first_list = False
@@ -178,8 +178,10 @@ class Seating:
     def _sign(self, contents: Contents, anyway: bool = False) -> None:
         """A list that says nothing new keeps its number, so that no hub falls behind."""
         ledger, before = self._ledger, self._ledger.hubs
-        oldest = ledger.newest_by(ledger.now - IN_USE_S) if ledger.has_phones else self._number
-        contents = contents.forgetting(oldest)
+        # Only hubs know how long a list was really in use, so no more goes than frees seats.
+        old = ledger.newest_by(ledger.now - IN_USE_S)
+        freed = max([0, *(e.removed for e in contents.seats if e and e.removed <= old)])
+        contents = contents.forgetting(freed if ledger.has_phones else self._number)
         same = (contents.seats, contents.of_relays) == (before.seats, before.of_relays)
         if same and not anyway and HubList(contents).in_use == HubList(before).in_use:
             return

@@ -14,7 +14,7 @@ from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.citymap import ZONES
 from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
-from hivewise.pki.hublist import MAX_SEATS
+from hivewise.pki.hublist import MAX_SEATS, SERVED_DAYS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
 from hivewise.routing.packing import Offers as Offers
 from hivewise.routing.packing import Ranks, confidence_of, unpack_ranks
@@ -41,6 +41,8 @@ Thousandths: TypeAlias = Annotated[int, Meta(ge=0, le=1000)]
 Count: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
 Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_MS)]
 Clock: TypeAlias = Annotated[int, Meta(ge=-MAX_CLOCK_MS, le=MAX_CLOCK_MS)]
+Day: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 20)]
+"""Since 1970. Certificates already need clocks that agree about that."""
 Percent: TypeAlias = Annotated[int, Meta(ge=0, le=255)]
 Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=SLOTS)]
 Zone: TypeAlias = Annotated[int, Meta(ge=0, le=ZONES)]
@@ -541,6 +543,7 @@ class Sync(Message, tag=17):
 class Members(Message, tag=16):
     members: list[Member]
     signed_list: bytes = b""
+    served: Annotated[tuple[tuple[Day, Count], ...], Meta(max_length=SERVED_DAYS)] = ()
 
 
 # Between any two hubs, inside `Routed`. The sender repeats them until they are answered.

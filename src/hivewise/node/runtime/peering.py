@@ -89,9 +89,16 @@ class Peering:
         self._revocations = KnownRevocations(credentials, time.time, self._lists_file.load())
         self._revocations.on_unsaved = partial(self._lists_file.save, self._revocations.save)
         self._hubs_file = KeptFile(config.data / HUBS_FILE, stale_is_useful=True)
-        self._hubs = KnownHubs(credentials, self._hubs_file.load())
-        self._hubs.on_unsaved = partial(self._hubs_file.save, lambda: self._hubs.current.signed)
-        self._files = self._memory_file, self._tickets_file, self._lists_file, self._hubs_file
+        self._use_file = KeptFile(config.data / "hubs-in-use", stale_is_useful=True)
+        self._hubs = KnownHubs(credentials, self._hubs_file.load(), use=self._use_file.load())
+        self._hubs.on_unsaved = self._save_hubs
+        self._files = (
+            self._memory_file, self._tickets_file, self._lists_file, self._hubs_file, self._use_file
+        )  # fmt: skip
+
+    def _save_hubs(self) -> None:
+        self._hubs_file.save(lambda: self._hubs.current.signed)
+        self._use_file.save(self._hubs.save_use)
 
     async def load(self) -> None:
         name, role = self.credentials.name, self.credentials.identity.role

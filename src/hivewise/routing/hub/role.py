@@ -294,6 +294,8 @@ class Hub:
         now, mesh = self._agenda.now, self.mesh
         self._review_at = now + 0.9 * HEARTBEAT_S
         self._catching_up.tick()
+        if self.riders.all and mesh.trust.steady:  # a wiped box has an old list, but is not steady
+            self._host.hubs.note_use()
         if self._retire_at == inf and self._volunteers.tick(self.riders.willing):
             self.retire()
         if now >= self._turn_at:

@@ -46,7 +46,7 @@ class Directory:
         self.seating = seating_of(host.hubs.current)
         self.own = own
         self.members: dict[int, m.Member] = {}
-        self.known = self.digest = self._standbys = 0
+        self.known = self._digest = self._standbys = 0
         self.unseated = False
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
@@ -54,6 +54,10 @@ class Directory:
         self._sync_at = -inf
         self._keep(own)
         self.learn(others)
+
+    @property
+    def digest(self) -> int:
+        return self._digest ^ self._hubs.served_digest
 
     @property
     def edition(self) -> int:
@@ -118,13 +122,14 @@ class Directory:
                 break
             chosen.append(seat)
         signed = self._hubs.current.signed if sync.list_number < self.seating.number else b""
-        link.send(m.Members([self.members[seat] for seat in chosen], signed))
+        link.send(m.Members([self.members[seat] for seat in chosen], signed, self._hubs.served))
 
     def on_members(self, link: Neighbour, message: m.Members) -> None:
         if message.signed_list:  # anyone may bring one, since it is signed
             self._hubs.accept(message.signed_list)
         if link.member is not None:
             self._sync_at = min(self._sync_at, self._agenda.now + EPOCH_S / 2)
+            self._hubs.hear(message.served)
             self.learn(message.members)
 
     def _publish(self, own: m.Member) -> None:
@@ -145,7 +150,7 @@ class Directory:
         """Adds it to the digests, or takes it out again."""
         member, digest = _shared(member)
         self._digests[member.seat // GRID] ^= digest
-        self.digest ^= digest
+        self._digest ^= digest
         self.known ^= 1 << member.seat
         self._standbys += len(member.standbys) * (1 if self.known >> member.seat & 1 else -1)
         return member
