@@ -16,7 +16,7 @@ ids.
 **Cost.** A list of roads that is too long for the controls' files needs room. Without it the call fails, and
 says so.
 
-**What failed.** Nothing. An older store that is put back while an erase waits was not tried.
+**What failed.** Nothing. An older store that is put back while an erase waits is bug 170.
 
 **Test.** `tests/store/test_map_changes.py::test_an_erase_by_a_map_that_the_disk_refused_keeps_to_its_road`.
 Its script passes on an installed build.

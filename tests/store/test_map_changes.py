@@ -1,5 +1,6 @@
 """Trips stay with the road that they were made on, or are set aside. They never change road."""
 
+from contextlib import contextmanager
 from datetime import timedelta
 from random import Random
 
@@ -10,8 +11,9 @@ from hivewise.api.device import Erased
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
-from hivewise.node.store.database import Database, StoreUnwritable
-from tests.store.trips import MORNING, add, erase, files_limited_to, shown, trip
+from hivewise.node.store import erasing
+from hivewise.node.store.database import FILE_NAME, Database, StoreUnwritable
+from tests.store.trips import MORNING, add, erase, files_limited_to, replace_store, shown, trip
 
 
 def times(store):
@@ -306,13 +308,76 @@ def test_under_any_run_of_maps_each_segment_has_its_own_roads_time(start, city, 
 def test_an_erase_by_a_map_that_the_disk_refused_keeps_to_its_road(
     store, city, load, start, monkeypatch
 ):
-    def refuse(*_):
-        raise StoreUnwritable("the disk is full")
-
     new = shifted(city)
-    with monkeypatch.context() as full:
-        full.setattr(Database, "transaction", refuse)
+    with refusing_commits(monkeypatch):
         store = load(store, new)
         assert times(store) == {0: 1, 1: 2} and erase(store, segments=[1]).pending
     store = start(city=new)
     assert (times(store), store.count) == ({0: 1}, 3)
+
+
+@contextmanager
+def refusing_commits(monkeypatch):
+    def refuse(*_, **__):
+        raise StoreUnwritable("the disk is full")
+
+    with monkeypatch.context() as full:
+        full.setattr(Database, "transaction", refuse)
+        yield
+
+
+@pytest.fixture(params=[False, True], ids=["few roads", "too many to list"])
+def is_listed(request, monkeypatch):
+    if request.param:
+        monkeypatch.setattr(erasing, "_MOST_LISTED", 0)
+    return not request.param
+
+
+@pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": Area(2000, 0, 10)}])
+@pytest.mark.parametrize("map_put_back", [False, True])
+def test_a_waiting_erase_keeps_to_its_road_in_a_copy_from_before_the_map(
+    store, city, start, stop, data, monkeypatch, is_listed, map_put_back, filters
+):
+    copy = (data / FILE_NAME).read_bytes()
+    store.set_map(new := shifted(city))
+    with refusing_commits(monkeypatch):
+        assert times(store) == {0: 1, 1: 2} and erase(store, **filters).pending
+    stop()
+    replace_store(data, copy)
+    store = start(city=city if map_put_back else new)
+    if map_put_back and not is_listed:  # nothing is left to tell what the erase meant
+        assert (times(store), store.count, store.wishes.lost) == ({}, 6, True)
+    else:
+        assert (times(store), store.count) == ({1: 1} if map_put_back else {0: 1}, 3)
+
+
+def test_a_waiting_erase_spares_another_road_that_a_copy_has_under_the_same_key(
+    start, stop, city, data, monkeypatch
+):
+    start()
+    empty = (data / FILE_NAME).read_bytes()
+    drive(start(), 1, 1)
+    stop()
+    copy = (data / FILE_NAME).read_bytes()
+    replace_store(data, empty)
+    drive(store := start(city=(new := shifted(city))), 1, 2)
+    with refusing_commits(monkeypatch):
+        erase(store, segments=[1])
+        store.set_map(edited(new, without=[8]))
+    stop()
+    replace_store(data, copy)
+    assert start(city=new).count == 3
+
+
+def test_trips_that_a_waiting_erase_missed_in_an_old_copy_are_not_shared_on_their_return(
+    store, start, stop, data, monkeypatch
+):
+    copy = (data / FILE_NAME).read_bytes()
+    drive(store, 3, 3)
+    latest = (data / FILE_NAME).read_bytes()
+    with refusing_commits(monkeypatch):
+        assert erase(store, segments=[3]).pending
+    for content in (copy, latest):
+        stop()
+        replace_store(data, content)
+        assert 3 not in times(start())

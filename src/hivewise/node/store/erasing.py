@@ -1,32 +1,59 @@
 """Finds the trips that an erasure names."""
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from datetime import datetime, tzinfo
 from typing import Final
+from zlib import crc32
 
-from msgspec.structs import replace
+from msgspec import msgpack
+from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.node.store.database import StoreError
 from hivewise.node.store.roads import Described, RoadKey, Roads
 from hivewise.node.store.trip_table import Trip, TripTable, microseconds
 
 _TWO_DAYS_US: Final = 2 * 86_400_000_000  # more than any two zones differ by
+_MOST_LISTED: Final = 400
+"""Roads, of all the erasures that wait. So many fit in the room that the controls have reserved."""
 
 
 class Pinned(Erasure, frozen=True, omit_defaults=True):
-    """An erasure that may have to wait. It is pinned before a new map gives its ids other roads.
+    """An erasure that may have to wait, while the map or the store is exchanged for another."""
 
-    Not sooner, as a long list of roads would need room on a disk that may be full.
-    """
+    roads: list[tuple[int, int, int]] | None = None
+    """In place of its segments and its area: each road's key, and its mark."""
+    map_digest: str = ""
+    """Of the map by which its segments and its area are meant, until it has `roads`."""
 
-    roads: list[RoadKey] | None = None
-    """In place of its segments and its area."""
+    @property
+    def needs_map(self) -> bool:
+        return self.segments is not None or self.area is not None
+
+
+def to_wait(erasure: Erasure, city: CityMap, roads: Roads, others: Iterable[Pinned]) -> Pinned:
+    """A long list of roads would need room on a disk that may be full, so it is put off."""
+    by_map = Pinned(**asdict(erasure), map_digest=city.digest)
+    with suppress(StoreError):
+        by_roads = pinned(by_map, city, roads)
+        listed = sum(len(one.roads or ()) for one in (*others, by_roads))
+        if listed <= _MOST_LISTED or not roads.is_saved():
+            return by_roads
+    return by_map
+
+
+def at_start(erasure: Pinned, city: CityMap, roads: Roads, stored_map: str) -> Pinned | None:
+    """`roads` are still on the store's map. None if neither map is the one that was meant."""
+    if not erasure.needs_map or city.digest == (meant := erasure.map_digest or stored_map):
+        return erasure
+    return pinned(erasure, None, roads) if meant == stored_map else None
 
 
 def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
     """`city` is the map that `roads` are on, if that is still at hand."""
-    if erasure.segments is None and erasure.area is None:
+    if not erasure.needs_map:
         return erasure
     keys = roads.in_use()
     if erasure.segments is not None:
@@ -42,7 +69,21 @@ def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
         keys = {
             k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
         }
-    return replace(erasure, segments=None, area=None, roads=sorted(keys))
+    marks = _marks(keys, roads)
+    listed = [(*key, marks.get(key, 0)) for key in sorted(keys)]
+    return replace(erasure, segments=None, area=None, roads=listed, map_digest="")
+
+
+def _marks(keys: Iterable[RoadKey], roads: Roads) -> dict[RoadKey, int]:
+    """Another copy of the store may have given a key to another road. Its mark then differs."""
+    rows = roads.described({sent_as for sent_as, _ in keys})
+    return {key: crc32(msgpack.encode(row.road)) for key, row in rows.items() if row}
+
+
+def _still_meant(listed: list[tuple[int, int, int]], roads: Roads) -> set[RoadKey]:
+    meant = {(sent_as, generation): mark for sent_as, generation, mark in listed}
+    marks = _marks(meant, roads)
+    return {key for key, mark in meant.items() if not mark or marks.get(key, mark) == mark}
 
 
 def unplaced(city: CityMap, roads: Roads) -> list[int]:
@@ -84,7 +125,7 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
 
 
 def matching(erasure: Pinned, table: TripTable, zone: tzinfo) -> Iterator[list[Trip]]:
-    keys = None if erasure.roads is None else set(erasure.roads)
+    keys = None if erasure.roads is None else _still_meant(erasure.roads, table.roads)
     segments = None if keys is None else {_id_of(key, table.roads) for key in keys}
     since, until = erasure.since, erasure.until
     found: Iterable[list[Trip]]

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from hivewise.api.device import MAX_AREAS, AreaChanges, Erased, Erasure, Switches, Withheld
 from hivewise.model.areas import Area
@@ -104,9 +104,8 @@ class Store:
                 known = Roads(self._database, city).described().values()
                 former = [row.road for row in known if row]
             self._controls.change(with_areas(self.wishes, self.wishes.areas, city, former))
-        if self.wishes.pending and not (roads := Roads(self._database, city)).is_on(city):
-            pending = tuple(erasing.pinned(one, None, roads) for one in self.wishes.pending)
-            self._controls.change(replace(self.wishes, pending=pending))
+        if self.wishes.pending and state is not None:
+            self._keep_erasures_to_their_roads(city, state)
         wishes = self.wishes
         if state is None:
             state = State(today, wishes, revision=REVISION, calendar=calendar)
@@ -129,8 +128,17 @@ class Store:
         self._tend(today)
         if self._follow_tally():
             self._controls.note_gap()
-            self._wish(self.wishes)
+            # An erasure that was waiting has not seen the missing trips either.
+            self._wish(self._controls.erasing(self.wishes) if wishes.pending else self.wishes)
             self._stored.save()
+
+    def _keep_erasures_to_their_roads(self, city: CityMap, state: State) -> None:
+        roads = Roads(self._database, city)
+        found = [erasing.at_start(e, city, roads, state.map_digest) for e in self.wishes.pending]
+        if None in found and state.count:
+            self._stop_sharing()
+        if (pending := tuple(filter(None, found))) != self.wishes.pending:
+            self._controls.change(replace(self.wishes, pending=pending))
 
     def _may_have_erased_trips(self, state: State) -> bool:
         """Whether the store may have some that doing the erasures again would miss."""
@@ -334,10 +342,7 @@ class Store:
         erasing.check(erasure, city, roads, self._zone)
         wishes = self._controls.erasing(wishes)
         before, by_area = self.count, erasure.area is not None
-        erasure = erasing.Pinned(**asdict(erasure))
-        with suppress(StoreError):
-            if not roads.is_saved():  # a restart would read it by the map that the disk has
-                erasure = self._pinned(erasure)
+        erasure = erasing.to_wait(erasure, city, roads, wishes.pending)
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
