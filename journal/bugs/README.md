@@ -11,12 +11,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1](01-deleted-log.md) | Trips were acknowledged into a log that had been deleted | fixed |
 | [2](02-old-store-under-new-log.md) | An old store had the newer log played over it | fixed |
 | [3](03-bad-bit-in-the-log.md) | One bad bit in the log lost the last minute's trips | fixed |
-| [4](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
+| [04](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
 | [5](05-erase-command.md) | The erase command dropped or misread a filter | fixed |
-| [5](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
-| [5](05-times-of-an-erase.md) | An erase misread its times | fixed |
+| [05](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
+| [05](05-times-of-an-erase.md) | An erase misread its times | fixed |
 | [6](06-restore-erases-twin.md) | An erase that was done again took equal trips too | fixed |
-| [7](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
+| [07](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
 | [8](08-no-warning-after-erasing-all.md) | A copy from before `erase --everything` lost trips with no warning | fixed |
 | [9](09-analyze-called-damage.md) | A sound store was called damaged after `ANALYZE` | fixed |
 | [10](10-ids-chosen-by-apps.md) | Forked workers got the answer to another worker's question | fixed |
@@ -64,7 +64,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
 | [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
-| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
+| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed, but for a proxy that adds nothing |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
 | [51](51-new-authority-readmits.md) | A device that was revoked while the authority was being replaced got back in | fixed |
 | [52](52-file-copied-during-start.md) | Credentials that were copied in during a start were never loaded | fixed |
@@ -173,7 +173,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [153](153-long-tests-of-the-first-fixes.md) | Two fixes broke the lab | fixed |
 | [154](154-old-certificate-ended.md) | During a replacement, `ca revoke` missed a device whose old certificate had ended | fixed |
 | [155](155-restore-during-replacement.md) | After a restore during a replacement, a revoked device got back in at the last step | fixed |
-| [156](156-late-boxes.md) | Boxes that are installed a month after their enrolment get no 31 days | open |
+| [156](156-late-boxes.md) | Boxes that were installed a month after their enrolment got no 31 days | fixed |
 | [157](157-dead-link.md) | A link to nowhere in `credentials` hid every later change | fixed |
 | [158](158-closed-standard-error.md) | With standard error closed, the log went into another file | fixed |
 | [159](159-erase-by-an-unsaved-map.md) | An erase that waited on a full disk took another road's trips after a restart | fixed |
@@ -183,3 +183,6 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [163](163-retry-rounded-to-a-millisecond.md) | A retry across the upgrade got 409 if 0.5.0 had rounded its time up to a millisecond | fixed |
 | [164](164-two-directions-in-doubt.md) | Of two offers in doubt for one road, the later hid the better | fixed |
 | [165](165-offers-in-doubt-fill-the-row.md) | Offers from phones with the old map hold back an updated phone's | open |
+| [166](166-deputy-vouches-past-a-dispute.md) | A deputy vouched for an answer that was known to be disputed | fixed |
+| [167](167-unreadable-avoid.md) | An asker could send a query that no hub could read | fixed |
+| [168](168-falling-list-number.md) | A zone did not catch up after the list's number had fallen | fixed |

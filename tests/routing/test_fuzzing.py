@@ -332,3 +332,15 @@ def test_a_phone_s_huge_summary_costs_no_link_between_hubs():
     tell(story, "p1", home, m.Summary(summary.incarnation, 99, ["x" * size], [(zone, 7, half)], 1))
     story.run(10)
     assert link.open and story.devices["f0"].router.links.all["f1"] is link
+
+
+def test_an_asker_between_two_sides_names_no_seat_beyond_the_longest_list():
+    story = town(fog=2, phones=2, relay=False)
+    story.ask("p0", road("p1"))
+    homes, said = story.devices["p0"].router.homes, listen(story)
+    homes._split_at = 0.0
+    for home in homes.all:
+        home.view = replace(home.view, seats=m.SEATS - 1)
+    story.ask("p0", road("p1"))
+    queries = [message for _, _, message in said if isinstance(message, m.Query)]
+    assert queries and all(map(decodes, queries))

@@ -4,15 +4,19 @@ import os
 import shutil
 import sqlite3
 from contextlib import closing
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from unittest import mock
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from hivewise.links.wire import DIAL_TIMEOUT_S
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.certs import Credentials
+from hivewise.pki.identity import BACKDATE_S
 from hivewise.pki.known_hubs import KnownHubs
 from hivewise.pki.ledger import create_ledger
 from hivewise.pki.stamps import looks_original, stamp_of
@@ -28,10 +32,20 @@ def moved(release, folder):
 
 
 def in_place(release, folder):
-    """No copy can have the original's change times, so the look at them is left out."""
-    shutil.copytree(Path(__file__).parent / f"made_by_{release}", folder)
-    with mock.patch("hivewise.pki.ledger.looks_original", return_value=True):
-        assert not any("ca recover" in each for each in Authority(folder / "ca").warnings())
+    """As if that release had made it here and now: only the authority's own dates are new."""
+    shutil.copytree(
+        Path(__file__).parent / f"made_by_{release}", folder, copy_function=shutil.copyfile
+    )
+    file = folder / "ca/authority.pem"
+    old = x509.load_pem_x509_certificate(file.read_bytes())
+    key = load_pem_private_key((folder / "ca/authority.key").read_bytes(), None)
+    draft = x509.CertificateBuilder(
+        old.issuer, old.subject, old.public_key(), old.serial_number, None, None, [*old.extensions]
+    )
+    draft = draft.not_valid_before(datetime.now(UTC) - timedelta(seconds=BACKDATE_S))
+    new = draft.not_valid_after(old.not_valid_after_utc).sign(key, hashes.SHA256())
+    file.write_bytes(new.public_bytes(Encoding.PEM))
+    assert not any("ca recover" in each for each in Authority(folder / "ca").warnings())
     return folder
 
 

@@ -223,3 +223,32 @@ def test_a_hub_tries_only_a_few_idle_phones_before_it_keeps_one_that_labels(seed
     rush(story, 6)
     dismissed = Counter(by for by, _, one in said if one == m.Appoint(False) and by[0] == "f")
     assert deputies(story) and max(dismissed.values()) <= 6
+
+
+@any_seed
+def test_a_deputy_whose_loans_are_lost_does_not_vouch_past_a_dispute_that_it_has_heard_of(seed):
+    story = city(seed)
+    for name in "p0", "p1", "p2":
+        story.models[name].seconds = 600.0
+        story.publish(name, dict.fromkeys(ROAD, 0.5))
+    said, slots, last, passed_on, replies = listen(story), {}, {}, set(), []
+
+    def lends_an_opinion(*_):
+        for sender, _, message in said:
+            if isinstance(message, m.Query):
+                slots[message.id] = message.slot
+            elif isinstance(message, m.Reply) and message.answer is not None:
+                place = sender, slots[message.id]
+                if sender.startswith("f"):  # a full hub may itself have had no opinions
+                    passed_on.add(message.id)
+                    continue
+                if last.get(place) == "disputed" and message.id not in passed_on:
+                    replies.append(message.reason)
+                last[place] = message.reason
+        loans = [message for _, _, message in said if isinstance(message, m.Loan)]
+        said.clear()
+        return any(story.resolve(loan.name, HOT) != "expert" for loan in loans)
+
+    story.network.drops = lends_an_opinion
+    rush(story, 10)
+    assert set(replies) == {"disputed"}

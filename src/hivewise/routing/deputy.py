@@ -78,12 +78,16 @@ class _Borrowing(Leases):
 class _Deputising(Serving):
     way: Way
     borrowing: _Borrowing
+    disputed: dict[Context, float]
+    """When each context was last found so, unless the hub has since answered otherwise."""
 
     def on_reply(self, link: Neighbour, reply: m.Reply) -> None:
         if (query := self.pending.get(reply.id)) is not None and link is self.way.link:
             if reply.reason == "disputed":
                 self.borrowing.sought.pop(query.context, None)
+                self.disputed[query.context] = self._agenda.now
             elif reply.answer is not None:
+                self.disputed.pop(query.context, None)
                 self.borrowing.sought.setdefault(query.context, self._agenda.now)
         super().on_reply(link, reply)
 
@@ -97,6 +101,10 @@ class _Deputising(Serving):
             if reply is None and not onward:
                 query.may_ask, query.shortfall = False, "busy"
                 reply = self._consulting.consult(query)
+            if reply is not None and reply.reason == "disputed":
+                self.disputed[query.context] = self._agenda.now
+            elif reply is not None and query.context in self.disputed:
+                reply = None if onward else refusal("busy")  # it lacks the others' answers
         if reply is None and onward:
             self._forward(query, self.way)
         else:
@@ -121,7 +129,7 @@ class Deputy:
         consulting = Consulting(host, mesh, keeper, leases, reaching, answering)
         self.serving = _Deputising(host, mesh, paths, keeper, leases, consulting, answering)
         leases.hub, leases.sought, self.serving.way = hub, {}, Way(hub, KEEPS)
-        self.serving.borrowing = leases
+        self.serving.borrowing, self.serving.disputed = leases, {}
         self.on_duty = hub.twice = True
         homes.deputies.serves = hub
         self._askers: dict[Neighbour, None] = {}
@@ -189,8 +197,9 @@ class Deputy:
             self._turn_at = now + MAX_DEADLINE_S + EPOCH_S
             self._agenda.at(now + EPOCH_S / 2, self.serving.turn)
             self._leases.tick()
-            sought = self._leases.sought.items()
-            self._leases.sought = {c: at for c, at in sought if now < at + REFRESH_S}
+            for told in self._leases.sought, self.serving.disputed:
+                for context in [c for c, at in told.items() if now >= at + REFRESH_S]:
+                    del told[context]
             self._askers = {link: None for link in self._askers if link.open}
             for link in list(self._askers):
                 if self._agenda.listened_s(link.heard_at) > KEEP_ALIVE_S + PROBE_S:
