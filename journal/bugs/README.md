@@ -11,12 +11,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1](01-deleted-log.md) | Trips were acknowledged into a log that had been deleted | fixed |
 | [2](02-old-store-under-new-log.md) | An old store had the newer log played over it | fixed |
 | [3](03-bad-bit-in-the-log.md) | One bad bit in the log lost the last minute's trips | fixed |
-| [04](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
+| [4](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
 | [5](05-erase-command.md) | The erase command dropped or misread a filter | fixed |
-| [05](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
-| [05](05-times-of-an-erase.md) | An erase misread its times | fixed |
+| [5](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
+| [5](05-times-of-an-erase.md) | An erase misread its times | fixed |
 | [6](06-restore-erases-twin.md) | An erase that was done again took equal trips too | fixed |
-| [07](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
+| [7](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
 | [8](08-no-warning-after-erasing-all.md) | A copy from before `erase --everything` lost trips with no warning | fixed |
 | [9](09-analyze-called-damage.md) | A sound store was called damaged after `ANALYZE` | fixed |
 | [10](10-ids-chosen-by-apps.md) | Forked workers got the answer to another worker's question | fixed |
@@ -64,7 +64,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
 | [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
-| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed, but for a proxy that adds nothing |
+| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
 | [51](51-new-authority-readmits.md) | A device that was revoked while the authority was being replaced got back in | fixed |
 | [52](52-file-copied-during-start.md) | Credentials that were copied in during a start were never loaded | fixed |
@@ -186,3 +186,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [166](166-deputy-vouches-past-a-dispute.md) | A deputy vouched for an answer that was known to be disputed | fixed |
 | [167](167-unreadable-avoid.md) | An asker could send a query that no hub could read | fixed |
 | [168](168-falling-list-number.md) | A zone did not catch up after the list's number had fallen | fixed |
+| [170](170-waiting-erase-in-an-old-copy.md) | An erase that waited took another road's trips from an older copy of the store | fixed |
