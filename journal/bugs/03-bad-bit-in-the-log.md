@@ -16,7 +16,7 @@ against 1.8 and 1.4 ms at 43d7d4b (two runs of 400 each, installed builds, on a 
 With all of this release's fixes together, importing 200,000 rows took 9.5 s (9.1 to 10.1) at 0feab3a, against
 7.6 s (7.1 to 7.8) at 43d7d4b, and left 22 MB on the disk where it had left 39. That is `python -m bench.node.imports
 --rows 200000`, on installed builds and an idle machine, three runs of each in turn. A
-journal that is lost or damaged after a crash in the middle of a commit can still leave the file damaged.
+journal that is lost or damaged after a crash in the middle of a commit is bug 138.
 
 **What failed.** Nothing. Emptying the log after each commit was not chosen: a reader or a full disk can stop
 that after the commit, which leaves trips neither refused nor safe.

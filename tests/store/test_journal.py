@@ -1,28 +1,161 @@
-"""A kill in the middle of a commit leaves a journal, from which the store is put back."""
+"""A kill in the middle of a commit leaves a journal and its spare. Either puts the store back."""
 
+import os
 import shutil
 import sqlite3
 from contextlib import closing
+from pathlib import Path
+from random import Random
 
 import pytest
 
-from hivewise.node.store.database import FILE_NAME, StoreDamaged
-from tests.store.trips import add
+from hivewise.node.store import database
+from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.store import StoreDamaged, StoreUnwritable
+from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in, torn
+from tests.store.trips import add, erase, files_limited_to, sharing, shown, trip
 
-_KNOWN = pytest.mark.xfail(
-    strict=True, raises=StoreDamaged, reason="known issue: the journal has the page's only copy"
+
+def flipped(content, random):
+    content = bytearray(content)
+    for at in range(random.randrange(PAGE), len(content), PAGE):
+        content[at] ^= 1 << random.randrange(8)
+    return content
+
+
+SPOILS = {
+    "whole": lambda content, _: content,
+    "flipped": flipped,
+    "no header": lambda content, _: bytes(512) + content[512:],
+    "cut short": lambda content, random: content[: random.randrange(len(content))],
+    "emptied": lambda *_: b"",
+    "lost": lambda *_: None,
+}
+WORK = {
+    "new trips": lambda store: add(store, *range(30, 400), segment=2),
+    "longer ids": lambda store: store.add(
+        [[trip(s, id=f"van/{trip(s).id}") for s in range(30, 630)]]
+    ),
+    "an erase": lambda store: erase(store, ids=[trip(s).id for s in range(30, 1230, 2)]),
+}
+
+
+def rows(folder):
+    with closing(sqlite3.connect(folder / FILE_NAME)) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        return connection.execute("SELECT * FROM trips").fetchall()
+
+
+def disk(folder, files):
+    folder.mkdir()
+    for name, content in files.items():
+        if content is not None:
+            (folder / name).write_bytes(content)
+    return folder
+
+
+@pytest.fixture
+def store(start):
+    add(store := start(), *range(30, 1230))
+    return store
+
+
+@pytest.mark.parametrize("work", WORK)
+@pytest.mark.parametrize("name", [JOURNAL, SPARE])
+def test_every_trip_outlasts_a_kill_inside_a_commit(store, start, data, tmp_path, name, work):
+    expected, random = (rows(data), shown(store)), Random(1)
+    before, files, after = killed_in(lambda: WORK[work](store), store, data)
+    for how, spoil in SPOILS.items():
+        for number, file in enumerate(
+            [before, after, *(torn(before, after, random) for _ in "123")]
+        ):
+            spoilt = files | {FILE_NAME: file, name: spoil(files[name], random)}
+            found = shown(sharing(start(folder := disk(tmp_path / f"{how}-{number}", spoilt))))
+            assert (rows(folder), found) == expected
+            assert not any(path.stat().st_size for path in folder.glob(f"{FILE_NAME}?*"))
+
+
+@pytest.mark.parametrize("journal", ["whole", "flipped"])
+def test_another_program_may_open_the_store_first(store, start, data, tmp_path, journal):
+    expected = rows(data)
+    _, files, after = killed_in(lambda: WORK["new trips"](store), store, data)
+    content = bytearray(files[JOURNAL])
+    content[int.from_bytes(content[20:24]) + 4 + PAGE - 3] ^= journal == "flipped"
+    folder = disk(tmp_path / "killed", files | {FILE_NAME: after, JOURNAL: content})
+    stored_ids(folder)
+    start(folder)
+    assert rows(folder) == expected
+
+
+@pytest.mark.parametrize("sql", ["VACUUM", "DELETE FROM trips WHERE number > 600"])
+@pytest.mark.parametrize("journal", ["whole", "emptied"])
+def test_the_spare_is_not_played_over_another_programs_commit(
+    store, start, data, tmp_path, sql, journal
+):
+    _, files, after = killed_in(lambda: WORK["an erase"](store), store, data)
+    files |= {FILE_NAME: after, JOURNAL: SPOILS[journal](files[JOURNAL], None)}
+    with closing(sqlite3.connect(disk(folder := tmp_path / "killed", files) / FILE_NAME)) as other:
+        other.executescript(sql)
+    expected = rows(folder)
+    assert start(folder).count == len(expected) and rows(folder) == expected
+
+
+def test_a_disk_that_takes_no_change_is_read_through_the_spare(
+    store, start, data, tmp_path, monkeypatch
+):
+    def refuse(*_):
+        raise OSError(30, "Read-only file system")
+
+    before, files, after = killed_in(lambda: WORK["new trips"](store), store, data)
+    folder = disk(
+        tmp_path / "killed", {FILE_NAME: torn(before, after, Random(1)), SPARE: files[SPARE]}
+    )
+    monkeypatch.setattr(Path, "rename", refuse)
+    with files_limited_to(0):
+        assert start(folder).count == 1200
+
+
+def test_a_commit_whose_spare_cannot_be_emptied_is_refused(store, start, data, monkeypatch):
+    def refuse(*_):
+        raise OSError(5, "Input/output error")
+
+    with monkeypatch.context() as failing, pytest.raises(StoreUnwritable):
+        failing.setattr(os, "truncate", refuse)
+        add(store, 55, segment=2)
+    add(store, 60, segment=2)
+    assert (store.count, start().count, len(rows(data))) == (1201, 1201, 1201)
+
+
+@pytest.fixture
+def large_commit(start, data, tmp_path, monkeypatch):
+    """The disk in the middle of a commit that is too large to keep in memory, and at its end."""
+    monkeypatch.setattr(database, "_HELD_PAGES", 1)
+    add(store := start(), *range(30, 1230))
+    expected, own = rows(data), store._database
+    own.connection.execute("PRAGMA cache_size = 1")
+
+    def work():
+        with own.transaction():
+            own.delete("trips", "number % 2")
+            shutil.copytree(data, tmp_path / "early")
+
+    _, files, after = killed_in(work, store, data)
+    return expected, tmp_path / "early", {FILE_NAME: after, SPARE: files[SPARE]}
+
+
+def test_the_spare_has_every_part_of_a_large_commits_journal(large_commit, start, tmp_path):
+    expected, _, files = large_commit
+    start(folder := disk(tmp_path / "killed", files))
+    assert rows(folder) == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(StoreDamaged, AssertionError),
+    reason="known issue: a commit of over 64 MiB writes to the store before it has a spare",
 )
-
-
-@pytest.mark.parametrize("flipped", [False, pytest.param(True, marks=_KNOWN)])
-def test_every_trip_outlasts_a_kill_inside_a_commit(start, stop, data, tmp_path, flipped):
-    add(start(), *range(30, 1230))
-    stop()
-    with closing(sqlite3.connect(data / FILE_NAME, isolation_level=None)) as connection:
-        connection.executescript("PRAGMA cache_size = 1; BEGIN; UPDATE trips SET id = zeroblob(99)")
-        killed = shutil.copytree(data, tmp_path / "killed")
-    journal = bytearray((path := killed / f"{FILE_NAME}-journal").read_bytes())
-    sector_bytes = int.from_bytes(journal[20:24])
-    journal[sector_bytes + 4] ^= 16 * flipped  # the kind of its first page
-    path.write_bytes(journal)
-    assert start(killed).count == 1200
+def test_the_journal_may_be_lost_early_in_a_large_commit(large_commit, start):
+    expected, folder, _ = large_commit
+    (folder / JOURNAL).unlink()
+    start(folder)
+    assert rows(folder) == expected

@@ -12,7 +12,7 @@ import pytest
 from hivewise.node.store import tally
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import Receipt, StoreUnwritable
-from tests.store.commits import JOURNAL, commit
+from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in
 from tests.store.trips import (
     OTHER_ROAD,
     ROAD,
@@ -28,9 +28,9 @@ from tests.store.trips import (
 
 
 def flip_a_bit(path):
-    if content := bytearray(path.read_bytes()):
-        content[len(content) // 10] ^= 1
-        path.write_bytes(content)
+    content = bytearray(path.read_bytes())
+    content[int.from_bytes(content[20:24]) + 4] ^= 16  # the kind of a journal's first page
+    path.write_bytes(content)
 
 
 def losses(store):
@@ -59,11 +59,25 @@ def old_copy(start, data):
     return copy
 
 
-@pytest.mark.parametrize("spoil", [id, flip_a_bit, lambda path: path.unlink()])
-def test_no_file_beside_the_store_matters_after_a_kill(old_copy, start, data, tmp_path, spoil):
+def test_between_commits_the_store_is_one_file(old_copy, start, data, tmp_path):
     killed = shutil.copytree(data, tmp_path / "killed")
-    for path in killed.glob(f"{FILE_NAME}-*"):
-        spoil(path)
+    for path in killed.glob(f"{FILE_NAME}?*"):
+        assert not path.read_bytes()
+        path.unlink()
+    store = start(killed)
+    assert (store.count, len(stored_ids(killed)), losses(store)) == (50, 50, [])
+
+
+@pytest.mark.parametrize("name", [JOURNAL, SPARE])
+@pytest.mark.parametrize("spoil", [id, flip_a_bit, lambda path: path.unlink()])
+def test_no_file_beside_the_store_matters_after_a_kill(
+    old_copy, start, data, tmp_path, spoil, name
+):
+    store, killed = start(), shutil.copytree(data, tmp_path / "killed")
+    before, beside, after = killed_in(lambda: add(store, *range(200, 400)), store, data)
+    for path, content in (beside | {FILE_NAME: after[: 2 * PAGE] + before[2 * PAGE :]}).items():
+        (killed / path).write_bytes(content)
+    spoil(killed / name)
     store = start(killed)
     assert (store.count, len(stored_ids(killed)), losses(store)) == (50, 50, [])
 
@@ -126,10 +140,11 @@ def test_the_guides_copy_of_a_running_store_is_whole(old_copy, start, stop, data
 
 
 def test_an_old_copy_is_not_mixed_with_the_journal_of_a_broken_commit(old_copy, start, stop, data):
-    _, journal, _ = commit(start(), data, *range(200, 400))
+    store = start()
+    _, beside, _ = killed_in(lambda: add(store, *range(200, 400)), store, data)
     stop()
-    (data / FILE_NAME).write_bytes(old_copy)
-    (data / JOURNAL).write_bytes(journal)
+    for name, content in (beside | {FILE_NAME: old_copy}).items():
+        (data / name).write_bytes(content)
     store = start()
     assert (store.count, len(stored_ids(data)), losses(store)) == (30, 30, ["220"])
 

@@ -1,8 +1,8 @@
 """The SQLite file beneath the store: its schema, its durability and its failures.
 
 A commit is in the file itself by the time it returns, so nothing acknowledged rests on a file
-beside it. The journal has content only during a commit. Formats 1 to 3 used a write-ahead log,
-which another program could delete, and which one bad bit cut short.
+beside it. The journal and its spare have content only during a commit. Formats 1 to 3 used a
+write-ahead log, which another program could delete, and which one bad bit cut short.
 """
 
 import errno
@@ -21,6 +21,7 @@ from hivewise.node.originals import is_as_written
 from hivewise.node.store import journal
 from hivewise.node.store.locking import readers_kept_out
 from hivewise.node.store.scrub import scrub
+from hivewise.node.store.spare_journal import SpareJournal
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
 FILE_NAME: Final = "observations.db"
@@ -53,6 +54,8 @@ _NO_FILE: Final = 0, b""
 _ROWS_A_STATEMENT: Final = 1000  # SQLite gives up the interpreter's lock once for all of them
 _CHECKED_BYTES: Final = 64 << 20
 """A larger file's structure is not checked at each start, which would then take seconds."""
+_HELD_PAGES: Final = 16_384
+"""A commit keeps this many in memory. Further ones reach the file before the journal has a spare."""
 _READER_WAIT_S: Final = 0.5
 """A commit waits this long for other programs to finish reading, and is then refused."""
 _UNWRITABLE: Final = {
@@ -93,6 +96,8 @@ class Database:
         self.path = folder / FILE_NAME
         self.log, self._index = Path(f"{self.path}-wal"), Path(f"{self.path}-shm")
         self._journal = Path(f"{self.path}-journal")
+        self._spare = SpareJournal(self.path, self._journal)
+        self._beside = self._spare.path, self._journal, self.log, self._index
         self._draft = self.path.with_suffix(".new")
         self._connection: sqlite3.Connection | None = None
         self._stand_in: sqlite3.Connection | None = None
@@ -104,6 +109,7 @@ class Database:
             # A kill may have left a commit's end unsynced, and a retry would be told it is stored.
             with suppress(FileNotFoundError):
                 sync(self._journal)
+            self._spare.sync()
             self._as_left = self._identity()
 
     def has_changed(self) -> bool:
@@ -132,14 +138,17 @@ class Database:
         except StoreUnwritable:
             if not self.path.exists():
                 self._stand_in = _empty_store(":memory:")
-            elif self._journal.exists() and self._journal.stat().st_size:
+            elif journal.has_content(undo := self._best_journal()):
                 # Where overwriting takes room, a full disk refuses to undo a commit that it broke.
-                image = journal.rolled_back(self.path, self._journal)
+                image = journal.rolled_back(self.path, undo)
                 self._stand_in = sqlite3.connect(":memory:", check_same_thread=False)
                 self._stand_in.deserialize(image)
             else:
                 raise
             return self._stand_in
+
+    def _best_journal(self) -> Path:
+        return self._spare.path if self._spare.undoes(self._header()) else self._journal
 
     def open(self) -> sqlite3.Connection:
         """The connection to the file itself, which is made if it is missing."""
@@ -167,6 +176,7 @@ class Database:
         """A copy that is put back lies beside the last store's files, which SQLite would play."""
         if int.from_bytes(header[_APPLICATION_FIELD]) != _APPLICATION:
             raise StoreDamaged(self.path, "it is not a Hivewise store")
+        self._spare.restore(header)
         uses_log = header[_MODE_FIELD] == b"\2\2"
         if not uses_log:
             _remove(self.log, self._index)
@@ -257,7 +267,9 @@ class Database:
                 connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
                 connection.execute("BEGIN EXCLUSIVE")
                 lock.enter_context(readers_kept_out(self.path))
+                lock.callback(self._spare.end)
                 yield
+                self._spare.keep(connection)
         except StoreError:
             if self._connection is not None:
                 self.close()  # the next use starts from what is on the disk
@@ -288,7 +300,7 @@ class Database:
             with suppress(FileNotFoundError):
                 os.truncate(self._draft, 0)
                 sync(self._draft)
-            _remove(self._journal, self.log, self._index)
+            _remove(*self._beside)
 
     def close(self) -> None:
         for connection in filter(None, (self._connection, self._stand_in)):
@@ -313,7 +325,7 @@ class Database:
                 if self._connection:  # so that a crash before the renaming leaves it whole
                     self.select("PRAGMA wal_checkpoint(TRUNCATE)")
                 self.close()
-                _remove(self._journal, self.log, self._index)
+                _remove(*self._beside)
                 self._draft.rename(self.path)
                 sync(self.path.parent)
         finally:
@@ -406,7 +418,7 @@ def _connect(path: Path, is_current: bool) -> sqlite3.Connection:
             PRAGMA fullfsync = ON;
             PRAGMA secure_delete = ON;
             PRAGMA temp_store = MEMORY;  -- so that no trip is copied out of the data folder
-            PRAGMA cache_spill = 4000;  -- pages: a smaller commit leaves the file until its end
+            PRAGMA cache_spill = {_HELD_PAGES};
             SELECT count(*) FROM sqlite_master;
         """)
     except BaseException:

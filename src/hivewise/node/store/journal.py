@@ -4,12 +4,14 @@ SQLite plays a journal over whatever file has the right name, and cannot read a 
 The layout is SQLite's published file format.
 """
 
+import os
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+PIECE_BYTES: Final = 1 << 20
 _MAGIC: Final = bytes.fromhex("d9d505f920a163d7")
 _HEADER: Final = struct.Struct(">8sI8xII")
 _COMMITS: Final = slice(24, 28)
@@ -21,11 +23,42 @@ def committed(journal: Path, header: bytes) -> bytes | None:
 
     None if the journal is another file's: this one is neither just before that commit nor after.
     """
-    for offset, page in _pages(journal):
-        if not offset:
-            since = int.from_bytes(header[_COMMITS]) - int.from_bytes(page[_COMMITS])
-            return page[: len(header)] if since % 2**32 <= 1 else None
-    return header
+    if (page := first_page(journal)) is None:
+        return header
+    since = int.from_bytes(header[_COMMITS]) - int.from_bytes(page[_COMMITS])
+    return page[: len(header)] if since % 2**32 <= 1 else None
+
+
+def first_page(journal: Path) -> bytes | None:
+    return next((page for offset, page in _pages(journal) if not offset), None)
+
+
+def has_content(journal: Path) -> bool:
+    try:
+        return journal.stat().st_size > 0
+    except FileNotFoundError:
+        return False
+
+
+def as_synced(journal: Path) -> Iterator[bytes]:
+    """The journal of an open transaction, as its commit will finish it.
+
+    Each part has a header, and that of the last does not yet count its pages.
+    """
+    with journal.open("rb") as file:
+        size = os.fstat(file.fileno()).st_size
+        while len(header := file.read(_HEADER.size)) == _HEADER.size:
+            magic, pages, sector_bytes, page_bytes = _HEADER.unpack(header)
+            if not sector_bytes:
+                return
+            start = file.tell() - _HEADER.size + sector_bytes
+            if magic != _MAGIC:
+                pages = max(0, size - start) // (page_bytes + 8)
+            yield _MAGIC + pages.to_bytes(4) + header[12:]
+            end = start + pages * (page_bytes + 8)
+            end += -end % sector_bytes
+            while piece := file.read(min(PIECE_BYTES, end - file.tell())):
+                yield piece
 
 
 def rolled_back(path: Path, journal: Path) -> bytearray:
