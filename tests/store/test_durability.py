@@ -2,7 +2,7 @@
 
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import date, timedelta
 from itertools import permutations
 from random import Random
@@ -16,7 +16,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
 from hivewise.node.store import cell_log, stored_model, trip_table
-from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.database import FILE_NAME, Database, stored_ids
 from hivewise.node.store.store import (
     Receipt,
     Store,
@@ -336,3 +336,26 @@ def test_a_past_holiday_that_comes_with_a_new_map_moves_no_answer_by_one_trip(st
     smaller = CityMap(list(city.segments.values())[:-1])
     calendar = Calendar.of(holidays=[TODAY - timedelta(3)])
     assert shown(start(city=smaller, calendar=calendar)) == before.estimates
+
+
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_running_store_is_called_damaged_only_if_it_reads_so_again(
+    start, data, monkeypatch, lasts
+):
+    add(start(), *range(50, 500))
+    store, path = start(), data / FILE_NAME
+    whole, read_through = path.read_bytes(), Database.read_through
+    store._database.close()
+    path.write_bytes(whole[:4096].ljust(len(whole), b"\0"))
+
+    def read_again(database):
+        if not lasts:
+            path.write_bytes(whole)
+        read_through(database)
+
+    monkeypatch.setattr(Database, "read_through", read_again)
+    with pytest.raises(StoreDamaged) if lasts else suppress(StoreUnwritable):
+        add(store, 55, segment=2)
+    if not lasts:
+        add(store, 55, segment=2)
+        assert start().count == 451

@@ -284,3 +284,23 @@ def test_an_erase_between_a_lost_folder_and_the_store_s_return_stops_sharing(pho
     stop()
     replace_store(data, copy)
     assert not shown(store := phone.start()) and "erasures" in store.warnings[0]
+
+
+@pytest.mark.parametrize("control", ["erase", "suspend", "none"])
+def test_a_control_given_while_the_folder_was_away_holds_on_its_return(
+    phone, stop, data, tmp_path, control
+):
+    erase(phone.start(), segments=[2])
+    stop()
+    data.rename(tmp_path / "away")
+    store = phone.start()
+    erase(store) if control == "erase" else store.switch(Switches(suspended=control == "suspend"))
+    stop()
+    shutil.rmtree(data)
+    (tmp_path / "away").rename(data)
+    for _ in range(2):
+        store = phone.start()
+        assert (list(shown(store)), store.wishes.suspended) == (
+            [] if control == "erase" else [ROAD],
+            control == "suspend",
+        )

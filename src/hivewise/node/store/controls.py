@@ -95,9 +95,9 @@ class ControlFiles:
         is_outdated = spoilt or is_marked or self._may_be_outdated(wishes, stamp, are_copies)
         if is_outdated:
             wishes = replace(wishes, share=False, lost=True)
-        # What the stamp knows passes to an older copy of its folder, and to one in its place.
+        # What the stamp knows passes to any older folder, and to a new one in its folder's place.
         is_same = stamp is not None and stamp.folder == _name(wishes)
-        if stamp is not None and (stamp.serial > wishes.serial if is_same else not are_own):
+        if stamp is not None and (stamp.serial > wishes.serial or not (is_same or are_own)):
             erased_at = max(wishes.erased_at, stamp.erased_at)
             wishes = replace(
                 wishes,

@@ -55,7 +55,7 @@ _ROWS_A_STATEMENT: Final = 1000  # SQLite gives up the interpreter's lock once f
 _CHECKED_BYTES: Final = 64 << 20
 """A larger file's structure is not checked at each start, which would then take seconds."""
 _HELD_PAGES: Final = 16_384
-"""A commit keeps this many in memory. Further ones reach the file before the journal has a spare."""
+"""A commit keeps this many in memory. Others reach the file before the journal has a spare."""
 _READER_WAIT_S: Final = 0.5
 """A commit waits this long for other programs to finish reading, and is then refused."""
 _UNWRITABLE: Final = {
@@ -102,6 +102,7 @@ class Database:
         self._connection: sqlite3.Connection | None = None
         self._stand_in: sqlite3.Connection | None = None
         self._as_left: tuple[int, bytes] | None = None
+        self._believes_damage = True
 
     def accept(self) -> None:
         """Takes the file as it is, once it has been read. A change by others then stops commits."""
@@ -110,7 +111,7 @@ class Database:
             with suppress(FileNotFoundError):
                 sync(self._journal)
             self._spare.sync()
-            self._as_left = self._identity()
+            self._as_left, self._believes_damage = self._identity(), False
 
     def has_changed(self) -> bool:
         """Whether the file was written, replaced or removed, other than by a commit that returned.
@@ -158,7 +159,7 @@ class Database:
                     with self.replacement():
                         sync(self.path.parent.parent)
                     if self._as_left == _NO_FILE:
-                        self.accept()
+                        self._as_left = self._identity()
                 if not (header := self._header()):  # SQLite would take it for a new database
                     raise StoreDamaged(self.path, "it is empty")
                 self._drop_what_is_not_its_own(header)
@@ -216,8 +217,29 @@ class Database:
         return int(self.select("PRAGMA page_count")[0][0] * self.select("PRAGMA page_size")[0][0])
 
     def select(self, sql: str, *values: object) -> list[Row]:
-        with explained(self.path):
+        with self._doubting_damage(), explained(self.path):
             return self.connection.execute(sql, values).fetchall()
+
+    @contextmanager
+    def _doubting_damage(self) -> Iterator[None]:
+        """Once the file is accepted, the outermost use checks again before calling it damaged."""
+        before, self._believes_damage = self._believes_damage, True
+        try:
+            yield
+        except StoreDamaged as error:
+            if before or not isinstance(error.__cause__, sqlite3.DatabaseError):
+                raise
+            if before := not any(self._reads_as_sound() for _ in range(READINGS - 1)):
+                raise
+            raise StoreUnwritable(f"cannot read {self.path}: the disk is failing") from error
+        finally:
+            self._believes_damage = before
+
+    def _reads_as_sound(self) -> bool:
+        self.read_through()
+        with suppress(StoreDamaged):
+            return self.select("PRAGMA integrity_check(1)") == [("ok",)]
+        return False
 
     def stream(self, sql: str) -> Iterator[list[Row]]:
         """The rows of a statement, some at a time."""
@@ -261,7 +283,12 @@ class Database:
         It is `on_any_file` if it writes nothing from memory, so that the file may have changed.
         """
         try:
-            with explained(self.path), ExitStack() as lock, self.open() as connection:
+            with (
+                self._doubting_damage(),
+                explained(self.path),
+                ExitStack() as lock,
+                self.open() as connection,
+            ):
                 if not on_any_file and self.has_changed():
                     raise StoreUnwritable(f"another program has changed {self.path}; try again")
                 connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")

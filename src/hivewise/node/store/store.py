@@ -78,11 +78,6 @@ class Store:
                 self._controls.store_lost()
             if not (self._controls.exist() or self._database.path.exists()):
                 self._database.open()  # with no room, a first start ends before it leaves a mark
-            for _ in range(READINGS - 1):
-                with suppress(StoreDamaged):
-                    self._open(city, today, calendar)
-                    return
-                self._database.read_through()
             self._open(city, today, calendar)
         except BaseException as error:
             if isinstance(error, StoreDamaged):
@@ -91,6 +86,13 @@ class Store:
             raise
 
     def _open(self, city: CityMap, today: date, calendar: Calendar) -> None:
+        for _ in range(READINGS - 1):
+            with suppress(StoreDamaged):
+                return self._read_file(city, today, calendar)
+            self._database.read_through()
+        return self._read_file(city, today, calendar)
+
+    def _read_file(self, city: CityMap, today: date, calendar: Calendar) -> None:
         state = on_disk = load_state(self._database)
         if not self.unsaved:
             self._controls.load(state.wishes if state else None)
