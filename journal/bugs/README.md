@@ -187,3 +187,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [167](167-unreadable-avoid.md) | An asker could send a query that no hub could read | fixed |
 | [168](168-falling-list-number.md) | A zone did not catch up after the list's number had fallen | fixed |
 | [170](170-waiting-erase-in-an-old-copy.md) | An erase that waited took another road's trips from an older copy of the store | fixed |
+| [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
+| [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |

@@ -66,7 +66,8 @@ def test_the_successor_signs_no_revoked_key_or_banned_name(authority):
         Device(successor, "early")
     Device(successor, "late")
     move(hub, successor, "fog")
-    assert not hub.credentials(revoked=successor.revocations()).revoked, "nodes need not be told"
+    told = hub.credentials(revoked=successor.revocations()).revoked
+    assert len(told) == 1 and told <= set(late.credentials().identity.marks), "none from before"
 
 
 def test_a_successor_that_is_gone_must_be_given_up_in_so_many_words(authority):
@@ -160,3 +161,42 @@ async def test_a_backup_from_before_the_successor_learns_of_it_from_a_hub(author
     with pytest.raises(CertificateError, match=f"{successor.identity.name} is replacing"):
         authority.revoke("van")
     authority.revoke("van", no_successor=True)
+
+
+@pytest.mark.parametrize("way", ["signed", "signed again", "banned"])
+@pytest.mark.parametrize("role", ["fog", "phone"])
+def test_no_restore_of_the_successor_readmits_a_device_at_the_last_step(
+    authority, tmp_path, way, role
+):
+    hub, stolen = boxes(authority, "hub stolen")
+    successor = replace(authority)
+    move(hub, successor, "fog")
+    known = both_trusted(hub, authority, successor, successor.revocations())
+    backup = shutil.copytree(successor.folder, tmp_path / "backup")
+    if way == "signed":
+        move(stolen, successor, "fog")
+    authority.revoke("stolen", ban=way == "banned")
+    known.reload(hub.credentials(authority, successor, revoked=authority.revocations(role)))
+    successor = restore(successor, backup)
+    if way == "banned":
+        stolen = Device(successor, "stolen", role="fog")
+    elif way == "signed again":
+        move(stolen, successor, "fog")
+    known.reload(hub.credentials(revoked=successor.revocations()))
+    assert known.fault(stolen.credentials().identity) is Fault.REVOKED
+    assert known.fault(hub.credentials().identity) is None
+
+
+def test_a_node_that_does_not_trust_the_successor_yet_reads_the_old_authority_s_file(authority):
+    hub, stolen = boxes(authority, "hub stolen")
+    replace(authority)
+    assert fault(hub, authority.revoke("stolen"), stolen) is Fault.REVOKED
+
+
+def test_a_hub_keeps_no_list_of_an_authority_that_it_has_dropped(authority):
+    (hub,) = boxes(authority, "hub")
+    successor = replace(authority)
+    move(hub, successor, "fog")
+    known = both_trusted(hub, authority, successor, successor.revocations())
+    known.reload(last := hub.credentials(revoked=successor.revocations()))
+    assert known.save() == KnownRevocations(last, time.time).save()

@@ -270,6 +270,7 @@ class Authority:
                     heir.bar(marks := ledger.marks())
                     heir.revoke_marked(marks)
                     heir.sign_anew()
+                    ledger.carry(heir)
 
     def warnings(self) -> list[str]:
         """What the operator has yet to do."""
@@ -430,7 +431,13 @@ def _revoke_in_both(
         heir.revoke_unknown_keys(name)
     _revoke_keys(ledger, names, keys, keep)
     heir.bar(ledger.marks())
+    # If the heir is restored, it may sign what it has only barred.
+    for _, key in set(keys).difference(of_heir):
+        heir.list_for_good(key, of_hubs=not (ledger.knows_key(key) and ledger.is_only_a_phone(key)))
+    for name in filter(ledger.is_banned, names):
+        heir.revoke_name(name, ban=True)
     _revoke_keys(heir, names, of_heir, keep)
+    ledger.carry(heir)
 
 
 def _read_request(pem: bytes) -> tuple[str, ec.EllipticCurvePublicKey]:

@@ -2,7 +2,8 @@
 
 It holds many short X.509 revocation lists, the list of hubs, and a closing list that has a hash
 of all before it. So no part can go missing unnoticed. A phone's lacks the revoked phones.
-Two authorities' files may be put end to end.
+Two authorities' files may be put end to end. An authority that is being replaced also carries its
+successor's lists, so that nodes have those when they drop its own.
 """
 
 import base64
@@ -40,6 +41,7 @@ _OF_PHONES: Final = x509.UniformResourceIdentifier("hivewise:phones")
 _SUMMARY: Final = x509.ObjectIdentifier("2.25.148214573962036415873204961177283502619")
 _CRL: Final = b"X509 CRL"
 _HUBS: Final = b"HIVEWISE HUBS"
+_CARRIED: Final = b"HIVEWISE SUCCESSOR CRL"
 _BLOCK: Final = re.compile(rb"-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END \1-----")
 _HUBS_PREFIX: Final = b"hivewise list of hubs\0"
 """Signed with the list, so that the signature can pass for nothing else."""
@@ -105,6 +107,7 @@ class Bulletin(NamedTuple):
     def read(cls, pem: bytes, authorities: Roots) -> Self:
         """An empty or cut file is an error, not an empty list."""
         lists: list[RevocationList] = []
+        carried: list[RevocationList] = []
         hubs = NO_HUBS
         unclosed: list[bytes] = []
         for label, data in _blocks(pem):
@@ -114,7 +117,14 @@ class Bulletin(NamedTuple):
                 hubs = max(hubs, found, key=lambda each: each.number)
                 unclosed.append(data)
                 continue
-            lists.append(listed := RevocationList.parse(data))
+            listed = RevocationList.parse(data)
+            if label == _CARRIED:
+                if listed.issuer in authorities:
+                    listed.verify(authorities)
+                    carried.append(listed)
+                unclosed.append(data)
+                continue
+            lists.append(listed)
             listed.verify(authorities)
             if not listed.closing:
                 unclosed.append(data)
@@ -125,7 +135,7 @@ class Bulletin(NamedTuple):
         ended = all(each.closing for each in {each.issuer: each for each in lists}.values())
         if not lists or unclosed or not ended or not pem.rstrip().endswith(_CRL + b"-----"):
             raise CertificateError("the revocation list is empty, cut short or something else")
-        return cls(lists, hubs)
+        return cls(carried + lists, hubs)
 
 
 def verify_hubs(authorities: Roots, signed: bytes) -> HubList | None:
@@ -171,9 +181,11 @@ class Signer:
         ]
 
     def bulletin(
-        self, lists: list[bytes], hubs: bytes, dropped_until: float, for_phones: bool = False
-    ) -> bytes:
-        blocks = [(_CRL, each) for each in lists] + [(_HUBS, hubs)] * bool(hubs)
+        self, lists: list[bytes], carried: list[bytes], hubs: bytes, dropped_until: float,
+        for_phones: bool = False,
+    ) -> bytes:  # fmt: skip
+        blocks = [(_CRL, each) for each in lists] + [(_CARRIED, each) for each in carried]
+        blocks += [(_HUBS, hubs)] * bool(hubs)
         summary = Summary(_digest(data for _, data in blocks), dropped_until, for_phones)
         extension = x509.UnrecognizedExtension(_SUMMARY, msgspec.msgpack.encode(summary))
         blocks.append((_CRL, self._list(self.authority.expires_at, [], extension, critical=False)))
@@ -188,7 +200,11 @@ class Signer:
         if not last.summary.digest:  # signed before 0.5.0, and the ledger not opened since
             return pem
         needed = [each.der for each in lists if each.of_hubs]
-        return self.bulletin(needed, dict(blocks).get(_HUBS, b""), last.summary.dropped_until, True)
+        carried = [
+            d for label, d in blocks if label == _CARRIED and RevocationList.parse(d).of_hubs
+        ]
+        hubs = dict(blocks).get(_HUBS, b"")
+        return self.bulletin(needed, carried, hubs, last.summary.dropped_until, True)
 
     def _list(
         self,

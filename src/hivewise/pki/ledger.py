@@ -383,6 +383,10 @@ class Ledger:
         name, folder = found or ("", "")
         self._set(successor=name, successor_folder=os.fsencode(folder))
 
+    def carry(self, heir: "Ledger") -> None:
+        """Its revocations go out with this one's, so that no restore of it can undo them."""
+        self._set(carried=heir._get("lists"), unwritten=1)
+
     def inherit(self, hubs: Contents) -> None:
         self._set(inherited=1)
         if hubs.number:
@@ -436,8 +440,11 @@ class Ledger:
         return bool(self._get("unwritten"))
 
     def write_bulletin(self) -> None:
-        lists = msgspec.msgpack.decode(self._get("lists"), type=list[bytes])
-        pem = self._signer.bulletin(lists, self.signed_hubs, self._get("dropped_until"))
+        lists, carried = (
+            msgspec.msgpack.decode(packed, type=list[bytes]) if packed else []
+            for packed in (self._get("lists"), self.successor and self._get("carried"))
+        )
+        pem = self._signer.bulletin(lists, carried, self.signed_hubs, self._get("dropped_until"))
         write_over(self._file, pem)
         self._set(unwritten=0, written=stamp_of(self._file))
 

@@ -170,6 +170,9 @@ class KnownRevocations:
             ):
                 del self._series[key]
                 self.on_unsaved()
+        for issuer in self._closing.keys() - self._credentials.authorities.keys():
+            del self._closing[issuer]
+            self.on_unsaved()
 
     def save(self) -> bytes:
         items = (item for series in self._series.values() for item in series.lists.values())
