@@ -14,9 +14,10 @@ from hivewise.routing.hub.keeper import consulting
 from hivewise.routing.hub.keeper.leases import Leases
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Query, unpack
+from hivewise.routing.messages import Query
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
+from hivewise.routing.packing import confidences
 from hivewise.routing.params import LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone import asking
@@ -51,7 +52,7 @@ _OFFERED: Final = {}
 
 def _keep_at_its_offer(self, holding, context, answer):
     _keep(self, holding, context, answer)
-    if answer is not None and (offered := unpack(holding.offers).get(context)):
+    if answer is not None and (offered := confidences(holding.offers).get(context)):
         _OFFERED[id(answer)] = answer, offered
 
 

@@ -1,6 +1,6 @@
 # 140. Offers for roads in doubt were dropped in silence, and hubs vouched past them
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of routing's fixes
 
@@ -10,19 +10,28 @@ were poor and vouched for, or `unknown`. 0.5.0 answered them.
 **Cause.** [The fix for other maps](11-old-map-answers-for-another-road.md) left out what it could not place.
 The stories that would have shown it had been given a grid of varied lengths.
 
-**Fix.** The id is believed where place and length agree and the landmarks show that ids were kept, and on a
-map that has only moved, by a checksum of every id, junction and length. An offer that is still in doubt is
-filed under each road that it may be. It gives no answer there, and poorer ones are labelled. The stories'
-grid is even again.
+**Fix.** An offer in doubt is filed under each road that it may be. It gives no answer there, and poorer ones
+are labelled. The id is believed where place and length agree and the landmarks show that ids were kept, with
+two checks against another road's answer:
 
-**Cost.** A field of the wire. A map that swaps a street's two ids and also renames its junctions cannot be
-told from one that only renames them.
+- Under new junction ids, a road at one of its ends must show the direction. So a street whose directions
+  swapped ids is followed to the right one, and a road that nothing meets is in doubt.
+- An even grid that is numbered afresh is, byte for byte, a grid that has turned or moved by whole blocks. Its
+  ids are believed only if lengths or free-flow times vary and have stayed with the ids, or if it has moved
+  unturned and lies on none of its old places.
 
-**What failed.** Two stories' larger map gave other roads the same ids, so they expected another road's
-answer. It now only adds roads, and a new story has the old one refused or labelled.
+**Cost.** A road on the wire has two more offsets, and landmarks have times. A keeper holds an index of
+junctions. An even grid with one free-flow time that really has turned, or moved by whole blocks, is refused
+to phones with the old map. A new numbering that is undone by a new turn of the axes leaves the file as it
+was, and cannot be seen.
 
-**Test.**
-`tests/sim/test_other_maps.py::test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids` and
-`test_on_a_grid_that_is_numbered_afresh_roads_are_refused_or_labelled`, and `tests/sim/test_hidden_offers.py`.
-`test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken` is expected to fail.
-Its script passes on an installed build.
+**What failed.** A checksum of every id, junction and length was first taken to show a map that had only moved,
+but a new numbering keeps it too. Two stories expected answers across such maps, and their roads now have
+varied times. The landmarks alone missed an overlap of two grids, since they lay in two columns.
+
+**Test.** In `tests/sim/test_other_maps.py`:
+`test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids`,
+`test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken`,
+`test_under_new_junction_ids_a_road_s_id_alone_is_not_believed` and
+`test_an_even_grid_with_the_same_ids_at_other_places_gives_no_other_road_s_answer`, with boxes and with
+volunteers. `tests/sim/test_hidden_offers.py` has the maps that are followed.

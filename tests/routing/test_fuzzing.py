@@ -327,7 +327,7 @@ def test_a_phone_s_huge_summary_costs_no_link_between_hubs():
     home, summary = agent_of(story, "p1"), story.devices["p1"].router.summary
     link = story.devices["f0"].router.links.all["f1"]
     zone, size = story.network.city.zone_of[road("p1") >> 8], MAX_MESSAGE_BYTES // 2 + 1000
-    half = m.pack([(road("p1"), 800)]) * (size // 11)
+    half = m.pack([(road("p1"), 800)]) * (size // 12)
     tell(story, "p1", home, m.Summary(summary.incarnation, 98, ["x" * size], [], base=1))
     tell(story, "p1", home, m.Summary(summary.incarnation, 99, ["x" * size], [(zone, 7, half)], 1))
     story.run(10)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.aliases import alias
-from hivewise.model.citymap import ZONE_M, CityMap, Segment
+from hivewise.model.citymap import ZONE_M, CityMap
 from hivewise.routing.messages import Check, Deliver, Query
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
@@ -19,12 +19,9 @@ ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
 
 
 def redrawn(place):
-    """The same roads and ids, at other places."""
-    step_m = ZONE_M / 2
-    return CityMap(
-        Segment(n, n, n + 1, *place((n % 16 + 0.5) * step_m, (n // 16 + 0.5) * step_m), step_m, 20)
-        for n in range(256)
-    )
+    """The same roads and ids, at other places. Only their times tell that from new ids."""
+    roads = [(road, place(road.x, road.y)) for road in grid_city().segments.values()]
+    return CityMap(replace(r, x=x, y=y, free_flow_s=20.0 + r.segment % 7) for r, (x, y) in roads)
 
 
 MAPS = {
@@ -68,7 +65,7 @@ def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost)
 
 
 def mapped_town(seed, experts_map=None):
-    story = Story(Peer, seed=seed)
+    story = Story(Peer, seed=seed, city=redrawn(lambda x, y: (x, y)))
     story.boxes(f"f{n}" for n in range(10))
     story.phone("best", dict.fromkeys(ROADS, 0.9), dialable=False, city=experts_map)
     story.phone("low", dict.fromkeys(ROADS, 0.5), dialable=False)

@@ -102,9 +102,69 @@ def test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids(se
     assert replies(story, ["f0"], Story.context(7 + 256)) == {(False, "unknown")}
 
 
-@pytest.mark.xfail(strict=True, reason="one road's place and length do not show its direction")
 def test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken(seed):
-    assert (True, None) not in replies(two_way_town(seed, swap=256), ["f0"], ROAD)
+    story = two_way_town(seed, swap=256)
+    assert replies(story, ["f0"], ROAD) == {(False, "unknown")}
+    assert replies(story, ["f0"], Story.context(7 + 256)) == {(True, None)}
+
+
+def renamed(roads):
+    return [replace(r, from_node=r.from_node + 1000, to_node=r.to_node + 1000) for r in roads]
+
+
+ALONE = [replace(r, from_node=700, to_node=701) if r.segment == 7 else r for r in ROADS]
+BESIDE = [*ROADS, replace(ROADS[7], segment=256, y=ROADS[7].y + 15)]
+SWAPS = {7: 256, 256: 7}
+MISLEADING = {
+    "a one-way street is turned round": (ROADS, renamed(WITHOUT_THE_ROAD["turned round"])),
+    "no road meets it": (ALONE, renamed(ALONE)),
+    "it swaps ids with a service road": (
+        BESIDE,
+        renamed(replace(r, segment=SWAPS.get(r.segment, r.segment)) for r in BESIDE),
+    ),
+}
+
+
+@pytest.mark.parametrize("change", MISLEADING)
+def test_under_new_junction_ids_a_road_s_id_alone_is_not_believed(seed, change):
+    old, new = map(CityMap, MISLEADING[change])
+    story = Story(Peer, seed=seed, city=new)
+    story.fog("f0", {ROAD: 0.3})
+    story.phone("van", {ROAD: 0.8}, relay=False, city=old)
+    story.phone("rider", relay=False, city=old)
+    story.settle()
+    assert story.ask("f0", ROAD).node == "f0" and story.ask("rider", ROAD).node is None
+
+
+AFRESH = {
+    "by columns": lambda x, y: (y, x),
+    "from the other corner": lambda x, y: (4000 - x, 4000 - y),
+    "one block further east": lambda x, y: (x + 250, y),
+    "ten blocks further west": lambda x, y: (x - 2500, y),
+    "by columns, with a new origin": lambda x, y: (y + 100_000, x),
+}
+
+
+@pytest.mark.parametrize("boxes", [3, 0], ids=["boxes", "volunteers"])
+@pytest.mark.parametrize("numbering", AFRESH)
+def test_an_even_grid_with_the_same_ids_at_other_places_gives_no_other_road_s_answer(
+    seed, numbering, boxes
+):
+    """Each file is also that of a grid that has only moved, so nothing can tell."""
+    places = [AFRESH[numbering](road.x, road.y) for road in ROADS]
+    other = CityMap(replace(r, x=x, y=y) for r, (x, y) in zip(ROADS, places, strict=True))
+    story, roads = Story(Peer, seed=seed), [Story.context(n) for n in range(1, 256, 17)]
+    story.boxes(f"f{n}" for n in range(boxes))
+    for n in range(4):
+        knows = dict.fromkeys(roads[n::4], 0.8)
+        story.phone(f"a{n}", knows, seconds=100, dialable=n < 3)
+        story.phone(f"b{n}", knows, seconds=200, dialable=n < 3, city=other)
+    story.run(3 * GRACE_S)
+    story.init()
+    story.run(3 * GRACE_S)
+    for side, own_s in ("a", 100), ("b", 200):
+        answers = [one.outcome.answer for one in story.load(named(story, side), roads, 50, 3)]
+        assert {answer.estimate.seconds for answer in answers if answer} == {own_s}
 
 
 @pytest.mark.parametrize("known", [7, 7 + 256])
@@ -180,20 +240,50 @@ def test_a_hub_passes_a_query_about_a_rebuilt_road_to_one_with_the_asker_s_map(s
     assert story.ask(newer, ROAD).node == newer
 
 
-@pytest.mark.parametrize(
-    "old_phones",
-    [2, pytest.param(7, marks=pytest.mark.xfail(strict=True, reason="they fill the road's row"))],
-)
-def test_offers_in_doubt_hold_back_no_offer_that_can_be_used(seed, old_phones):
+def old_experts(story, road, city):
+    """More of them than a row needs for a cut-off, for long enough that it would have one."""
+    for n in range(7):
+        story.phone(f"old{n}", {road: 0.9 - n / 100}, dialable=False, city=city)
+    story.settle()
+    story.run(REST_S)
+
+
+def test_offers_in_doubt_hold_back_no_offer_that_can_be_used_and_take_no_hops(seed):
     """The new map has made the street one-way, and the old phones know the direction that went."""
     gone = replace(ROADS[7], segment=256, from_node=8, to_node=7)
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(3))
-    for n in range(old_phones):
-        knows = {Story.context(256): 0.9 - n / 100}
-        story.phone(f"old{n}", knows, dialable=False, city=CityMap([*ROADS, gone]))
-    story.settle()
-    story.run(REST_S)
+    old_experts(story, Story.context(256), CityMap([*ROADS, gone]))
     story.phone("van", {ROAD: 0.5}, dialable=False)
     story.run(2 * GRACE_S)
-    assert all(answered for answered, _ in replies(story, ["f0"], ROAD))
+    for one in story.load(["f0"], [ROAD], 20, 1):
+        assert one.node == "van" and one.degraded and one.outcome.best_confidence == 0.9
+        assert not any(name.startswith("old") for name in one.visits)
+
+
+@pytest.mark.parametrize("length_m", [265.0, 1250.0])
+@pytest.mark.parametrize("agent", ["f0", "f3"], ids=["new agent", "old agent"])
+def test_experts_on_a_road_s_old_length_hide_none_on_its_new_one(seed, agent, length_m):
+    longer = CityMap(replace(r, length_m=length_m) if r.segment == 7 else r for r in ROADS)
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(4))
+    old_experts(story, ROAD, None)
+    story.remap("f0", longer)
+    story.run(REST_S)
+    story.phone("van", {ROAD: 0.5}, dialable=False, city=longer, seeds=[agent])
+    story.sever(["van"], [name for name in named(story, "f") if name != agent])
+    story.run(2 * GRACE_S)
+    for one in story.load(["f0"], [ROAD], 20, 1):
+        assert one.node == "van" and (one.vouched or length_m < 275)
+        assert not any(name.startswith("old") for name in one.visits)
+    assert {one.node for one in story.load(["f1", "f3"], [ROAD], 20, 1)} == {"old0"}
+
+
+def test_a_keeper_with_the_old_map_asks_about_a_road_that_a_newer_agent_doubts(seed):
+    story = town(seed, boxes=4)
+    agent = agent_of(story, "van")
+    keeper = next(name for name in named(story, "f") if name != agent)
+    story.sever(["van"], [name for name in named(story, "f") if name != agent])
+    story.remap(agent, CityMap(WITHOUT_THE_ROAD["moved"]))
+    story.run(OFFER_MEMORY_S + GRACE_S)
+    assert story.ask(keeper, ROAD).node == "van" and story.ask(agent, ROAD).node is None

@@ -33,7 +33,7 @@ def test_a_keeper_whose_copy_differs_is_sent_the_offers_again(seed):
     story, keeper = settled_town(seed)
     held, zone = holding_of(keeper, "low"), story.network.city.zone_of[ROAD >> 8]
     offers = held.offers
-    keeper.take([held.report(zone, offers[:11], 0.0)])
+    keeper.take([held.report(zone, offers[:12], 0.0)])
     assert held.offers != offers
     story.run(REFRESH_S + 1)
     assert held.offers == offers

@@ -90,6 +90,7 @@ class CityMap:
             self.place_of[zone] = (2 * before + sizes[zone]) * LINE // (2 * len(self.zone_of))
             before += sizes[zone]
         self._places = list(self.place_of.values())
+        self._meeting: dict[int, list[Segment]] = {}
 
     def zone_from(self, place: int) -> int:
         """The first zone at or after a place, going round the end of the line."""
@@ -97,6 +98,18 @@ class CityMap:
 
     def zones_between(self, first: int, end: int) -> list[int]:
         return between(self.zones, first, end)
+
+    def meeting(self) -> dict[int, list[Segment]]:
+        """The segments at each junction. It is worked out on the first call."""
+        for segment in () if self._meeting else self.segments.values():
+            for junction in junctions(segment):
+                self._meeting.setdefault(junction, []).append(segment)
+        return self._meeting
+
+    def adjoining(self, road: Segment, junction: int) -> list[Segment]:
+        """The roads at one of its ends, but for those that are at the other too."""
+        other = road.to_node if junction == road.from_node else road.from_node
+        return [s for s in self.meeting()[junction] if other not in junctions(s)]
 
     def distance_m(self, segment: Segment, x: float, y: float) -> float:
         return distance_m(segment, x, y, self.geographic)

@@ -80,7 +80,7 @@ class MapChange:
         """A place on the last map, in the coordinates that this one most likely has."""
         if self._carry is None:
             return place
-        point = self._carry(_point(place.road))
+        point = self._carry(point_of(place.road))
         road = replace(place.road, x=point.real, y=point.imag)
         return Place(self._city.geographic, road, place.slack_m + self._slack_m)
 
@@ -122,7 +122,7 @@ class MapChange:
         # A new id is believed only for a copy, as a service road runs beside a main one.
         joined = [s for s in copies if junctions(s) == junctions(road)]
         if joined and not self.renames_junctions:
-            exact = [s for s in joined if (_point(s), s.length_m) == (_point(road), road.length_m)]
+            exact = [s for s in joined if (s.x, s.y, s.length_m) == (road.x, road.y, road.length_m)]
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
         if named is None:
@@ -183,7 +183,7 @@ class MapChange:
 
     def _fit(self, moved: list[tuple[Place, Segment]]) -> None:
         """A new survey moves most roads too, but each a little and in its own way."""
-        pairs = [(_point(mark.road), _point(now)) for mark, now in moved]
+        pairs = [(point_of(mark.road), point_of(now)) for mark, now in moved]
         carry, error = min((_fitted(pairs, turn) for turn in _TURNS), key=lambda fit: fit[1])
         far = sum(not self._is_at(mark, now) for mark, now in moved)
         if 2 * far > len(moved) or _MISFITS * error < median(abs(new - old) for old, new in pairs):
@@ -207,6 +207,11 @@ class MapChange:
 
     def alike(self, place: Place) -> list[Segment]:
         return [s for s in self._near(place, place.reach_m) if self._is_at(place, s)]
+
+    def lying_at(self, place: Place) -> list[Segment]:
+        """Whatever their lengths."""
+        near = self._near(place, place.reach_m) if place.geographic == self._city.geographic else []
+        return [s for s in near if place.away_m(s) <= place.reach_m]
 
     def _near(self, place: Place, reach_m: float) -> list[Segment]:
         """All within that distance, and some more."""
@@ -250,7 +255,7 @@ def _equally_long(segment: Segment, road: Segment) -> bool:
     return abs(segment.length_m - road.length_m) <= _ROUNDING_M
 
 
-def _point(road: Segment) -> complex:
+def point_of(road: Segment) -> complex:
     return complex(road.x, road.y)
 
 

@@ -14,7 +14,7 @@ from hivewise.routing.summary import OwnSummary
 
 _ALIKE: Final = 7
 """Slots this close are within about an hour of each other."""
-_LOOKED_AT_BYTES: Final = 1100
+_LOOKED_AT_BYTES: Final = 1200
 _IN_FLIGHT_S: Final = 1.0
 """How much longer a resend may have been on its way than the first copy."""
 

@@ -17,7 +17,7 @@ from hivewise.model.estimate import Consensus, Estimate
 from hivewise.pki.hublist import MAX_SEATS, SERVED_DAYS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
 from hivewise.routing.packing import Offers as Offers
-from hivewise.routing.packing import Ranks, confidence_of, unpack_ranks
+from hivewise.routing.packing import Ranks, confidence_of, confidences, unpack_ranks
 from hivewise.routing.packing import pack as pack
 from hivewise.routing.packing import unpack as unpack
 
@@ -34,6 +34,7 @@ MAX_REFERRED: Final = 6
 MAX_STOPS: Final = 9
 MAX_CHECKED: Final = 16
 MAX_LANDMARKS: Final = 64
+MAX_OFFSET: Final = 1 << 30
 MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
 
@@ -64,6 +65,8 @@ Dialable: TypeAlias = tuple[
     Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
     Annotated[int, Meta(ge=1, le=65535)],
 ]
+_Metres: TypeAlias = Annotated[int, Meta(ge=-MAX_OFFSET, le=MAX_OFFSET)]
+Offset: TypeAlias = tuple[_Metres, _Metres]
 Range: TypeAlias = tuple[Zone, Zone]
 """The zones from the first up to but not including the second, going round the ring."""
 
@@ -98,6 +101,9 @@ class Road(Part, frozen=True):
     y: float
     length_m: float
     geographic: bool
+    before: Offset | None = None
+    after: Offset | None = None
+    """From its midpoint to that of a road at its start, and at its end. They show its direction."""
 
 
 class Member(Part, frozen=True):
@@ -309,6 +315,8 @@ class Landmarks(Message, tag=52):
     shape: Count
     """A checksum of every segment's id, junctions and length."""
     roads: Annotated[list[Road], Meta(max_length=MAX_LANDMARKS)]
+    free_flow_s: Annotated[list[float], Meta(max_length=MAX_LANDMARKS)] = []
+    """Of each of those roads."""
 
 
 class Goodbye(Message, tag=7):
@@ -720,5 +728,5 @@ def _ranked(ranks: Ranks) -> Iterator[tuple[str | None, Context, int]]:
 
 def _offered(whose: str | None, packed: list[Offers]) -> Iterator[tuple[str | None, Context, int]]:
     for offers in packed:
-        for context, value in unpack(offers).items():
+        for context, value in confidences(offers).items():
             yield whose, context, value

@@ -2,26 +2,44 @@
 
 The receiver looks for that road on its own map, by the rule that stored trips follow. A road that
 is gone or in doubt has no id there, and a query about it is refused. An offer for one in doubt is
-filed under each road that it may be, where it gives no answer but has poorer ones labelled.
+marked so, and filed under each road that it may be. There it only has poorer answers labelled.
+
+Ids can mislead in two ways. A street's two directions may swap theirs, so under new junction ids
+the roads at its ends must show the direction. And an even grid that is numbered afresh is the same
+file as one that has moved, so its roads are in doubt unless their lengths or times tell.
 """
 
+from cmath import phase
+from collections import Counter
+from math import inf, radians
+from random import Random
 from typing import Final
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from hivewise.model.citymap import CityMap, Segment, junctions
-from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of
+from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of, point_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
+    MAX_OFFSET,
     Landmarks,
+    Offset,
     Road,
     ZoneOffers,
     encode,
     pack,
     unpack,
 )
+from hivewise.routing.packing import IN_DOUBT, marked
 
 _FARTHEST_M: Final = 1e9
 """A peer may send any numbers, and larger ones could overflow."""
+_ASKEW: Final = radians(20)
+"""Two projections of one city turn it by less. A new numbering seems to turn it by 90 or more."""
+_ADJOINS_M: Final = 50
+"""A new survey may move two midpoints by half of this each."""
+_SAMPLED: Final = 256
 _KEPT: Final = 8
 """Other maps. Each may come to hold an index of this one."""
 
@@ -38,14 +56,24 @@ def _shape_of(city: CityMap) -> int:
 
 def describe(city: CityMap, segment: int) -> Road:
     s = city.segments[segment]
-    return Road(segment, s.from_node, s.to_node, s.x, s.y, s.length_m, city.geographic)
+    ends = [_offset(s, city.adjoining(s, junction)) for junction in junctions(s)]
+    return Road(segment, s.from_node, s.to_node, s.x, s.y, s.length_m, city.geographic, *ends)
 
 
-def _place(road: Road) -> Place | None:
+def _offset(road: Segment, adjoining: list[Segment]) -> Offset | None:
+    way = point_of(adjoining[0]) - point_of(road) if adjoining else 0
+    return (round(way.real), round(way.imag)) if 0 < abs(way) < MAX_OFFSET else None
+
+
+def _place(road: Road, free_flow_s: float = 0.0) -> Place | None:
     if not abs(road.x) + abs(road.y) + abs(road.length_m) < _FARTHEST_M:
         return None
-    segment = Segment(road.segment, road.from_node, road.to_node, road.x, road.y, road.length_m, 0)
-    return Place(road.geographic, segment)
+    ids = road.segment, road.from_node, road.to_node
+    return Place(road.geographic, Segment(*ids, road.x, road.y, road.length_m, free_flow_s))
+
+
+def _kind(road: Segment) -> tuple[float, float]:
+    return round(road.length_m, 1), round(road.free_flow_s, 1)
 
 
 class OtherMap:
@@ -55,17 +83,47 @@ class OtherMap:
         self._city = city
         self.number = None if landmarks is None else landmarks.map
         """None until its landmarks have come. Only they can show a change of coordinates."""
-        roads = [] if landmarks is None else landmarks.roads
-        places = [place for road in roads if (place := _place(road)) is not None]
+        roads = [] if landmarks is None else zip(landmarks.roads, landmarks.free_flow_s)  # noqa: B905
+        places = [place for road in roads if (place := _place(*road)) is not None]
         # Roads that only one of the two has say nothing of their coordinates.
         shared = [place for place in places if place.road.segment in city.segments]
         self._change = change = MapChange(city, shared or places)
-        # On an even grid new ids look like a new origin, but leave roads where those were.
-        vacated = 2 * sum([change.has_alike(place) for place in shared]) < len(shared)
-        self._is_redrawn = change.is_redrawn or (vacated and change.keeps_ids)
+        self._is_redrawn = change.is_redrawn or (change.keeps_ids and self._has_left(shared))
         moved = 2 * sum([change.has_in_place(place) for place in places]) < len(places)
-        self._only_moved = moved and landmarks is not None and landmarks.shape == _shape_of(city)
-        """Whether every id, junction and length is the same, as on a grid with a new origin."""
+        same = moved and landmarks is not None and landmarks.shape == _shape_of(city)
+        self._only_moved = same and self._kinds_follow_ids(shared)
+        """Whether every id, junction and length is the same, and still names the same road."""
+
+    def _has_left(self, marks: list[Place]) -> bool:
+        """Whether the roads have moved as one, unturned. New ids leave roads where those were."""
+        change, own = self._change, self._city.segments
+        if 2 * sum([change.has_alike(mark) for mark in marks]) >= len(marks):
+            return False
+        if marks[0].geographic == self._city.geographic and self._overlaps_itself():
+            return False
+        pairs = [(point_of(mark.road), point_of(own[mark.road.segment])) for mark in marks]
+        was, now = (sum(side) / len(pairs) for side in zip(*pairs, strict=True))
+        turns = [phase((new - now) * (old - was).conjugate()) for old, new in pairs]
+        return 4 * sum([abs(turn) > _ASKEW for turn in turns]) <= len(turns)
+
+    def _overlaps_itself(self) -> bool:
+        """Whether the move puts some road just where another was, as whole blocks of a grid do."""
+        change, roads = self._change, list(self._city.segments.values())
+        for road in Random(0).sample(roads, min(len(roads), _SAMPLED)):
+            place = change.carried(Place(self._city.geographic, road))
+            if any(s is not road and place.is_copied_by(s) for s in change.alike(place)):
+                return True
+        return False
+
+    def _kinds_follow_ids(self, marks: list[Place]) -> bool:
+        """Whether lengths and times vary, and have stayed with the ids and not with the places."""
+        kinds = [_kind(mark.road) for mark in marks]
+        by_id = [_kind(self._city.segments[mark.road.segment]) for mark in marks]
+        if kinds != by_id or 4 * max(Counter(kinds).values(), default=1) > 3 * len(kinds):
+            return False
+        there = [[_kind(s) for s in self._change.lying_at(mark)] for mark in marks]
+        stayed = [kind in found for kind, found in zip(kinds, there, strict=True) if found]
+        return 8 * stayed.count(False) >= stayed.count(True)
 
     def describe(self, segment: int) -> Road:
         return describe(self._city, segment)
@@ -80,20 +138,51 @@ class OtherMap:
             return None
         if self._only_moved and not self._is_redrawn:
             return road.segment if self.has_ends_of(road) else None
-        place = self._here(place)
-        found = self._change.find(place) or self._named(place)
-        return None if found is None else found.segment
+        place, change = self._here(place), self._change
+        found = change.find(place) or self._named(road, place)
+        if found is None:
+            return None
+        runs = self._runs_like(road, found)
+        if runs < 0:
+            ends = found.to_node, found.from_node
+            back = [s for s in change.alike(place) if junctions(s) == ends]
+            is_it = len(back) == 1 and self._runs_like(road, back[0]) > 0
+            return back[0].segment if is_it else None
+        kept = found.from_node == road.from_node or found.to_node == road.to_node
+        return found.segment if runs or (kept and not change.renames_junctions) else None
+
+    def _runs_like(self, road: Road, own: Segment) -> int:
+        """1 if the roads at its ends show the same direction, -1 if the other, and else 0."""
+        adjoining, votes = [self._city.adjoining(own, end) for end in junctions(own)], [0]
+        ways = [[point_of(s) - point_of(own) for s in roads] for roads in adjoining]
+        for offset, ends in (road.before, ways), (road.after, ways[::-1]):
+            way = 0 if offset is None else self._turned(road, complex(*offset))
+            same, other = (min([abs(way - one) for one in end], default=inf) for end in ends)
+            if min(same, other) < min(abs(way) / 2, _ADJOINS_M, max(same, other) / 2):
+                votes.append(1 if same < other else -1)
+        return min(votes) or max(votes)
+
+    def _turned(self, road: Road, way: complex) -> complex:
+        """A step from a road's midpoint, in this map's coordinates."""
+        ends = [complex(road.x, road.y) + step for step in (0, way)]
+        places = [_place(replace(road, x=end.real, y=end.imag)) for end in ends]
+        points = [point_of(self._here(place).road) for place in places if place is not None]
+        return points[-1] - points[0]
 
     def _here(self, place: Place) -> Place:
         return self._change.carried(place) if self._is_redrawn else place
 
-    def _named(self, place: Place) -> Segment | None:
+    def _named(self, road: Road, place: Place) -> Segment | None:
         """Two cases in which the id is believed, though no stored trip would follow it."""
         own, change = self._city.segments.get(place.road.segment), self._change
         if own is None or place.geographic != self._city.geographic:
             return None
         if place.resembles(own):  # a street with two directions, between junctions with new ids
-            return own if change.renames_junctions and change.keeps_ids else None
+            back = own.to_node, own.from_node
+            beside = [s for s in change.alike(place) if s is not own and junctions(s) != back]
+            nearer = [s for s in beside if place.away_m(s) <= place.away_m(own)]
+            rivalled = any(self._runs_like(road, s) >= 0 for s in nearer)
+            return own if change.renames_junctions and change.keeps_ids and not rivalled else None
         # The tolerance is a share of the length, and the peer goes by this map's.
         mutual = Place(place.geographic, own, place.slack_m).resembles(place.road)
         return own if mutual and junctions(own) == junctions(place.road) else None
@@ -127,7 +216,8 @@ class OtherMap:
             for context, value in unpack(offers).items():
                 for own in ids.get(context >> 8, ()):
                     here = own << 8 | context & 255
-                    best[here] = max(value, best.get(here, 0))
+                    known = context >> 8 in found or (own == context >> 8 and own in rebuilt)
+                    best[here] = max(value if known else marked(value, IN_DOUBT), best.get(here, 0))
             result.append((zone, stamp, pack(best.items())))
         return result, rebuilt
 
@@ -147,7 +237,8 @@ class OtherMaps:
         if self._own is None:
             sample = landmarks_of(self._city.segments)[:MAX_LANDMARKS]
             roads = [describe(self._city, segment) for segment in sample]
-            self._own = Landmarks(number_of(self._city), _shape_of(self._city), roads)
+            times = [self._city.segments[segment].free_flow_s for segment in sample]
+            self._own = Landmarks(number_of(self._city), _shape_of(self._city), roads, times)
         return self._own
 
     def with_landmarks(self, landmarks: Landmarks) -> OtherMap:

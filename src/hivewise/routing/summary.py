@@ -15,6 +15,7 @@ from hivewise.routing.messages import (
     pack,
     unpack,
 )
+from hivewise.routing.packing import CONFIDENCE, confidences, mark_of, marked
 
 _MESSAGE_BYTES: Final = 1 << 16
 _DETOUR_WEIGHT: Final = 5000
@@ -55,10 +56,12 @@ class OwnSummary:
                 if zone not in changed:
                     changed[zone] = unpack(self.offers.get(zone, b""))
                 estimate = estimates.get(context)
-                changed[zone][context] = round(estimate.confidence * 1000) if estimate else 0
+                confidence = round(estimate.confidence * 1000) if estimate else 0
+                mark = mark_of(self._city.segments[context >> 8].length_m)
+                changed[zone][context] = marked(confidence, mark)
         self.stamp += bool(changed)
         for zone, offers in changed.items():
-            self.offers[zone] = pack([offer for offer in offers.items() if offer[1]])
+            self.offers[zone] = pack([offer for offer in offers.items() if offer[1] & CONFIDENCE])
             self.stamps[zone] = self.stamp
         if changed:
             self.rest_until = -inf
@@ -88,8 +91,6 @@ class OwnSummary:
     def weights(self) -> list[tuple[int, int]]:
         """How much it matters to have a home that keeps each zone."""
         zones = self.offers.keys() & (self.expert_in or self.offers)
-        weights = [
-            (sum(unpack(self.offers[z]).values()) + _DETOUR_WEIGHT * self.detours.get(z, 0), z)
-            for z in zones
-        ]
+        offered = {z: sum(confidences(self.offers[z]).values()) for z in zones}
+        weights = [(offered[z] + _DETOUR_WEIGHT * self.detours.get(z, 0), z) for z in zones]
         return [(z, weight) for weight, z in sorted(weights, reverse=True)[:MAX_ADVISED_ZONES]]

@@ -9,7 +9,7 @@ from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
-from hivewise.routing.hub.keeper.offers import EXPERTS, Expert, Holding, OfferTable, Row
+from hivewise.routing.hub.keeper.offers import EXPERTS, Entry, Expert, Holding, OfferTable, Row
 from hivewise.routing.hub.keeper.panels import challengers, is_in_doubt
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -121,7 +121,11 @@ class Consulting:
         expert = holding.expert
         near_by = expert.name == self._name or self._reaching.link_to(expert) is not None
         held = query.context in holding.answers and self._fresh(holding, query)
-        return None if near_by or held or not expert.present else expert
+        if near_by or held or not expert.present:
+            return None
+        # A home with another map may refuse the query, and could then not carry its ask.
+        homes = [self._mesh.link_to(self._mesh.seat_of(name)) for name in expert.homes]
+        return None if any(link is not None and link.other_map for link in homes) else expert
 
     def consult(self, query: Consultation, last: bool = False) -> Reply | None:
         """None while it must wait for an expert. With `last`, there is no more time for that."""
@@ -139,7 +143,8 @@ class Consulting:
             return self._reply(query, answer, None, have, None)
         best = max(row.may_hide(self._agenda.now), have)
         alone = not query.may_ask and not query.visited  # its own app asks this node alone
-        for minus, _, holding in row.entries:
+        entries = row.entries or self._worth_asking(row)
+        for minus, _, holding in entries:
             expert, offered = holding.expert, -minus
             if query.known is not None and self._is_known(expert, query):
                 continue  # its answer corrects its offer
@@ -155,7 +160,7 @@ class Consulting:
             else:
                 tries = 0 if last else self._ask(query, holding, offered, first=not hope)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
-                refers = tries < 0 and not hope and not near(have, offered)
+                refers = tries < 0 and not hope and not near(have, offered) and bool(row.entries)
                 if refers and query.target in holding.answers:
                     # The other hub would not know that its answer belies its offer or is disputed.
                     refers = near(thousandths(holding.answers[query.target]), offered)
@@ -170,11 +175,16 @@ class Consulting:
             if delivered > have:
                 answer, source, have = held, holding, delivered
         if not near(have, hope):
-            self._opinions(query, row, row.entries[0][2].expert, [], [])  # to come meanwhile
+            self._opinions(query, row, entries[0][2].expert, [], [])  # to come meanwhile
             return None
         if answer is None or alone:
             return self._reply(query, answer, source, best, None)
         return self._weigh(query, row, answer, source, best, last)
+
+    def _worth_asking(self, row: Row) -> tuple[Entry, ...]:
+        """An agent's doubt about a road holds here too, unless the hubs' maps differ."""
+        mixed = row.doubted and any(link.other_map for link in self._mesh.peers)
+        return row.doubted if mixed else ()
 
     def _row(self, query: Consultation) -> Row | None:
         return self._rows.get(query.target) if query.referred is None else query.referred[1]
@@ -258,7 +268,7 @@ class Consulting:
             for minus, _, holding in row.entries[:MAX_REFERRED]
         ]
         rest = [-minus for minus, _, _ in row.entries[MAX_REFERRED : MAX_REFERRED + 1]]
-        cut_off = max([row.fallen_cut_off(now), *rest])
+        cut_off = max([row.beyond_entries(now), *rest])
         reply.referral = Referral(self._answering.public(zone), self._sure(query), cut_off, experts)
         query.hops_left = 0  # they are the other hub's now, so no ask from here may go further
         return reply

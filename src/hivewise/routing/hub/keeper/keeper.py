@@ -12,7 +12,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure, near
-from hivewise.routing.packing import MAX_AGE_S
+from hivewise.routing.packing import MAX_AGE_S, mark_of, with_mark
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REFRESH_S, REST_S, SPREAD_S
 from hivewise.routing.ring import NOTHING
 
@@ -51,7 +51,7 @@ class Keeper:
         self._agenda, self._city, self._mesh, self._paths = host.agenda, host.city, mesh, paths
         self._random = host.random
         self._incarnation = host.random.getrandbits(32)
-        self.table = OfferTable()
+        self.table = OfferTable(host.city.segments)
         self.range = NOTHING
         self.zones: dict[int, Zone] = {}
         self.others: dict[int, Zone] = {}
@@ -179,6 +179,7 @@ class Keeper:
     def on_check(self, home: int, check: m.Check) -> None:
         now, reply = self._agenda.now, m.CutOffs(check.number, [], [])
         young_since = max(now - _YOUNG_S, self._mesh.trust.born_at)
+        roads = self._city.segments
         for number, version in check.zones:
             zone = self.zones.get(number)
             if zone is None or zone.tenure.since > young_since:
@@ -189,6 +190,7 @@ class Keeper:
             zone.checkers[home] = now + REST_S
             if (cut_offs := self._cut_offs(zone)).version != version:
                 base, ranks = cut_offs.since(version)
+                ranks = [(n, with_mark(one, mark_of(roads[n].length_m))) for n, one in ranks]
                 reply.cut_offs.append((number, base, cut_offs.version, ranks))
         self._paths.send(home, reply)
 

@@ -83,6 +83,7 @@ class Leases:
         self._agenda, self._random = host.agenda, host.random
         self._reaching, self._table = reaching, table
         self._city, self._zone_of, self._map = host.city, host.city.zone_of, number_of(host.city)
+        host.city.meeting()  # now, and not while the first ask waits
         self.resume: Callable[[Call, Reason | None], None] = lambda call, failure: None
         """Is given each waiter when its ask has been answered, is late or has failed."""
         self.on_end: Callable[[Fetch], None] = lambda fetch: None
