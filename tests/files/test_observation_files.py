@@ -9,6 +9,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hivewise.files.observations import parse_observation, read_rows, toward_time_order
 from hivewise.files.table import FileError
@@ -60,7 +61,9 @@ def test_the_same_trips_are_the_same_observations_however_they_were_saved(read, 
         (8812, 8, 61.5),
         (LONG_ID, 17, 1250),
     ]
-    assert read(SAME[name], name) == plain
+    zone = ZONE if name == "offsets.jsonl" else None
+    expected = [(o.time, replace(o, time=o.time.replace(tzinfo=zone))) for o in plain]
+    assert [(o.wall_time, o) for o in read(SAME[name], name)] == expected
 
 
 def test_true_repeats_count_and_a_longer_export_adds_only_what_is_new(read):

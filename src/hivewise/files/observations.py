@@ -4,7 +4,6 @@ import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, tzinfo
 from decimal import Decimal
-from hashlib import blake2s
 from heapq import heappop, heappush, heappushpop
 from pathlib import Path
 from typing import Any, Final, TypeAlias
@@ -16,7 +15,7 @@ from hivewise.files.table import FileError, column_name, open_lines, read_table,
 from hivewise.files.times import city_time
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS, Weather
-from hivewise.model.observation import Observation
+from hivewise.model.observation import Observation, row_name, row_text
 from hivewise.model.plausibility import check_possible
 
 COLUMNS: Final = ("segment", "time", "weather", "seconds")
@@ -80,10 +79,10 @@ def read_rows(
                 check_possible(road, seconds)
             id, repeat = cells[4] or None, 0
             if id is None:
-                trip = f"{time.replace(tzinfo=None).isoformat()}/{segment}/{weather}/{seconds}"
+                trip = row_text(segment, time, weather, seconds)
                 repeat = seen[hash(trip)] = seen.get(hash(trip), 0) + 1
                 if source:
-                    id, repeat = f"{blake2s(trip.encode(), digest_size=8).hexdigest()}/{repeat}", 0
+                    id, repeat = f"{row_name(trip)}/{repeat}", 0
             if source:
                 id = f"{source}/{id}"
             observation = Observation(segment, time, weather, seconds, id, repeat)

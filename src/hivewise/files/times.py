@@ -30,17 +30,17 @@ _EXAMPLE: Final = "write it like 2027-01-04T08:10:00"
 def city_time(text: str, zone: tzinfo) -> datetime:
     """A time with an offset is converted to `zone`. One without is already on the city's clock.
 
-    The result has no offset, unless it takes one to tell which of two such moments is meant, as in
-    the hour that autumn repeats. The machine's own zone plays no part. Raises ValueError.
+    The result has the city's offset if the text had any, so that the moment is still known when
+    the city's zone is corrected. The machine's own zone plays no part. Raises ValueError.
     """
     try:
         time = _moment(text, zone)
         if time.tzinfo is None:
             return time
         time = time.astimezone(zone)
-        offset, other = time.utcoffset(), time.replace(fold=1 - time.fold).utcoffset()
-        kept = None if offset is None or offset == other else timezone(offset)
-        return time.replace(tzinfo=kept, fold=0)
+        offset = time.utcoffset() or timedelta()
+        # A city's old solar time could not be read back.
+        return time.replace(tzinfo=timezone(offset) if _is_in_use(offset) else None, fold=0)
     except (ValueError, OverflowError) as error:
         raise ValueError(
             f"time {text[:60]!r}: {error}; {_EXAMPLE}" if text else "no time"
@@ -71,9 +71,13 @@ def _moment(text: str, zone: tzinfo | None) -> datetime:
     """Decimals beyond the sixth are dropped. Stored trips are known again by that very time."""
     time = datetime.fromisoformat(text) if _ISO.fullmatch(text) else _written(text, zone)
     offset = time.utcoffset()
-    if offset and (offset.seconds % 900 or not -12 <= offset.total_seconds() / 3600 <= 14):
+    if offset and not _is_in_use(offset):
         raise ValueError("no clock has that offset from UTC, and a range is not one time")
     return time
+
+
+def _is_in_use(offset: timedelta) -> bool:
+    return not offset.seconds % 900 and -12 <= offset.total_seconds() / 3600 <= 14
 
 
 def _written(text: str, zone: tzinfo | None) -> datetime:

@@ -1,6 +1,7 @@
 """One trip along one segment. It never leaves the device that made it."""
 
 from datetime import datetime
+from hashlib import blake2s
 from typing import Final, TypeAlias
 
 import msgspec
@@ -23,7 +24,7 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     time: datetime
     """On the city's clock if it has no zone. A node converts one that has, as it arrives.
 
-    After that, only a time that the city's clock shows twice has an offset.
+    It then has the city's offset, and follows a later correction of the city's zone.
     """
     weather: Weather
     seconds: float
@@ -62,3 +63,12 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     def sample(self, calendar: Calendar = USUAL) -> Sample:
         return self.context_in(calendar), self.time.toordinal(), self.seconds
+
+
+def row_text(segment: int, time: datetime, weather: Weather, seconds: float) -> str:
+    return f"{time.replace(tzinfo=None).isoformat()}/{segment}/{weather}/{seconds}"
+
+
+def row_name(text: str) -> str:
+    """What stands for the id of a row that has none, in a log that is imported with a source."""
+    return blake2s(text.encode(), digest_size=8).hexdigest()
