@@ -1,19 +1,23 @@
-# 112. Nothing notices a node with another `time_zone`, `weekend` or `holidays`
+# 112. Nothing noticed a node with another `time_zone`, `weekend` or `holidays`
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the clients, second pass
 
 **How it showed.** Three questions whose truth is 45 s got 148 to 150 s, unlabelled, and no node warned. In two of them the asker's config was right.
 
-**Cause.** A question crosses the network as an hour and a kind of day, and each node sorts its trips into those by its own config. Peers compare only
+**Cause.** A question crosses the network as an hour and a kind of day, and each node sorts its trips into those by its own config. Peers compared only
 their maps.
 
-**Fix.** None was tried. Peers could compare a digest of the three settings, and refuse or label across a difference. But a new holiday cannot reach every
-phone at once, so the comparison would have to be of the dates that matter, and that changes the wire.
+**Fix.** Hubs tell each other their three settings, and pass on to their phones those that most boxes have. A node that differs warns. It refuses a question
+for a date whose clock or kind differs, and withdraws an answer that would be another without the trips of such dates. Nothing else is lost, so two names of one
+zone, a holiday to come, and one ordinary trip among many cost nothing.
 
-**Cost.** None.
+**Cost.** A hub's `Hello` has its zone's name and five bytes for each holiday, and goes to all its phones again when the leading settings change. Two boxes that
+differ both refuse, since nothing shows which is right. On a holiday, a phone that lacks it is refused. A withdrawal shows a phone's hubs that the context had
+trips on a disputed date. A phone with another zone is withdrawn even if its app gave it local times, which the store cannot tell. A trip's legs are dated from
+its earliest departure, so a leg that blends in the last hour of the day before is not checked for that day.
 
 **What failed.** Nothing.
 
-**Test.** `tests/known/test_other_calendars.py`, on real nodes, is expected to fail for each of the three settings, and passes when they agree.
+**Test.** `tests/client/test_other_calendars.py`, on real nodes.

@@ -46,8 +46,8 @@ PLAIN = {
     "InformedQuery": QUERY,
     "Ask": "nonce segment slot map query keeper expert alias_key opinion first patient "
     "resent_ms for_home salt road",
-    "Road": "segment from_node to_node x y length_m geographic",  # from the public map
-    "Landmarks": "map shape roads",
+    "Road": "segment from_node to_node x y length_m geographic before after",  # from the public map
+    "Landmarks": "map shape roads free_flow_s",
     "Restarted": "agents",
     "NewRuns": "phones sender",
     "AskReply": "nonce stamp keeper refusal",
@@ -58,7 +58,8 @@ PLAIN = {
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
     "Working": "id",
-    "Hello": "map layout revocations capacity address willing list_number member",
+    "Hello": "map layout revocations capacity address willing list_number member dating leading",
+    "Dating": "zone weekend holidays",  # from the config
     "Member": "seat term name version address capacity alias_key standbys",
     "Revoked": "items",
     "Summary": "incarnation version homes base shown roads coming",  # the last two are of offers

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from datetime import date, datetime
-from typing import Final, Self
+from typing import Annotated, Final, Self
 
 import msgspec
 
@@ -11,6 +11,18 @@ from hivewise.model.context import DAYS, WEATHERS, Days, Weather, slot_of
 DAY_NAMES: Final = ("mon", "tue", "wed", "thu", "fri", "sat", "sun")
 
 _SLOTS: Final = {w: [[slot_of(d, h, w) for h in range(24)] for d in DAYS] for w in WEATHERS}
+
+
+class Dating(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """All that decides which hour and kind of day a moment is, as hubs tell each other."""
+
+    zone: Annotated[str, msgspec.Meta(max_length=255)]
+    weekend: tuple[Annotated[int, msgspec.Meta(ge=0, le=6)], ...]
+    holidays: tuple[Annotated[int, msgspec.Meta(ge=1, le=date.max.toordinal())], ...]
+    """As ordinals."""
+
+    def is_free(self, ordinal: int) -> bool:
+        return (ordinal - 1) % 7 in self.weekend or ordinal in self.holidays
 
 
 class Calendar(msgspec.Struct, frozen=True):
@@ -30,6 +42,10 @@ class Calendar(msgspec.Struct, frozen=True):
                 raise ValueError(f"weekend day {name!r} is not one of {', '.join(DAY_NAMES)}")
             days.add(DAY_NAMES.index(name.lower()))
         return cls(frozenset(days), frozenset(date(d.year, d.month, d.day) for d in holidays))
+
+    def dating(self, zone: str) -> Dating:
+        holidays = sorted(day.toordinal() for day in self.holidays)
+        return Dating(zone, tuple(sorted(self.weekend)), tuple(holidays))
 
     def days_of(self, day: date) -> Days:
         return DAYS[day.weekday() in self.weekend or day in self.holidays]

@@ -45,6 +45,8 @@ class Answering:
         host = self._host
         if context not in self._estimates or (zone := host.city.zone_of.get(context >> 8)) is None:
             return None
+        if context in self._summary.withheld:
+            return None
         return Answer(self.public(zone), host.model.version_of(context), self._estimates[context])
 
     def admit(self, query_id: int, reserve: float) -> bool:

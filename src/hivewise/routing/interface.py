@@ -9,6 +9,7 @@ import msgspec
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address, Wire
+from hivewise.model.calendar import Dating
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
@@ -115,6 +116,18 @@ class Observer:
         """A message is about to be encoded and encrypted."""
 
 
+class Dates(Protocol):
+    """How the node dates its trips and questions."""
+
+    own: Dating
+
+    def follow(self, leading: tuple[Dating, ...]) -> None:
+        """These now lead among the hubs. With none, its own does."""
+
+    def misleads(self, context: Context) -> bool:
+        """Whether its answer would be another by one of those."""
+
+
 @dataclass(frozen=True, slots=True)
 class Host:
     """All that a router is given."""
@@ -135,6 +148,8 @@ class Host:
     """How long ago `memory` was saved, by the wall clock."""
     running_s: float = 0.0
     """How long the node has already run, if this router takes over from another."""
+    dates: Dates | None = None
+    """None in a simulation, whose nodes all date alike."""
 
 
 @dataclass(slots=True)

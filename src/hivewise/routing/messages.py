@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Meta
 
 from hivewise.model.aliases import ALIAS_MARK
+from hivewise.model.calendar import Dating
 from hivewise.model.citymap import ZONES
 from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
@@ -34,6 +35,7 @@ MAX_REFERRED: Final = 6
 MAX_STOPS: Final = 9
 MAX_CHECKED: Final = 16
 MAX_LANDMARKS: Final = 64
+MAX_LEADING: Final = 8
 MAX_OFFSET: Final = 1 << 30
 MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
@@ -306,6 +308,9 @@ class Hello(Message, tag=6):
     """Whether it would be a hub if asked."""
     list_number: Count = 0
     member: Member | None = None
+    dating: Dating | None = None
+    leading: Annotated[tuple[Dating, ...], Meta(max_length=MAX_LEADING)] = ()
+    """From a hub: its own, and the commonest among the hubs unless that is its own alone."""
 
 
 class Landmarks(Message, tag=52):

@@ -9,6 +9,7 @@ from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import Goodbye, Hello, Landmarks, Member, Members, Revoked
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.other_calendars import OtherCalendars
 from hivewise.routing.other_maps import OtherMaps
 from hivewise.routing.ring import layout_of
 
@@ -39,7 +40,8 @@ class Role(Protocol):
 
 class Links:
     __slots__ = (
-        "_host", "_replaced", "_telling", "all", "endpoint", "maps", "member", "role", "willing",
+        "_host", "_replaced", "_telling", "all", "calendars", "endpoint", "maps", "member", "role",
+        "willing",
     )  # fmt: skip
     role: Role
 
@@ -54,7 +56,7 @@ class Links:
         if host.observer is not None:
             self.endpoint.on_link = host.observer.linked
         self.all = self.endpoint.links
-        self.maps = OtherMaps(host.city)
+        self.maps, self.calendars = OtherMaps(host.city), OtherCalendars(host)
         self.member: Member | None = None
         """This node's own, while it is a hub."""
         self.willing = settings.address is not None and (settings.relay or settings.kind == "fog")
@@ -73,6 +75,7 @@ class Links:
         if link.open:
             link.send(Goodbye())
             self.endpoint.close(link)
+            self._compare_calendars(link)
             self.role.parted(link)
 
     def close_all(self) -> None:
@@ -111,10 +114,17 @@ class Links:
     def _hello(self) -> Hello:
         host, settings = self._host, self._host.settings
         revocations = host.wire.revocations.digest()
-        return Hello(
+        hello = Hello(
             host.city.digest, layout_of(host.city), revocations, settings.capacity,
             settings.address, self.willing, host.hubs.current.number, self.member,
         )  # fmt: skip
+        if self.member is not None:
+            hello.dating, hello.leading = self.calendars.own, self.calendars.leading
+        return hello
+
+    def _compare_calendars(self, link: Neighbour) -> None:
+        if self.calendars.heard(link, self.member is not None) and self.member is not None:
+            self._host.agenda.at(self._host.agenda.now, self.greet_all)
 
     # What the endpoint reports
 
@@ -132,6 +142,7 @@ class Links:
 
     def unlinked(self, link: Neighbour) -> None:
         self._replaced = link if link.suspect_since is None else None
+        self._compare_calendars(link)
         self.role.parted(link)
 
     def suspected(self, link: Neighbour) -> None:
@@ -153,6 +164,7 @@ class Links:
             link.send(self.maps.landmarks())
         link.hello, link.member = hello, member if own and role != "phone" else None
         link.layout = hello.layout
+        self._compare_calendars(link)
         if items := self._lacks(link):
             hubs = self._host.hubs.current
             unlisted = self._host.settings.name not in hubs.seat_of

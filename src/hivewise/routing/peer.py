@@ -71,7 +71,8 @@ class Peer:
         self._ready = False
         self._last_memory: bytes | None = None
         self.links = Links(host)
-        self.summary = OwnSummary(host)
+        self.summary = OwnSummary(host, self.links.calendars.withheld)
+        self.links.calendars.on_change = self._withhold
         self._salts = Random(self.summary.incarnation)
         self.answering = Answering(host, self.summary)
         self.hub: Hub | None = None
@@ -255,6 +256,15 @@ class Peer:
             self.hub.serving.ask(query_id, salt, context, deadline_s, hop_limit, done, explain)
 
     def published(self, contexts: Iterable[Context]) -> None:
+        contexts = list(contexts)
+        self.links.calendars.review(contexts)
+        self._offer(contexts)
+
+    def _withhold(self, contexts: list[Context]) -> None:
+        if self._last_memory is None:
+            self._offer(contexts)
+
+    def _offer(self, contexts: list[Context]) -> None:
         if zones := self.summary.published(contexts):
             (self.hub or self.homes).published(zones)
 

@@ -140,9 +140,8 @@ class AskStream(Frames):
         left_s, waited_s = min(left_s, MAX_DEADLINE_S), min(max(waited_s, 0.0), MAX_DEADLINE_S)
         query_id = desk.new_id(tag)
         self._replies.expect(query_id, tag, now)
-        desk.ask(
-            query_id, context, left_s, hop_limit, explain, self._replies, waited_s, self._by_rider
-        )
+        replies, rider = self._replies, self._by_rider
+        desk.ask(query_id, context, left_s, hop_limit, explain, replies, waited_s, rider, date)
 
     def pause_writing(self) -> None:
         """A client that does not read its replies is not read from either."""

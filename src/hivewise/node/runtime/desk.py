@@ -17,6 +17,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
 from hivewise.node.config import Config
 from hivewise.node.http.deadline import Deadline, question_margin_s
+from hivewise.node.runtime.calendars import Calendars
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.withheld import better_of
 from hivewise.node.runtime.workload import Workload
@@ -49,6 +50,8 @@ class _Asked:
         self.began = began
         self.own: Outcome | None = None
         """From trips that are withheld from everyone but the rider who asks."""
+        self.date: dt.date | None = None
+        """None for today."""
         self._desk = desk
         self._query_id = query_id
         self._done: Callable[[Reply], None] | None = done
@@ -56,6 +59,8 @@ class _Asked:
     def __call__(self, outcome: Outcome) -> None:
         done, self._done = self._done, None
         if done is not None:
+            if self._desk.calendars.others:
+                outcome = self._desk.for_its_date(outcome, self.date)
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
             reply = reply_to(self._query_id, outcome)
@@ -95,6 +100,7 @@ class Desk:
         self.name = name
         self.config = config
         self._calendar = config.calendar
+        self.calendars = Calendars(config)
         self.workload = Workload()
         self._observer = observer
         self._random = Random()
@@ -136,6 +142,18 @@ class Desk:
             self._minute, self._todays_slots = minute, _SLOTS[self._calendar.days_of(self.today)]
         return segment << 8 | self._todays_slots[weather][hour]
 
+    def for_its_date(self, outcome: Outcome, date: dt.date | None) -> Outcome:
+        """Where the hubs date it otherwise, the network has answered another question."""
+        bare = outcome.answer is None and outcome.nearby is None and outcome.reason != "unknown"
+        if bare or not self.calendars.disputes((date or self.today).toordinal()):
+            return outcome
+        own = outcome.answer is not None and outcome.answer.node == self.name
+        kept = Outcome(outcome.path, outcome.answer if own else None, "no_route")
+        kept.steps = outcome.steps
+        if kept.answer is not None:
+            kept.best_confidence = kept.answer.estimate.confidence
+        return kept
+
     def ask(
         self,
         query_id: int,
@@ -146,6 +164,7 @@ class Desk:
         done: Callable[[Reply], None],
         waited_s: float = 0.0,
         by_rider: bool = False,
+        date: dt.date | None = None,
     ) -> None:
         """Inside a turn. `waited_s` of the time left went by before this node saw the question.
 
@@ -153,6 +172,7 @@ class Desk:
         """
         router = self.router
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
+        asked.date = date
         if by_rider and hop_limit and router is not None:
             asked.own = self.withheld(context)
         refusal: RoutingReason
@@ -211,7 +231,7 @@ class Desk:
         margin_s = question_margin_s(question.deadline_ms)
         deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
         batch = Batch(self, deadline, question.hop_limit, by_rider, question.explain)
-        batch.ask([context])
+        batch.ask([context], lambda _: question.date)
         return (await batch.replies())[context]
 
 
@@ -228,7 +248,9 @@ class Batch:
         self._done = asyncio.Event()
         self._ends = 0.0
 
-    def ask(self, contexts: Sequence[Context]) -> None:
+    def ask(
+        self, contexts: Sequence[Context], date_of: Callable[[Context], dt.date | None]
+    ) -> None:
         """In one turn, so that queries bound for one neighbour share packets."""
         desk, hop_limit, explain = self._desk, self._hop_limit, self._explain
         # With no time left, a lease or this device's own model is as quick as a refusal.
@@ -240,9 +262,8 @@ class Batch:
                 segment = split(context)[0]
                 if segment in desk.city.zone_of:
                     end = partial(self._collect, context)
-                    desk.ask(
-                        query_id, context, left_s, hop_limit, explain, end, 0.0, self._by_rider
-                    )
+                    rider, day = self._by_rider, date_of(context)
+                    desk.ask(query_id, context, left_s, hop_limit, explain, end, 0.0, rider, day)
                 else:
                     self._collect(context, invalid(query_id, desk.off_map(segment)))
 

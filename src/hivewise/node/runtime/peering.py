@@ -69,6 +69,7 @@ class Peering:
         self.on_reload: Callable[[], None] = lambda: None
         self._config, self._archive = config, archive
         self._desk, self._driver = desk, desk.driver
+        desk.calendars.history_of = archive.store.history_of
         self._make_router, self._hooks = make_router, hooks
         self._names = Names(config, sock)
         self._credentials_stamp = credentials.stamp
@@ -148,7 +149,7 @@ class Peering:
         if self.wire is not None:
             with self._driver:
                 found += self.wire.events.warnings()
-        return found + self._names.warnings()
+        return found + self._names.warnings() + self._desk.calendars.warnings()
 
     # Roles
 
@@ -270,6 +271,7 @@ class Peering:
             self._hubs,
             self._memory_file.age_s,
             agenda.now - self._first_joined_at,
+            self._desk.calendars,
         )
         router = self._desk.router = self._make_router(host)
         if isinstance(endpoint := wire.listener, Endpoint):

@@ -22,7 +22,7 @@ from hivewise.api.questions import (
 from hivewise.api.replies import Reply, Trip
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import Segment
-from hivewise.model.context import Context
+from hivewise.model.context import Context, describe_slot, split
 from hivewise.node.http.deadline import Deadline
 from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.node.runtime.workload import Job
@@ -48,7 +48,7 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
     calendar, zone = desk.config.calendar, ZoneInfo(desk.config.time_zone)
     ends = arrived + inside(route.deadline_ms, SENDING_S)
     async with desk.workload.admit(len(segments), 1 + len(also_at), ends) as job:
-        ask_all = partial(_ask_all, desk, job, route, arrived, by_rider)
+        ask_all = partial(_ask_all, desk, job, route, arrived, by_rider, min([departs, *also_at]))
         try:
             trip = await ask_trip(
                 segments, departs, route.weather, ask_all, calendar, zone, also_at, job.pause
@@ -59,17 +59,24 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
 
 
 async def _ask_all(
-    desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool, contexts: Sequence[Context]
-) -> dict[Context, Reply]:
+    desk: Desk, job: Job, route: Route, arrived: float, by_rider: bool, departs: dt.datetime,
+    contexts: Sequence[Context],
+) -> dict[Context, Reply]:  # fmt: skip
     deadline = Deadline(desk.driver, arrived - job.will_ask(len(contexts)), route.deadline_ms)
     batch = Batch(desk, deadline, route.hop_limit, by_rider)
     for start in range(0, len(contexts), CONTEXTS_A_TURN):
-        batch.ask(contexts[start : start + CONTEXTS_A_TURN])
+        batch.ask(contexts[start : start + CONTEXTS_A_TURN], partial(_date_of, departs))
         await job.pause()
     job.working = False
     replies = await batch.replies()
     await job.resume()
     return replies
+
+
+def _date_of(departs: dt.datetime, context: Context) -> dt.date:
+    """A leg may blend in the hour before the departure's. Any earlier one is after midnight."""
+    _, hour, _ = describe_slot(split(context)[1])
+    return departs.date() + dt.timedelta(hour < departs.hour - 1)
 
 
 def _segments(desk: Desk, numbers: list[int]) -> list[Segment]:

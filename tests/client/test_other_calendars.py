@@ -1,0 +1,118 @@
+"""A question crosses the network as an hour and a kind of day, which all must read alike."""
+
+import asyncio
+import datetime as dt
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from hivewise import Observation
+from tests.client.town import MONDAY, answered, eventually, trips
+
+FRIDAY = MONDAY - dt.timedelta(3)
+SUNDAY = MONDAY - dt.timedelta(1)
+TUESDAY = MONDAY + dt.timedelta(1)
+OTHERS = {
+    "time_zone": {"time_zone": "UTC"},
+    "weekend": {"weekend": ("fri", "sat")},
+    "holidays": {"holidays": (FRIDAY,)},
+}
+
+
+def rush(day, hour, seconds=150, count=6):
+    at = dt.datetime.combine(day, dt.time(hour), ZoneInfo("Europe/Copenhagen"))
+    return [Observation(1, at + dt.timedelta(minutes=n), "rain", seconds + n) for n in range(count)]
+
+
+async def boxes(town, count=2):
+    """The first knows segment 2. Returns it, and the settings with which others join."""
+    node, first = await town.start("box")
+    await first.init()
+    await first.observe(trips(2))
+    for n in range(1, count):
+        await town.start(f"box{n}", seeds=(node.peer,), kind="fog")
+    return first, {"seeds": (node.peer,), "made_up_trips": True}
+
+
+async def warned(client, word):
+    async def check():
+        return any(word in warning for warning in (await client.status()).warnings)
+
+    await eventually(check)
+
+
+async def ask(client, segment, date, **more):
+    return await client.ask(segment, "08:10", "rain", date=date, deadline_ms=2000, **more)
+
+
+@pytest.mark.parametrize("kind", ["fog", "phone"])
+@pytest.mark.parametrize(
+    ("setting", "hour", "asked_on"),
+    [("time_zone", 9, MONDAY), ("weekend", 8, SUNDAY), ("holidays", 8, SUNDAY)],
+)
+async def test_trips_answer_for_no_other_hour_or_day(town, kind, setting, hour, asked_on):
+    box, join = await boxes(town)
+    _, expert = await town.start("expert", kind=kind, **join, **OTHERS[setting])
+    await expert.observe(rush(FRIDAY, hour))
+    await warned(expert, setting)
+    for _ in range(10):
+        reply = await ask(box, 1, asked_on)
+        assert reply.outcome == "refusal" and reply.nearby is None, reply
+        await asyncio.sleep(0.1)
+    assert (await answered(box, 2)).node == "box" and not (await box.status()).warnings
+
+
+async def test_offers_follow_the_calendar_of_the_boxes_that_come(town):
+    node, first = await town.start("box", holidays=(FRIDAY,))
+    await first.init()
+    join = {"seeds": (node.peer,), "made_up_trips": True}
+    _, expert = await town.start("expert", **join, holidays=(FRIDAY,))
+    await expert.observe(rush(FRIDAY, 8))
+
+    async def offers():
+        return (await ask(expert, 1, SUNDAY, hop_limit=0)).outcome == "answer"
+
+    async def withholds():
+        return not await offers() and (await ask(first, 1, SUNDAY)).outcome == "refusal"
+
+    await eventually(offers)
+    await town.start("without", **join, kind="fog")
+    await eventually(withholds)
+    await town.start("with", **join, kind="fog", holidays=(FRIDAY,))
+    await eventually(offers)
+
+
+@pytest.mark.parametrize("setting", OTHERS)
+async def test_a_question_for_a_date_that_the_hubs_read_otherwise_is_refused(town, setting):
+    _, join = await boxes(town, 1)
+    _, rider = await town.start("rider", **join, **OTHERS[setting])
+    await warned(rider, setting)
+    reply = await ask(rider, 2, FRIDAY)
+    assert (reply.outcome, reply.reason, reply.nearby) == ("refusal", "no_route", None)
+    trip = await rider.trip([2], "08:10", "rain", date=FRIDAY)
+    assert trip.legs[0].source == "free_flow"
+    if setting != "time_zone":
+        assert (await answered(rider, 2)).node == "box"
+
+
+@pytest.mark.parametrize(
+    "other",
+    [{"time_zone": "Europe/Berlin"}, {"holidays": (TUESDAY,)}, {"holidays": (FRIDAY,)}],
+    ids=["another name", "a holiday to come", "a holiday with no trip"],
+)
+async def test_a_difference_that_changes_no_answer_costs_none(town, other):
+    box, join = await boxes(town, 1)
+    _, expert = await town.start("expert", **join, **other)
+    await expert.observe(trips(1))
+    await answered(box, 1)
+    await answered(expert, 2)
+    assert bool((await expert.status()).warnings) == ("holidays" in other)
+
+
+async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer(town):
+    node, box = await town.start("box", holidays=(FRIDAY,))
+    await box.init()
+    _, expert = await town.start("expert", seeds=(node.peer,), made_up_trips=True)
+    await warned(expert, "holidays")
+    await expert.observe([*rush(MONDAY, 8, count=20), *rush(FRIDAY, 8, 160, count=1)])
+    await answered(box, 1)
