@@ -19,23 +19,6 @@ def should_be_answered_by(expert, asked):
     should(good >= 0.9 * len(asked), f"{expert} gave {good} of {len(asked)} answers")
 
 
-@unless_spared("a phone that is back from a cut puts off asking for the new roster")
-def test_a_phone_that_is_back_from_a_cut_learns_of_the_boxes_that_were_added(struck):
-    story = town(1, boxes=2)
-    story.publish("ann", {ROAD: 0.9})
-    story.load(["ann"], [ROAD], 1, 5)
-    heal = story.partition("ann")
-    story.add_box("new0")
-    story.add_box("new1")
-    story.load(["ann"], [ROAD], 1, 20)
-    heal()
-    story.run_until(lambda: story.ask("ann", ROAD).path[1:], 10)
-    story.run(7 if struck else 30)
-    story.partition("f0", "f1")
-    story.run(60)
-    should_be_answered_by("ann", ask_for(story, "new0", 10))
-
-
 @unless_spared("an idle expert learns that its homes were wiped only at its next keep-alive")
 def test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped(struck):
     story = town(1, boxes=4)

@@ -98,7 +98,7 @@ class Hub:
             m.Routed: self._on_routed,
             m.Summary: partial(self._put_off, self.agent.on_summary, False),
             m.Advise: partial(self._put_off, self.adviser.on_advise, True),
-            m.Sync: partial(self._put_off, directory.on_sync, True),
+            m.Sync: self._on_sync,
             m.Members: partial(self._put_off, directory.on_members, False),
         }
 
@@ -204,6 +204,13 @@ class Hub:
         message: Any,
     ) -> None:  # fmt: skip
         self._agenda.chore(partial(handler, link, message), repeated)
+
+    def _on_sync(self, link: Neighbour, sync: m.Sync) -> None:
+        """One that is no hub wants the roster, and asks only once. A box may want the list too."""
+        if link.member is None:
+            self._put_off(self.adviser.on_sync, False, link, sync)
+        if link.member is not None or link.session.role == "fog":
+            self._put_off(self.mesh.directory.on_sync, True, link, sync)
 
     def _on_ask(self, link: Neighbour, ask: m.Ask) -> None:
         if link.member is not None:

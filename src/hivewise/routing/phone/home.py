@@ -6,6 +6,7 @@ from hivewise.routing.messages import OtherHomes, View, unpack_seats
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import HOP, KEEPS, Way
 from hivewise.routing.ring import FIRST_LISTED, NOTHING
+from hivewise.routing.rosters import same_hubs
 
 UNSEEN: Final = View(NOTHING, steady=True, supermajority=False, list_number=1 << 62)
 """An advised home is believed until it speaks, since it labels its own replies."""
@@ -17,8 +18,8 @@ PATIENCE_S: Final = 1.0
 
 class Home:
     __slots__ = (
-        "absent", "elsewhere", "kept", "link", "others", "relieved", "resumed", "sent",
-        "sent_stamp", "settled", "settled_stamp", "view", "zones",
+        "absent", "edition", "elsewhere", "kept", "link", "others", "owes_roster", "relieved",
+        "resumed", "sent", "sent_stamp", "settled", "settled_stamp", "view", "zones",
     )  # fmt: skip
 
     def __init__(self, link: Neighbour) -> None:
@@ -37,12 +38,18 @@ class Home:
         """Whether another agent has taken over, so that this one is sent no more."""
         self.resumed = False
         """Whether it was sent only what had changed since an earlier link."""
+        self.edition, self.owes_roster = UNSEEN.edition, False
+        """Of the latest roster that it was asked for, and whether that has yet to come."""
 
     def see(self, view: View) -> None:
         link = self.link
         self.view, self.zones = view, view.zones
         self.absent = unpack_seats(view.absent) | -1 << view.seats
         self.elsewhere.first = KEEPS - HOP - (link.usual_rtt_s if link.alias_key else 0.0)
+
+    def has_another_roster(self, edition: int) -> bool:
+        told = self.view.edition
+        return self.owes_roster or not (same_hubs(told, edition) or same_hubs(told, self.edition))
 
     @property
     def is_agent(self) -> bool:

@@ -281,14 +281,35 @@ class Homes:
     def on_advice(self, link: Neighbour, advice: m.Advice) -> None:
         if link.session.role == "phone":
             return
+        home = home_of(self.all, link)
         if advice.roster and (link.member is not None or not self.search.roster):
-            self.search.learn(advice.roster)
+            self.search.learn(advice.roster, m.unpack_seats(home.view.absent) if home else 0)
             self.joined |= bool(self.all) and self.search.known().quorate
-        if home_of(self.all, link) is not None and link.trusted:
+        self.wake()
+        if home is not None and home.owes_roster and advice.roster and not advice.homes:
+            home.owes_roster = False
+            return
+        if home is not None and link.trusted:
             self._trust.introduce(link.name, advice.trusted, self._agenda.now)
         advice = advice if link.member else replace(advice, homes=[])
-        self.placement.on_advice(advice, home_of(self.all, link))
-        self.wake()
+        self.placement.on_advice(advice, home)
+
+    def _with_other_rosters(self) -> list[Home]:
+        edition = self.search.known().edition
+        return [home for home in self.all if home.link.usable and home.has_another_roster(edition)]
+
+    def _fetch_roster(self) -> float:
+        """At once, since the next cut may leave it only boxes that are new or have moved. Advice
+        would bring the roster too, but may be put off or refused. Returns when to go on.
+        """
+        homes = self._with_other_rosters() if self.joined else []
+        if not homes or any(home.owes_roster for home in homes):
+            return inf
+        if self._agenda.now < (due := self.placement.asked_at + PATIENCE_S / 2):
+            return due
+        homes[0].edition, homes[0].owes_roster = homes[0].view.edition, True
+        homes[0].link.send(m.Sync(self._host.hubs.current.number))
+        return inf
 
     def _is_expert(self) -> bool:
         return self._agenda.now >= self._summary.rest_until and self._summary.expert_in != []
@@ -320,7 +341,8 @@ class Homes:
                 self._woke(late_s)
             elif not self.watch.active:
                 self._trust.excuse(now, 0.0)  # now, so that a restart does not lose the silence
-            if self.watch.active or now >= summary.rest_until or not self.joined:
+            resting = now < summary.rest_until and self.joined and not self.watch.active
+            if not resting or self._with_other_rosters():
                 due = self._tend()
             else:
                 self._links.close_all()
@@ -406,6 +428,7 @@ class Homes:
             placement.ask_at = max(placement.ask_at, returning.settles_at)
         if now >= placement.ask_at:
             placement.ask(live, self.joined, often)
+        due = min(due, self._fetch_roster())
         if lacking or apart or len(live) < len(self.all):
             return min(due, now + PATIENCE_S / 2)
         # Advice that is merely due waits until the radio wakes.

@@ -29,8 +29,8 @@ class Placement:
     __slots__ = (
         "_agenda", "_as_expert", "_deputies", "_dial_at", "_dialled", "_failed", "_hold_until",
         "_homes", "_links", "_pause_s", "_provisional", "_random", "_returning", "_search", "_seed",
-        "_summary", "_unanswered", "_wake", "advised", "ask_at", "confirmed", "has_cause",
-        "patience_s",
+        "_summary", "_unanswered", "_wake", "advised", "ask_at", "asked_at", "confirmed",
+        "has_cause", "patience_s",
     )  # fmt: skip
 
     def __init__(
@@ -55,7 +55,7 @@ class Placement:
         self._provisional = not self.advised
         """Whether it has yet to be advised as an expert, and so to dial all that it was advised."""
         self._seed: tuple[str, Address] | None = None
-        self._dial_at = self._hold_until = -inf
+        self._dial_at = self._hold_until = self.asked_at = -inf
         self._dialled: dict[Address, Backoff] = {}
         self._failed: dict[str, float] = {}
 
@@ -122,7 +122,7 @@ class Placement:
         summary.detours = {zone: n * 3 // 4 for zone, n in summary.detours.items() if n > 1}
         longest_s = _ADVICE_ASKING_S if often else _ADVICE_IDLE_S
         self._pause(min(2 * self._pause_s or _ADVICE_S, longest_s))
-        self._unanswered, self.has_cause = True, False
+        self._unanswered, self.has_cause, self.asked_at = True, False, now
 
     def _pause(self, longest_s: float) -> None:
         """By chance, or a loss would keep phones in step."""

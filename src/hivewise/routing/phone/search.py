@@ -64,8 +64,8 @@ class Search:
     def known(self) -> Roster:
         return roster_of(self.roster)
 
-    def learn(self, roster: bytes) -> None:
-        self.roster = better_roster(roster, self.roster)
+    def learn(self, roster: bytes, unheard: int) -> None:
+        self.roster = better_roster(roster, self.roster, unheard)
 
     def answered(self, address: Address) -> None:
         now = self._host.agenda.now

@@ -86,11 +86,13 @@ class Watch:
         for home in [home for home in live if home.view is not UNSEEN]:
             absent = absent & home.absent if split else absent | home.absent
             search, seats = search or home.view.search, max(seats, home.view.seats)
-        hubs = dict([*(roster.hubs if search else ()), *self._former.items()])
+        # A former home may have moved, so the roster's address for it is tried too.
+        named = [hub for hub in roster.hubs if search or hub[0] in self._former]
+        hubs = dict.fromkeys([*named, *self._former.items()])
         linked = [home.link.member.seat for home in live if home.link.member is not None]
         return [
             address
-            for seat, address in (hubs.items() if seats else ())
+            for seat, address in (hubs if seats else ())
             if absent >> seat & 1 and seat >= FIRST_LISTED and seat not in linked
         ]
 

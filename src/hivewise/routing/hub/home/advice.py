@@ -9,7 +9,7 @@ from zlib import crc32
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import is_quorum, is_supermajority
-from hivewise.routing.messages import MAX_HOMES, Advice, Advise, Member, Roster, encode
+from hivewise.routing.messages import MAX_HOMES, Advice, Advise, Member, Roster, Sync, encode
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FILLING
 from hivewise.routing.params import EPOCH_S, HOMES, KEEPERS, ROSTER_HUBS, TRUST_S
@@ -81,6 +81,11 @@ class Adviser:
         fresh = b"" if crc32(roster) == advise.roster else roster
         trusted = [h.name for h in homes if mesh.trust.steady and mesh.has_unbroken_contact(h.seat)]
         link.send(Advice([(home.name, home.address) for home in homes], fresh, trusted, lasting))
+
+    def on_sync(self, link: Neighbour, _: Sync) -> None:
+        """Even a hub that is behind gives its roster, which it has ready."""
+        if link.open:
+            link.send(Advice([], self.roster(link.name)))
 
     def _count(self) -> None:
         mesh, now = self._mesh, self._agenda.now

@@ -18,6 +18,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import ENOUGH_HUBS, EPOCH_S, GRID, SEARCH_S
 from hivewise.routing.ring import FIRST_LISTED, seating_of, seats_in
+from hivewise.routing.rosters import edition_of
 
 _RECORDS: Final = 512
 """In one message. A seed that sent each of a city's boxes all of them would serve nobody."""
@@ -26,10 +27,14 @@ _MOST: Final = 1 << 32
 _ROW: Final = (1 << GRID) - 1
 
 
+def _digest_of(data: bytes) -> int:
+    return int.from_bytes(blake2s(data, digest_size=4).digest())
+
+
 @lru_cache(maxsize=1 << 14)
 def _shared(member: m.Member) -> tuple[m.Member, int]:
     """With its digest. Where one process holds many hubs, they share one copy of each record."""
-    return member, int.from_bytes(blake2s(m.encode(member), digest_size=4).digest())
+    return member, _digest_of(m.encode(member))
 
 
 def can_follow(member: m.Member) -> bool:
@@ -46,7 +51,7 @@ class Directory:
         self.seating = seating_of(host.hubs.current)
         self.own = own
         self.members: dict[int, m.Member] = {}
-        self.known = self._digest = self._standbys = 0
+        self.known = self._digest = self._standbys = self._addresses = 0
         self.unseated = False
         """Whether this hub's seat has gone to another, or off the list."""
         self.on_change: Callable[[m.Member | None, m.Member], None] = lambda old, new: None
@@ -62,8 +67,9 @@ class Directory:
     @property
     def edition(self) -> int:
         """Changes when a phone's roster should. Only the first few standbys are worth that."""
-        hubs = (self.known & self.seating.counted).bit_count()
-        return self.seating.number + hubs + min(self._standbys, 2 * m.MAX_STANDBYS)
+        hubs = (self.known & self.seating.listed).bit_count()
+        standbys = min(self._standbys, 2 * m.MAX_STANDBYS)
+        return edition_of(self.seating.number, hubs, self._addresses, standbys)
 
     def adopt_list(self) -> None:
         self.seating = seating = seating_of(self._hubs.current)
@@ -152,5 +158,7 @@ class Directory:
         self._digests[member.seat // GRID] ^= digest
         self._digest ^= digest
         self.known ^= 1 << member.seat
+        if member.seat >= FIRST_LISTED:
+            self._addresses ^= _digest_of(f"{member.seat} {member.address}".encode())
         self._standbys += len(member.standbys) * (1 if self.known >> member.seat & 1 else -1)
         return member
