@@ -68,18 +68,3 @@ def test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time(struck):
     story.run(READY_WITHIN_S)
     late = [name for name in crowd if not story.status(name).ready]
     should(not late, f"{len(late)} of {len(crowd)} are not ready")
-
-
-@unless_spared("phones go on refusing for seconds after a flood has ended")
-def test_no_question_is_refused_as_busy_once_the_boxes_have_room_again(struck):
-    story, askers = Story(Peer, seed=1), [f"p{n}" for n in range(4)]
-    story.boxes(["f0", "f1"], capacity=100)
-    story.phone("ann", {ROAD: 0.8}, dialable=False)
-    for name in askers:
-        story.phone(name, dialable=False)
-    story.settle()
-    story.load(askers, [ROAD], 2000 if struck else 20, 4)
-    story.load(askers, [ROAD], 20, 2)  # a hub's capacity is reckoned over one second
-    asked = story.load(askers, [ROAD], 20, 3)
-    busy = sum(one.outcome.reason == "busy" for one in asked)
-    should(not busy, f"{busy} of {len(asked)} are refused, at a tenth of the boxes' capacity")

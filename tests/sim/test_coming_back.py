@@ -128,3 +128,16 @@ def test_a_phone_waits_for_no_agent_that_was_retired_during_a_cut(seed):
     story.run(5)
     heal()
     story.run_until(lambda: story.ask(others[0], Story.context(9)).node == "ann", within_s=7)
+
+
+def test_no_question_is_refused_as_busy_once_the_boxes_have_room_again(seed):
+    story, askers = Story(Peer, seed=seed), [f"p{n}" for n in range(4)]
+    context = Story.context(7)
+    story.boxes(["f0", "f1"], capacity=100)
+    story.phone("ann", {context: 0.8}, dialable=False)
+    for name in askers:
+        story.phone(name, dialable=False)
+    story.settle()
+    story.load(askers, [context], 2000, 4)
+    story.load(askers, [context], 20, 2)  # a hub's capacity is reckoned over one second
+    assert not [one for one in story.load(askers, [context], 20, 3) if one.outcome.reason == "busy"]

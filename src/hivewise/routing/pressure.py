@@ -91,18 +91,22 @@ class Throttle:
     It sends about twice what has lately been served, which keeps the hubs full.
     """
 
-    __slots__ = ("_asked", "_at", "_overloaded_at", "_served")
+    __slots__ = ("_asked", "_at", "_overloaded_at", "_served", "_turns")
 
     def __init__(self) -> None:
-        self._asked = self._served = self._at = 0.0
+        self._asked = self._served = self._at = self._turns = 0.0
         self._overloaded_at = -inf
 
-    def admits(self, now: float, draw: float) -> bool:
+    def admits(self, now: float) -> bool:
+        """The limit is a rate, and no share of what is asked, which a past flood would dilute."""
         quiet_s = max(now - self._at, 0.0)
         # After a lull it is no part of a surge, and one failed trip must not cost the next.
         kept = exp(-quiet_s / _THROTTLE_S) if quiet_s < _THROTTLE_S else 0.0
         self._asked, self._served, self._at = self._asked * kept + 1, self._served * kept, now
-        admitted = draw * self._asked < 2 * self._served + _ALWAYS_SENT
+        allowed = 2 * self._served + _ALWAYS_SENT
+        turns = min(self._turns + allowed * quiet_s / _THROTTLE_S, _ALWAYS_SENT)
+        admitted = self._asked < allowed or turns >= 1
+        self._turns = max(turns - admitted, 0.0)
         self._served += admitted  # until it fails, or a trip's burst of questions would be cut
         return admitted
 

@@ -139,7 +139,7 @@ class Asking:
         return link.layout == self._layout or not link.alias_key
 
     def _admits(self) -> bool:
-        return self._throttle.admits(self._agenda.now, self._random())
+        return self._throttle.admits(self._agenda.now)
 
     def _send_waiting(self) -> None:
         for question in [q for q in self.pending.values() if not q.ways]:
