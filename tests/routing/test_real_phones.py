@@ -4,6 +4,7 @@ from statistics import mean
 
 import pytest
 
+from bench import phones
 from bench.network.idle import listen
 from bench.phones import BUSY_ROAD, back_after_s, city, first_answers, named, notify, reached_share
 from hivewise.lab.citylinks import Nat
@@ -67,7 +68,7 @@ def test_it_learns_anew_on_another_network_and_sooner_if_it_is_told(seed):
 
 
 @any_seed
-@pytest.mark.parametrize(("nat_s", "period_s"), [(30, USUAL_KEEP_ALIVE_S), (60, KEEP_ALIVE_S)])
+@pytest.mark.parametrize(("nat_s", "period_s"), [(30, USUAL_KEEP_ALIVE_S), (60, 30.5)])
 def test_it_tries_a_longer_period_after_an_hour_and_keeps_it_if_it_may(seed, nat_s, period_s):
     story = city(1, 0, "city", seed, hubs=1, nat_s=nat_s)
     story.run(3400)
@@ -120,15 +121,15 @@ def test_a_phone_that_was_frozen_while_it_dialled_dials_again(seed):
     assert sum(one.node == "busy" for one in asked) >= 59
 
 
-@pytest.mark.xfail(strict=True, reason="the longest period cannot be tried in full")
-def test_a_nat_that_remembers_for_32_s_fails_the_trial_of_33():
-    story = city(1, 0, "city", 1, hubs=1, nat_s=32)
+@pytest.mark.parametrize("nat_s", [30.2, 31, 32])
+def test_a_phone_uses_no_period_that_is_longer_than_it_has_tried(nat_s):
+    story = city(1, 0, "city", 1, hubs=1, nat_s=nat_s)
     story.kill("busy")
     story.run(4500)
-    assert periods(story) == {USUAL_KEEP_ALIVE_S}
+    assert USUAL_KEEP_ALIVE_S <= max(periods(story)) < nat_s
+    assert reached_share(story, rounds=20) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="each reply to its only home voids the trial")
 def test_an_expert_that_is_asked_often_learns_its_nat_too():
     story = city(3, 0, "city", 1, hubs=1, nat_s=15)
     for name in named(story, "e"):
@@ -138,3 +139,17 @@ def test_an_expert_that_is_asked_often_learns_its_nat_too():
             story.send("f0", road(name))
         story.run(8)
     assert periods(story) == {13}
+
+
+@any_seed
+@pytest.mark.parametrize("nat_s", [15, 60])
+def test_an_expert_misses_few_asks_as_they_grow_rarer_and_then_learns_its_nat(seed, nat_s):
+    story, asked = city(6, 0, "city", seed, hubs=1, nat_s=nat_s), []
+    for name in named(story, "e"):
+        notify(story, name, "network_changed")
+    for gap_s in [8] * 10 + [17, 19, 21, 23] * 15:
+        asked += [(name, story.send("f0", phones.road(name))) for name in named(story, "e")]
+        story.run(gap_s)
+    assert sum(one.node == name and not one.degraded for name, one in asked) >= 0.9 * len(asked)
+    story.run(150)
+    assert periods(story) == {13 if nat_s == 15 else USUAL_KEEP_ALIVE_S}

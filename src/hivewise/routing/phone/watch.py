@@ -145,11 +145,12 @@ class Watch:
         elif self.active and (not watched or not watched[0].view.supermajority):
             watched.append(max(sure, key=lambda home: home.link.heard_at))
         spaced = not (sure or unsure) and len(live) == len(self._homes) > 1
+        self.nat.watch_trial()
         if now >= self._kept_alive_at + self.nat.quiet_s:
             self._kept_alive_at = now
             if self._needs_keep_alive(live):
                 self._send_keep_alives(live, watched, vigilant)
-        due = self._kept_alive_at + self.nat.quiet_s
+        due = min(self._kept_alive_at + self.nat.quiet_s, self.nat.look_at)
         for home in live if self.active else ():
             home.link.retest()
             due = min(due, home.link.retest_at) if home.link.retest_at > now else due
