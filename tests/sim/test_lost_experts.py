@@ -115,7 +115,6 @@ def test_what_a_full_expert_cannot_take_is_refused_and_not_answered_poorly(seed,
     assert nodes.count("van") >= max(0.9 * len(nodes), 150)
 
 
-@pytest.mark.xfail(strict=True, reason="no hub can reach a phone that rests")
 def test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left(seed):
     story, vans = Story(Peer, seed=seed), [f"van{n}" for n in range(EXPERTS)]
     story.boxes(["f0", "f1"])

@@ -66,6 +66,7 @@ class Kind(IntEnum):
     NO_TICKET = 12
     CLONE_CHECK = 13
     CLONE_FOUND = 14
+    NUDGE = 15
 
 
 CALLS: Final = frozenset({Kind.KNOCK, Kind.HELLO, Kind.FINISH, Kind.RESUME})

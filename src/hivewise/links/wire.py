@@ -59,6 +59,9 @@ class Listener(Protocol):
     def answered(self, address: Address) -> None:
         """Something there replied to a knock. Only a dial can tell who."""
 
+    def nudged(self, address: Address) -> None:
+        """A nudge has come, which anyone could have sent in that address's name."""
+
 
 class Revocations(Protocol):
     """What the router needs in order to spread the authority's revocations."""
@@ -98,3 +101,6 @@ class Wire(Protocol):
 
     def knock(self, address: Address) -> None:
         """One small packet, which leaves no state at either end."""
+
+    def nudge(self, address: Address) -> None:
+        """One small packet, which draws no reply. Any node can be sent one."""

@@ -40,6 +40,7 @@ _FLIGHT_BYTES: Final = {
     Kind.RESUME: 220,
     Kind.RESUMED: 220,
     Kind.NO_TICKET: 12,
+    Kind.NUDGE: 12,
 }
 _TO_A_CALLER: Final = Kind.COOKIE, Kind.BUSY, Kind.LATER, Kind.WELCOME
 _REPLIES: Final[dict[Kind, tuple[Kind, ...]]] = {
@@ -137,6 +138,9 @@ class SimWire:
     def knock(self, address: Address) -> None:
         self._send_flight(address, 0, Kind.KNOCK, _KNOCK_ID)
 
+    def nudge(self, address: Address) -> None:
+        self._send_flight(address, 0, Kind.NUDGE, 0)
+
     def receive(self, sender: Station, packet: Packet) -> None:
         own_id, number = packet[3], packet[4]
         if number > 0:
@@ -146,6 +150,9 @@ class SimWire:
         elif number == 0:
             if own_id in self.sessions:
                 self.sessions[own_id].end(tell_peer=False)
+        elif -number == Kind.NUDGE:
+            if self.listener is not None:
+                self.listener.nudged(packet[6])
         elif own_id == _KNOCK_ID:
             if -number == Kind.BUSY:
                 self._crowd.pinged_in_vain(packet[6])

@@ -22,6 +22,7 @@ from hivewise.routing.phone.agents import Agents
 from hivewise.routing.phone.home import PATIENCE_S, STEP_S, UNSEEN, Home, home_of
 from hivewise.routing.phone.placement import Placement
 from hivewise.routing.phone.referrals import Referrals
+from hivewise.routing.phone.resting import Resting
 from hivewise.routing.phone.returning import Returning
 from hivewise.routing.phone.search import Search
 from hivewise.routing.phone.watch import Watch, homes_apart
@@ -38,9 +39,9 @@ _FIRST_HOME_S: Final = PROBE_S - PATIENCE_S
 class Homes:
     __slots__ = (
         "_agenda", "_agents", "_due", "_edition", "_herald", "_heralded", "_host", "_links",
-        "_met_at", "_questions", "_returning", "_saved", "_split_at", "_step_up", "_summary",
-        "_tend_at", "_timer", "_trust", "all", "deputies", "joined", "on_home", "placement",
-        "search", "watch",
+        "_met_at", "_questions", "_resting", "_returning", "_saved", "_split_at", "_step_up",
+        "_summary", "_tend_at", "_timer", "_trust", "all", "deputies", "joined", "on_home",
+        "placement", "search", "watch",
     )  # fmt: skip
 
     def __init__(
@@ -56,6 +57,7 @@ class Homes:
         self._trust = AskerTrust(now, memory.recently_partitioned, oldest_list)
         self.watch = Watch(host.agenda, self.all, self._trust, host.random.random())
         self._agents = Agents(host.agenda, summary, self.all)
+        self._resting, links.endpoint.on_nudge = Resting(host, summary, self.watch), self._nudged
         self._returning = Returning(host, self.search, self._agents, memory.homes)
         self.deputies = Referrals(host, links)
         self.placement = Placement(
@@ -105,6 +107,8 @@ class Homes:
                 for _, address in self.placement.advised if self._is_expert() else ():
                     self._links.dial(address)
         self.watch.refresh(new_network=event == "network_changed")
+        if event == "network_changed":
+            self._resting.moved()
         if event == "woke":
             self.stay_watchful()
         self.wake()
@@ -126,6 +130,7 @@ class Homes:
     def stop(self) -> None:
         cancel(self._timer)
         self._timer = None
+        self._resting.stop()
 
     def memory(self) -> m.Memory:
         now, trust, agents = self._agenda.now, self._trust, self._saved.agents
@@ -215,6 +220,11 @@ class Homes:
         self.search.answered(address)
         self.wake(self._agenda.now + (STEP_S if self.search.alone_at < inf else PATIENCE_S / 2))
 
+    def _nudged(self, address: Address) -> None:
+        if not self._stopped():
+            self._resting.nudged(address)
+            self.wake(self._summary.rest_until)
+
     # Messages
 
     def on_view(self, link: Neighbour, view: m.View) -> None:
@@ -261,6 +271,8 @@ class Homes:
         if (home := home_of(self.all, link)) is not None:
             heeded = self._trust.heeds(home.view.list_number)
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
+            if home.is_agent and ack.rest_ms and self._agenda.now < self._summary.rest_until:
+                self._resting.begin(link.session.address)
             self.placement.note_expertise()
             self.wake()
 

@@ -13,6 +13,7 @@ from typing import Final
 from hivewise.routing import messages as m
 from hivewise.routing.hub.home.checks import Checks
 from hivewise.routing.hub.home.courier import Courier
+from hivewise.routing.hub.home.recalls import Recalls
 from hivewise.routing.hub.home.registration import UNKNOWN, Registration, ZoneCutOffs
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
@@ -56,6 +57,7 @@ class Agent:
         self._courier.on_restart = self._restarted
         self._checks = Checks(host, mesh, paths, round_trip, self._checked)
         self.registrations: dict[str, Registration] = {}
+        self._recalls = Recalls(host, self.registrations)
         self.unsettled: dict[Registration, None] = {}
         self._stirred: dict[Registration, None] = {}
         """Those that may have become settled since the last look."""
@@ -250,6 +252,7 @@ class Agent:
             hidden = m.unpack(r.offers[zone]).keys() - m.unpack(r.shown.get(zone, b"")).keys()
             if not fallen.isdisjoint(hidden):
                 self._checks.add(r, zone)
+        self._recalls.begin([*self._former.values(), *self._in_zone.get(zone, ())], zone, fallen)
         self._gather()
 
     # Telling the phone
@@ -297,6 +300,8 @@ class Agent:
             rest_s = max(as_of + REST_S - (as_of + REST_S - turn_s) % _CALL_S - now, 0.0)
         if r.link is not None and not (zones and zones == r.acked):
             r.link.send(m.SummaryAck(r.version, zones, int(rest_s * 1000)))
+            if rest_s:
+                r.rests_until, r.address = now + rest_s, r.link.session.address
         r.acked = zones
 
     def _is_settled(self, r: Registration, given_up: int) -> bool:

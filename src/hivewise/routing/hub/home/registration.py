@@ -3,6 +3,7 @@
 from math import inf
 from typing import Final
 
+from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
@@ -38,9 +39,9 @@ class ZoneCutOffs:
 
 class Registration:
     __slots__ = (
-        "acked", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
-        "incarnation", "link", "lost_at", "name", "offers", "rebuilt", "refreshed", "shown",
-        "stamps", "unchecked", "version", "waiting",
+        "acked", "address", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
+        "incarnation", "link", "lost_at", "name", "offers", "rebuilt", "refreshed", "rests_until",
+        "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -71,6 +72,9 @@ class Registration:
         """When it is next to be given a rest, if it is no expert and has kept its link."""
         self.acked: list[int] = []
         """Where it was last told that it is an expert, unless it has sent more since."""
+        self.rests_until = -inf
+        self.address: Address | None = None
+        """From which it called, if it was given a rest."""
 
     def place(self, zones: list[ZoneOffers], city: CityMap, mixed: bool) -> list[ZoneOffers]:
         """Sorts the changes of a phone with another map into the hubs' zones.

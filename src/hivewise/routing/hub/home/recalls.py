@@ -1,0 +1,48 @@
+"""An agent calls resting phones back when the experts that held their offers back are gone.
+
+Thousands may know a main road, so it begins with the best one for each context. Each round nudges
+one more, until one of them has called. `phone/resting.py` has the other end.
+"""
+
+from collections.abc import Iterable, Mapping, Set
+from functools import partial
+from heapq import nlargest
+from typing import Final
+
+from hivewise.model.context import Context
+from hivewise.routing.hub.home.registration import Registration
+from hivewise.routing.interface import Host
+from hivewise.routing.messages import unpack
+
+_ROUNDS: Final = 6
+_ROUND_S: Final = 1.5
+"""Enough for a radio to be paged. All the rounds fit in the grace for which a row stays open."""
+
+
+class Recalls:
+    def __init__(self, host: Host, registered: Mapping[str, Registration]) -> None:
+        self._agenda, self._wire, self._registered = host.agenda, host.wire, registered
+
+    def begin(self, phones: Iterable[Registration], zone: int, fallen: Set[Context]) -> None:
+        offered: dict[Context, list[tuple[int, Registration]]] = {}
+        for r in phones:
+            if zone in r.offers and self._agenda.now < r.rests_until:
+                for context, confidence in unpack(r.offers[zone]).items():
+                    if context in fallen:
+                        offered.setdefault(context, []).append((confidence, r))
+        best = [nlargest(_ROUNDS, row, key=lambda offer: offer[0]) for row in offered.values()]
+        self._nudge([[r for _, r in row] for row in best], 1)
+
+    def _nudge(self, rows: list[list[Registration]], count: int) -> None:
+        wanted: dict[Registration, None] = {}
+        for row in rows:
+            for r in row[:count]:
+                latest = self._registered.get(r.name)
+                if latest is not None and latest.link is not None and latest.link.open:
+                    break
+                wanted[r] = None
+        for r in wanted:
+            if r.address is not None:
+                self._wire.nudge(r.address)
+        if rows and count < _ROUNDS:
+            self._agenda.at(self._agenda.now + _ROUND_S, partial(self._nudge, rows, count + 1))
