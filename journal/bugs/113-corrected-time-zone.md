@@ -1,20 +1,23 @@
 # 113. After `time_zone` is corrected, trips stay in the wrong hour
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the clients, second pass
 
 **How it showed.** A log in UTC was imported under `time_zone = "UTC"`. After the setting was corrected, its
 08:20 rush stayed on offer as hour 7, and a second import stored every row again.
 
-**Cause.** A trip keeps only the city's wall clock, and the store does not record the zone.
+**Cause.** A trip kept only the city's wall clock, and the store did not record the zone.
 
-**Fix.** None yet. It needs each trip's offset, which the import command drops before the node sees it, and a
-rewrite of the rows when the zone changes. Until then, erase everything and import the logs again.
+**Fix.** A trip that comes with an offset keeps one, and is put on the city's clock whenever it is read. The store
+lists the zones that it has had. Under a new one it learns the model again, and looks for an arriving trip by each.
+Trips that waited for a step go on waiting, and a waiting erase keeps to the clock by which it was given.
 
-**Cost.** None.
+**Cost.** Up to three bytes for each such trip, and one more look-up for each former zone. Neither was timed. Earlier releases
+kept no offsets, so nothing can tell which of their trips had one, and those stay where they are.
 
-**What failed.** No attempt has been made.
+**What failed.** Nothing. Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
+would no longer match an old copy of the store.
 
-**Test.** `tests/store/test_clock_changes.py::test_trips_with_offsets_follow_a_corrected_time_zone`, which is
-expected to fail.
+**Test.** `tests/store/test_time_zones.py`, and
+`tests/store/test_clock_changes.py::test_trips_with_offsets_follow_a_corrected_time_zone`.

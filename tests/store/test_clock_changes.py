@@ -49,7 +49,6 @@ def test_an_erase_with_offsets_tells_the_two_hours_apart(start):
     assert erase(store, since=since, until=since + timedelta(minutes=30)) == Erased(2)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: stored trips keep the old zone's hours")
 def test_trips_with_offsets_follow_a_corrected_time_zone(start):
     log = [trip(60 + n, time=datetime(2027, 1, 4, 7, 20, tzinfo=UTC)) for n in range(3)]
     start(zone=UTC).add([sent(log, UTC)])

@@ -32,7 +32,7 @@ READINGS: Final = 3
 SCHEMA: Final = (
     "CREATE TABLE trips (number INTEGER PRIMARY KEY, sent_as INTEGER, time INTEGER,"
     " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER,"
-    " generation INTEGER, copy INTEGER, offset_s INTEGER)",
+    " generation INTEGER, copy INTEGER, clock INTEGER)",
     *(
         f"CREATE TABLE {name} (key INTEGER, number INTEGER, PRIMARY KEY (key, number))"
         " WITHOUT ROWID"

@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.node.store.clocks import zones_named
 from hivewise.node.store.database import StoreError
 from hivewise.node.store.roads import Described, RoadKey, Roads
 from hivewise.node.store.trip_table import Trip, TripTable, microseconds
@@ -27,15 +28,19 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
     """In place of its segments and its area: each road's key, and its mark."""
     map_digest: str = ""
     """Of the map by which its segments and its area are meant, until it has `roads`."""
+    zone: str = ""
+    """By whose clock its period is meant."""
 
     @property
     def needs_map(self) -> bool:
         return self.segments is not None or self.area is not None
 
 
-def to_wait(erasure: Erasure, city: CityMap, roads: Roads, others: Iterable[Pinned]) -> Pinned:
+def to_wait(
+    erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo, others: Iterable[Pinned]
+) -> Pinned:
     """A long list of roads would need room on a disk that may be full, so it is put off."""
-    by_map = Pinned(**asdict(erasure), map_digest=city.digest)
+    by_map = Pinned(**asdict(erasure), map_digest=city.digest, zone=str(zone))
     with suppress(StoreError):
         by_roads = pinned(by_map, city, roads)
         listed = sum(len(one.roads or ()) for one in (*others, by_roads))
@@ -124,7 +129,8 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
             )
 
 
-def matching(erasure: Pinned, table: TripTable, zone: tzinfo) -> Iterator[list[Trip]]:
+def matching(erasure: Pinned, table: TripTable) -> Iterator[list[Trip]]:
+    zone, *_ = *zones_named([erasure.zone]), table.zone
     keys = None if erasure.roads is None else _still_meant(erasure.roads, table.roads)
     segments = None if keys is None else {_id_of(key, table.roads) for key in keys}
     since, until = erasure.since, erasure.until
@@ -147,7 +153,7 @@ def _within(trip: Trip, since: datetime | None, until: datetime | None, zone: tz
     """A time in the hour that autumn repeats has two readings. With no offset, either counts."""
     if not trip.content():
         return True  # its time cannot be trusted, and it counts for nothing
-    o = trip.observation()
+    o = replace(trip, zone=zone).observation()
     time, zone = o.wall_time, o.time.tzinfo or zone
     return any(
         (since is None or since <= (reading if since.tzinfo else time))

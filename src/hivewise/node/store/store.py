@@ -122,8 +122,9 @@ class Store:
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
         state = replace(state, wishes=replace(wishes, pending=()))
         self._private = private = PrivateRoads(city, wishes)
-        freshness = self._freshness
-        self._stored = StoredModel(self._database, state, city, today, calendar, private, freshness)
+        self._stored = StoredModel(
+            self._database, state, city, today, calendar, self._zone, private, self._freshness
+        )
         self._stored.adopt(on_disk)
         self._database.accept()
         self._to_erase = set()
@@ -349,7 +350,7 @@ class Store:
         erasing.check(erasure, city, roads, self._zone)
         wishes = self._controls.erasing(wishes)
         before, by_area = self.count, erasure.area is not None
-        erasure = erasing.to_wait(erasure, city, roads, wishes.pending)
+        erasure = erasing.to_wait(erasure, city, roads, self._zone, wishes.pending)
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
@@ -453,13 +454,13 @@ class Store:
         self._stored.delete(found, lambda _: self.wishes.erased)
 
     def _delete(self, found: Iterable[list[Trip]], by_id: bool) -> None:
-        """Only ids tell equal trips apart. The fingerprint must then spare those that stay."""
-        erased, ids = self._stored.state.erased, list[str]()
+        """Only ids and zones tell equal rows apart. A fingerprint must spare those that stay."""
+        erased, ids, table = self._stored.state.erased, list[str](), self._stored.table
 
         def record(trips: list[Trip]) -> int:
             nonlocal erased
             if trips:
-                stay = self._stored.table.contents_like(trips) if by_id else set()
+                stay = table.contents_like(trips) if by_id or table.former_zones else set()
                 names = (
                     t.numbered_content() if t.content() in stay else t.content() for t in trips
                 )
@@ -477,4 +478,4 @@ class Store:
         return erasing.pinned(erasure, self._stored.city, self._stored.roads)
 
     def _matching(self, erasure: erasing.Pinned) -> Iterator[list[Trip]]:
-        return erasing.matching(self._pinned(erasure), self._stored.table, self._zone)
+        return erasing.matching(self._pinned(erasure), self._stored.table)

@@ -39,6 +39,8 @@ class State(msgspec.Struct, frozen=True):
     """Segments with a context that a new calendar would have moved by less than a step."""
     cut_loose: tuple[int, ...] = ()
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
+    zones: tuple[str, ...] = ()
+    """The city's, since the first trip with an offset. The cells were learned by the last."""
 
     def save(self, database: Database) -> None:
         value = sealed(msgpack.encode(self))

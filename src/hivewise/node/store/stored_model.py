@@ -7,10 +7,10 @@ withdrawal needs no such care, and takes effect whether or not the disk has room
 import logging
 import os
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from datetime import UTC, date
+from datetime import date, tzinfo
 from math import inf
 from typing import Final, NamedTuple
 
@@ -28,6 +28,7 @@ from hivewise.model.plausibility import is_possible
 from hivewise.model.publishing import Cell, Model, Publication, Timed
 from hivewise.model.rounding import REVISION
 from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
+from hivewise.node.store.clocks import zones_named
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.relearning import ahead_of, relearn, too_like
@@ -57,14 +58,15 @@ class StoredModel:
         city: CityMap,
         today: date,
         calendar: Calendar,
+        zone: tzinfo,
         private: Callable[[int], bool],
         freshness: Freshness | None,
     ) -> None:
         """`private` is what the rider withholds. The ends of trips are added to it here."""
         self.state, self.city = state, city
         self._private, self._freshness = private, freshness
-        self._zone = freshness.zone if freshness else UTC
-        self.table = TripTable(database, city)
+        former_zones = zones_named(name for name in state.zones if name != str(zone))
+        self.table = TripTable(database, city, zone, former_zones)
         self.roads = self.table.roads
         self.on_published: Callable[[Publication], None] = lambda _: None
         self._database, self._secret = database, state.wishes.secret
@@ -93,19 +95,23 @@ class StoredModel:
     ) -> dict[Context, Cell]:
         state = self.state
         stored: dict[Context, Cell] = {}
+        zones = self._zones() if state.zones else ()
         if (state.revision, state.shifts) == (REVISION, self._shifts):
             if (entries := read_log(self._database, state.log, Cell)) is None:
                 _log.warning("the stored model is damaged; learning it again from the trips")
             else:
                 stored = {entry.context: entry.cell for entry in entries}
-                if state.calendar == calendar:
+                if (state.calendar, state.zones) == (calendar, zones):
                     ahead = {entry.context: entry.relearn_on for entry in entries}
                     self._relearn_on = {context: day for context, day in ahead.items() if day}
                     return stored
         if waiting is not None:  # the map is new as well, so the stored cells have other ids
             stored = {}
         waiting = self._were_waiting() if waiting is None else waiting
-        self.state = replace(state, revision=REVISION, calendar=calendar)
+        if state.zones != zones:
+            for former in zones_named(state.zones[-1:]):
+                waiting = self._waiting_since(former, waiting)
+        self.state = replace(state, revision=REVISION, calendar=calendar, zones=zones)
         model = Model(today, private=private, roads=self.city.segments)
         samples = self._samples(self.table.scan(), self._held().keys())
         self._relearn_on = relearn(model, samples, waiting, {})
@@ -114,6 +120,27 @@ class StoredModel:
         kept = {c: cell for c, cell in stored.items() if too_like(cell, model.cells.get(c))}
         self.state = replace(self.state, by_old_calendar=tuple({split(c)[0] for c in kept}))
         return model.cells | kept
+
+    @property
+    def _zone(self) -> tzinfo:
+        return self.table.zone
+
+    def _zones(self) -> tuple[str, ...]:
+        name = str(self._zone)
+        return *(other for other in self.state.zones if other != name), name
+
+    def _waiting_since(self, former: tzinfo, waiting: Mapping[Context, int]) -> Counter[Context]:
+        """The trips that waited for a step by another zone's hours go on waiting in their new."""
+        latest = {context: deque[int](maxlen=trips) for context, trips in waiting.items()}
+        zone, ends, self.table.zone = self._zone, self.ends, former
+        self.ends = self._find_ends(self.state)
+        found = self.table.scan({split(context)[0] for context in waiting})
+        for number, (context, _, _) in self._samples(found, self._held().keys()):
+            if context in latest:
+                latest[context].append(number)
+        self.table.zone, self.ends = zone, ends
+        trips = self.table.numbered([number for some in latest.values() for number in some])
+        return Counter(self._sample(o)[0] for _, o in observations(trips))
 
     def _were_waiting(self) -> dict[Context, int]:
         entries = read_log(self._database, self.state.log, msgspec.Raw) or ()
@@ -146,13 +173,15 @@ class StoredModel:
                 if not new:
                     return receipts, self.model.learn((), self.model.version)
                 count, first = self.state.count + len(new), new[0][0]
+                zones = self._zones() if any(o.time.tzinfo for _, o in new) else self.state.zones
                 if self._freshness is not None:
                     new = self._freshness.hold(new, held, self.city, ends)
                     free, ended = held.release(uptime_s())
                     legs = self.table.numbered([number for number, _ in new] + ended)
                     self._follow_ends(ends.plus([legs]), first)
                     new += observations(self.table.numbered(free))
-                change = self._write(self._learn(new, replace(self.state, count=count), held))
+                state = replace(self.state, count=count, zones=zones)
+                change = self._write(self._learn(new, state, held))
         except StoreError:
             self._follow_ends(ends)  # legs that are not stored must not move an end
             raise

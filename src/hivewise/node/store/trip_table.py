@@ -3,15 +3,16 @@
 Observations with equal segment, time, weather and seconds are one trip, unless one way of sending
 tells them apart: different ids, equal rows within a file, or separate sends with no id. So a row
 has a label for each of the three ways, and an observation takes a row whose label is still free.
-A segment is its road, under the id that it was sent with or the one that it has now.
+A segment is its road, under the id that it was sent with or the one that it has now. A time is on
+the city's clock as it is now.
 Two ids do not differ if one is the other with a source before it: that is one log, imported with
 its source and without.
 """
 
 import logging
 import struct
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from datetime import datetime, timedelta, timezone
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from datetime import datetime, timedelta, tzinfo
 from itertools import chain, count, pairwise
 from typing import Final, TypeAlias
 from zlib import crc32
@@ -21,13 +22,13 @@ from msgspec.structs import astuple, replace
 
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
-from hivewise.model.observation import Observation
+from hivewise.model.observation import Observation, row_name, row_text
+from hivewise.node.store.clocks import clock_of, offset_of, on_clock
 from hivewise.node.store.database import KEY_TABLES, Database, Row
 from hivewise.node.store.roads import RoadKey, Roads
 
 _CONTENT: Final = struct.Struct("<qqBd")
 _MICROSECOND: Final = timedelta(microseconds=1)
-_DAY_S: Final = 86_400
 _WEATHER_CODES: Final = {weather: code for code, weather in enumerate(WEATHERS)}
 _MOST_KEYS: Final = (50_000, 1_000_000)
 """In the first two key tables. Keys that went straight to a large table would each rewrite a page
@@ -68,20 +69,20 @@ class Trip(msgspec.Struct, gc=False):
     """With `sent_as`, it names the road."""
     copy: int = 0
     """Which of the equal trips it is."""
-    offset_s: int | None = None
-    """From UTC, if the clock showed its time twice. The fields after it are not stored."""
+    clock: int | None = None
+    """What `time` is on, if it was sent with an offset. The fields after it are not stored."""
     segment: int = 0
     """The road's id on the present map, or `sent_as` if it has none."""
     set_aside: bool = False
     """Whether the map has lost the road, so that the trip counts for nothing."""
+    zone: tzinfo | None = None
+    """The city's, in which it is read."""
 
     @classmethod
     def of(cls, o: Observation) -> "Trip":
         content = o.segment, microseconds(o.wall_time), _WEATHER_CODES[o.weather], float(o.seconds)
-        offset_s = None if (offset := o.time.utcoffset()) is None else int(offset.total_seconds())
-        return cls(
-            0, *content, crc32(_CONTENT.pack(*content)), offset_s=offset_s, segment=o.segment
-        )
+        checksum = crc32(_CONTENT.pack(*content))
+        return cls(0, *content, checksum, clock=clock_of(o.time), segment=o.segment)
 
     @property
     def road(self) -> RoadKey:
@@ -95,18 +96,14 @@ class Trip(msgspec.Struct, gc=False):
             return b""
         return content if crc32(content) == self.checksum else b""
 
-    def under(self, segment: int) -> "Trip":
-        """As it would be stored if it were sent with another id for its road."""
-        return Trip.of(replace(self.observation(), segment=segment))
-
     def numbered_content(self) -> bytes:
         """Tells it from its equals in every copy of the store, whatever ids it had in each."""
         return self.content() + self.number.to_bytes(8)
 
     def observation(self) -> Observation:
         time = datetime.min + self.time * _MICROSECOND
-        if type(self.offset_s) is int and abs(self.offset_s) < _DAY_S:  # no checksum covers it
-            time = time.replace(tzinfo=timezone(timedelta(seconds=self.offset_s)))
+        if self.clock is not None and (offset := offset_of(self.clock)):
+            time = on_clock(time.replace(tzinfo=offset), self.zone or offset)
         return Observation(
             self.segment, time, WEATHERS[self.weather], self.seconds, None, self.copy
         )
@@ -122,8 +119,10 @@ _COLUMNS: Final = Trip.__struct_fields__.index("segment")
 class TripTable:
     """Its writes belong in a transaction, all but `tidy`. It reads by the map of `roads`."""
 
-    def __init__(self, database: Database, city: CityMap) -> None:
-        self._database = database
+    def __init__(
+        self, database: Database, city: CityMap, zone: tzinfo, former_zones: Sequence[tzinfo]
+    ) -> None:
+        self._database, self.zone, self.former_zones = database, zone, former_zones
         self.roads = Roads(database, city)
 
     def admit(
@@ -132,11 +131,13 @@ class TripTable:
         """Stores each batch whole or not at all. Also returns the observations that were new."""
         trips = [[Trip.of(o) for o in batch] for batch in batches]
         keys = {trip.key() for some in trips for trip in some}
-        if former := self.roads.former_ids():
-            arrived = chain.from_iterable(trips)
-            keys.update(t.under(id).key() for t in arrived for id in former.get(t.segment, ()))
+        if (former := self.roads.former_ids()) or self.former_zones:
+            for o in chain.from_iterable(batches):
+                if o.segment in former or self.former_zones:
+                    forms = self._forms(o, former.get(o.segment, ()))
+                    keys.update(Trip.of(form).key() for form in forms)
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
-        admission = _Admission(self._with_keys(keys), self.last_number())
+        admission = _Admission(self._with_keys(keys), self._as_sent_again, self.last_number())
         receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
         generations = self.roads.generations(o.segment for _, o in admission.new)
         for number, o in admission.new:
@@ -145,6 +146,28 @@ class TripTable:
         put_trips(self._database, admission.changed.values(), KEY_TABLES[0])
         self._database.put(KEY_TABLES[0], admission.plain_keys)
         return receipts, admission.new
+
+    def _forms(self, o: Observation, former_ids: Iterable[int]) -> list[Observation]:
+        """As it is, and as it may have been stored under an earlier map or zone."""
+        moment = o.time.replace(tzinfo=o.time.tzinfo or self.zone)
+        times = [o.time, *(on_clock(moment, zone) for zone in self.former_zones)]
+        return [replace(o, segment=id, time=at) for id in (o.segment, *former_ids) for at in times]
+
+    def _as_sent_again(self, trip: Trip) -> dict[bytes, str | None]:
+        """Each content with which a sound trip may come again, and the id that it would then have.
+
+        A retry has the road's id as it was, and a later export has it as it is now.
+        """
+        if trip.segment == trip.sent_as and (trip.clock is None or not self.former_zones):
+            return {trip.content(): trip.id}
+        o, found = trip.observation(), dict[bytes, str | None]()
+        names = [_name(form) for form in self._forms(o, [trip.sent_as])]
+        for form in (replace(o, segment=trip.sent_as), o):
+            id = trip.id
+            for name in names:
+                id = id and id.replace(name, _name(form))
+            found[Trip.of(form).content()] = id
+        return found
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
@@ -196,6 +219,7 @@ class TripTable:
         for trip in trips:
             now = moved.get((trip.sent_as, trip.generation), trip.sent_as)
             trip.segment, trip.set_aside = (trip.sent_as, True) if now is None else (now, False)
+            trip.zone = self.zone
         return trips
 
     def _drop_keys(self, keys: list[tuple[int, int]]) -> None:
@@ -214,7 +238,12 @@ class TripTable:
 class _Admission:
     """Matches arriving observations with the stored trips that they may be, and with each other."""
 
-    def __init__(self, known: Iterable[Trip], last_number: int) -> None:
+    def __init__(
+        self,
+        known: Iterable[Trip],
+        as_sent_again: Callable[[Trip], dict[bytes, str | None]],
+        last_number: int,
+    ) -> None:
         self.changed: dict[int, Trip] = {}
         self.new: list[Numbered] = []
         self.former_keys: list[tuple[int, int]] = []
@@ -231,23 +260,21 @@ class _Admission:
         self._taken: dict[tuple[bytes, str], int] = {}
         """How many of the equal trips are known to have this label already."""
         for trip in sorted(known, key=lambda trip: trip.number):
-            if sent := trip.content():
-                # A retry has the road's id as it was, and a later export has it as it is now.
-                renamed = trip.segment != trip.sent_as
-                contents = {sent, trip.under(trip.segment).content()} if renamed else {sent}
-                if trip.id:
-                    # Release 0.5.0 rounded a seventh decimal up, where it is now cut off.
-                    contents.add(
-                        _CONTENT.pack(trip.sent_as, trip.time - 1, trip.weather, trip.seconds)
-                    )
-                for content in contents:
-                    self._equal.setdefault(content, []).append(trip)
-                    self._repeats.add((content, trip.repeat))
-                    if trip.id:
-                        self._named[trip.id] = contents
-                        self._by_id[content, trip.id] = trip
-                        for id in _unsourced(trip.id):
-                            self._sourced.setdefault((content, id), trip.number)
+            if not trip.content():
+                continue
+            ids = as_sent_again(trip)
+            if trip.id and trip.clock is None:
+                # Release 0.5.0 rounded a seventh decimal up, where it is now cut off.
+                cut = _CONTENT.pack(trip.sent_as, trip.time - 1, trip.weather, trip.seconds)
+                ids[cut] = trip.id
+            for content, id in ids.items():
+                self._equal.setdefault(content, []).append(trip)
+                self._repeats.add((content, trip.repeat))
+                if id:
+                    self._named.setdefault(id, set()).add(content)
+                    self._by_id[content, id] = trip
+                    for plain in _unsourced(id):
+                        self._sourced.setdefault((content, plain), trip.number)
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
         contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
@@ -294,7 +321,7 @@ class _Admission:
         hashed = ((hashed_id(name), name) for name in (id, *plain))
         for former, name in (*zip(plain, plain, strict=True), *hashed):
             if trip := self._by_id.pop((content, former), None):
-                self.former_keys.append((_id_key(former), trip.number))
+                self.former_keys.append((_id_key(trip.id or former), trip.number))
                 self.plain_keys.append((_id_key(name), trip.number))
                 return trip
         return None
@@ -354,6 +381,11 @@ def microseconds(time: datetime) -> int:
 def hashed_id(id: str) -> str:
     """All that store format 1 kept of an id that came from a file."""
     return f"imported/x{crc32(id.encode()):08x}"
+
+
+def _name(o: Observation) -> str:
+    """The part of an id that an import with a source makes from a row that has none."""
+    return f"/{row_name(row_text(o.segment, o.time, o.weather, o.seconds))}/"
 
 
 def _unsourced(id: str) -> list[str]:
