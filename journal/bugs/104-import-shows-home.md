@@ -1,6 +1,6 @@
 # 104. An import published the rider's home road for a moment
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients, second pass
 
@@ -8,12 +8,13 @@
 
 **Cause.** The first batch held that road without its neighbours, so it was no trip's end.
 
-**Fix.** A phone's file is sorted by time before any of it is sent.
+**Fix.** All of a command's files for a phone are merged by time before any row is sent. The receipt gives the
+places of the rows that were there already, so each file is still counted apart.
 
-**Cost.** The command holds a phone's whole file in memory.
+**Cost.** The command holds all those files in memory.
 
-**What failed.** Legs of one trip that lie in separate files still arrive apart. Files are counted one by one,
-so they were not merged.
+**What failed.** Nothing.
 
-**Test.** `tests/files/test_importing.py::test_a_phone_gets_a_file_that_is_grouped_by_road_in_time_order`. The
-expected failure beside it has a file for each road. Its script passes on an installed build.
+**Test.** `tests/files/test_importing.py::test_a_phone_gets_a_file_that_is_grouped_by_road_in_time_order`,
+`test_a_phone_gets_trips_whole_from_a_file_for_each_road`, and
+`tests/client/test_erased_rows.py::test_files_that_a_phone_gets_merged_are_counted_apart`.

@@ -1,17 +1,21 @@
 """`hivewise observe`."""
 
 import re
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from heapq import merge
+from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final
+from typing import TYPE_CHECKING, Annotated, Final, NamedTuple
 from zoneinfo import ZoneInfo
 
 import typer
+from msgspec.structs import astuple
 
-from hivewise.api.device import Stored
+from hivewise.api.device import IfErased, LogRow, Stored
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
@@ -50,6 +54,8 @@ class Tally:
     file: str
     stored: int = 0
     duplicates: int = 0
+    erased: int = 0
+    """Rows that were left out, as the rider had erased them."""
     bad_rows: int = 0
     errors: list[str] = field(default_factory=list)
     """The first few bad rows."""
@@ -63,13 +69,34 @@ class Tally:
         if self.bad_rows <= ERRORS_SHOWN:
             self.errors.append(str(error))
 
-    def count(self, receipt: Stored, left_out: list[tuple[int, str]]) -> None:
-        self.stored += receipt.stored
-        self.duplicates += receipt.duplicates
-        if receipt.unknown_segments:
-            self.unknown_segments = sorted({*self.unknown_segments, *receipt.unknown_segments})
-        for line, cause in left_out:
-            self.reject(FileError(Path(self.file), line, cause))
+
+class _Entry(NamedTuple):
+    tally: Tally
+    line: int
+    row: LogRow
+
+    def reject(self, cause: str) -> None:
+        self.tally.reject(FileError(Path(self.tally.file), self.line, cause))
+
+
+class _Sent(NamedTuple):
+    taken: list[_Entry]
+    receipt: Stored
+    refused: list[tuple[_Entry, str]]
+    """Each row that the node would not take, with the cause."""
+
+    def count(self) -> None:
+        known, skipped = set(self.receipt.known), set(self.receipt.skipped)
+        unknown = set(self.receipt.unknown_segments)
+        for place, (tally, _, row) in enumerate(self.taken):
+            tally.duplicates += place in known
+            tally.erased += place in skipped
+            tally.stored += place not in known and place not in skipped
+            if row.segment in unknown and place not in skipped:
+                at = bisect_left(listed := tally.unknown_segments, row.segment)
+                listed[at : bisect_right(listed, row.segment)] = [row.segment]
+        for entry, cause in self.refused:
+            entry.reject(cause)
 
 
 def observe(
@@ -81,6 +108,10 @@ def observe(
         str | None,
         typer.Option(help="Names the log that these files come from. Sources share no trip or id."),
     ] = None,
+    if_erased: Annotated[
+        IfErased | None,
+        typer.Option(help="For rows that were erased. Without it they are skipped, as an error."),
+    ] = None,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,
@@ -90,7 +121,7 @@ def observe(
 
     Good rows are stored and bad ones are named. Importing a file again adds only what is new.
     """
-    tallies, source = [], source and path_text(source)
+    tallies, source = [Tally(path_text(path)) for path in files], source and path_text(source)
     with connect(config, api, token) as client:
         status = client.status()
         on_disk, zone = (
@@ -99,86 +130,103 @@ def observe(
         )
         # A map that has been copied in but not loaded is no judge. The node then judges alone.
         city = on_disk if on_disk.digest == status.map_digest else None
-        ordered = in_time_order if status.kind == "phone" else toward_time_order
-        for path in files:
-            tallies.append(tally := Tally(path_text(path)))
+
+        def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
+            ordered = in_time_order if status.kind == "phone" else toward_time_order
             rows = read_rows(path, city, zone, tally.reject, decimal=decimal, source=source)
-            _import(client, _batches(ordered(rows), city, tally), tally)
-            if not as_json:
-                _report(tally, source)
+            return _batches(_entries(ordered(rows), tally, if_erased or "skip"), city)
+
+        each = list(map(batches_of, files, tallies))
+        jobs = [(batches, [tally]) for batches, tally in zip(each, tallies, strict=True)]
+        if status.kind == "phone":  # it hides a trip's ends only if it is given its legs together
+            entries = merge(*map(chain.from_iterable, each), key=lambda entry: entry.row.wall_time)
+            jobs = [(_batches(entries, city), tallies)]
+        for batches, counted in jobs:
+            _import(client, batches, counted)
+            for tally in counted * (not as_json):
+                _report(tally, source, if_erased)
     if as_json:
         print_json(tallies)
-    if any(tally.bad_rows or tally.stopped for tally in tallies):
+    if any(t.bad_rows or t.stopped or (t.erased and not if_erased) for t in tallies):
         raise typer.Exit(1)
 
 
-def _batches(rows: Iterable[Row], city: CityMap | None, tally: Tally) -> Iterator[list[Row]]:
+def _entries(rows: Iterable[Row], tally: Tally, if_erased: IfErased) -> Iterator[_Entry]:
+    try:
+        for line, o in rows:
+            yield _Entry(tally, line, LogRow(*astuple(o), if_erased=if_erased))
+    except FileError as error:
+        tally.stopped = str(error)
+
+
+def _batches(entries: Iterable[_Entry], city: CityMap | None) -> Iterator[list[_Entry]]:
     """New roads come among old ones. Rows among which no segment is known have the wrong ids.
 
     The node judges each call so, and therefore each batch after the first begins with a known one.
     """
-    batch: list[Row] = []
+    batch: list[_Entry] = []
     some_known = False
 
-    def finished() -> list[list[Row]]:
+    def finished() -> list[list[_Entry]]:
         if some_known or city is None:
             return [batch] if batch else []
-        for line, o in batch:
-            tally.reject(FileError(Path(tally.file), line, not_on_map(o.segment, city)))
+        for entry in batch:
+            entry.reject(not_on_map(entry.row.segment, city))
         return []
 
-    try:
-        for row in rows:
-            known = city is None or row[1].segment in city.segments
-            if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
-                yield from finished()
-                batch, some_known = [], False
-            batch.append(row)
-            some_known |= known
-    except FileError as error:
-        tally.stopped = str(error)
+    for entry in entries:
+        known = city is None or entry.row.segment in city.segments
+        if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
+            yield from finished()
+            batch, some_known = [], False
+        batch.append(entry)
+        some_known |= known
     yield from finished()
 
 
-def _import(client: "BlockingClient", batches: Iterable[list[Row]], tally: Tally) -> None:
-    sending: deque[Future[tuple[Stored, list[tuple[int, str]]]]] = deque()
+def _import(
+    client: "BlockingClient", batches: Iterable[list[_Entry]], tallies: list[Tally]
+) -> None:
+    sending: deque[Future[_Sent]] = deque()
 
-    def settle(keep: int) -> None:
+    def settle(keep: int) -> bool:
+        went_well = True
         while len(sending) > keep:
             try:
-                tally.count(*sending.popleft().result())
+                sending.popleft().result().count()
             except HivewiseError as error:
-                tally.stopped = f"{tally.file}: {error}"
+                went_well = False
+                for tally in tallies:
+                    tally.stopped = f"{tally.file}: {error}"
+        return went_well
 
     with ThreadPoolExecutor(IN_FLIGHT) as sender:
         for batch in batches:
             sending.append(sender.submit(_send, client, batch))
-            settle(keep=IN_FLIGHT)
-            if tally.stopped:
+            if not settle(keep=IN_FLIGHT):
                 break
         settle(keep=0)
 
 
-def _send(client: "BlockingClient", batch: list[Row]) -> tuple[Stored, list[tuple[int, str]]]:
-    """Also returns the line and the cause of each row that the node would not take."""
-    left_out: list[tuple[int, str]] = []
+def _send(client: "BlockingClient", batch: list[_Entry]) -> _Sent:
+    refused: list[tuple[_Entry, str]] = []
     tries = 0
     while True:
         try:
-            return client.observe([observation for _, observation in batch]), left_out
+            return _Sent(batch, client.observe([entry.row for entry in batch]), refused)
         except Conflict as conflict:
             if not conflict.positions:
                 raise
-            causes = {n: _CONFLICT.format(batch[n][1].id) for n in sorted(conflict.positions)}
+            causes = {n: _CONFLICT.format(batch[n].row.id) for n in sorted(conflict.positions)}
         except BadRequest as error:  # by the node's map, which is not the one on the disk
             if (tries := tries + 1) > _MOST_TRIES or not (named := _NAMED.fullmatch(str(error))):
                 raise
             causes = {int(named[1]): named[2]}
-        left_out += [(batch[position][0], cause) for position, cause in causes.items()]
-        batch = [row for position, row in enumerate(batch) if position not in causes]
+        refused += [(batch[position], cause) for position, cause in causes.items()]
+        batch = [entry for position, entry in enumerate(batch) if position not in causes]
 
 
-def _report(tally: Tally, source: str | None) -> None:
+def _report(tally: Tally, source: str | None, if_erased: IfErased | None) -> None:
     for error in tally.errors:
         typer.echo(error, err=True)
     if tally.bad_rows > ERRORS_SHOWN:
@@ -190,6 +238,12 @@ def _report(tally: Tally, source: str | None) -> None:
         f"{tally.bad_rows:,} bad rows left out"
         f"{'; stopped early, and it is safe to import the file again' if tally.stopped else ''}"
     )
+    if tally.erased:
+        typer.echo(
+            f"{tally.file}: {tally.erased:,} rows left out, as they were erased"
+            + ("" if if_erased else "; say `--if-erased skip` if that is right, or `restore`"),
+            err=not if_erased,
+        )
     if unknown := tally.unknown_segments:
         typer.echo(
             f"{tally.file}: the map lacks {len(unknown):,} of its segments. Their trips are kept,"

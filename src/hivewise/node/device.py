@@ -182,7 +182,8 @@ class Device:
                 await self._change(partial(self._store.tend, today))
         receipt = await self.archive.add(observations, city)
         if receipt.conflict is None:
-            self._hooks.acknowledged(observations)
+            skipped = set(receipt.skipped)
+            self._hooks.acknowledged([o for n, o in enumerate(observations) if n not in skipped])
         if self._store.held_back:
             self._store_changed.set()
         return receipt

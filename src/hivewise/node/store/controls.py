@@ -188,6 +188,20 @@ class ControlFiles:
                     return found
         return set()
 
+    def erased_among(self, contents: Iterable[bytes]) -> set[bytes]:
+        """Those that have left a fingerprint."""
+        if not self.wishes.erased:
+            return set()
+        by_fingerprint = {self.fingerprint(content): content for content in contents}
+        with explained(self._fingerprints), suppress(FileNotFoundError):
+            kept = self._fingerprints.read_bytes() if by_fingerprint else b""
+            places = range(
+                0, self.wishes.erased * FINGERPRINT_BYTES if kept else 0, FINGERPRINT_BYTES
+            )
+            found = (by_fingerprint.get(kept[at : at + FINGERPRINT_BYTES]) for at in places)
+            return set(filter(None, found))
+        return set()
+
     def drop_fingerprints(self) -> None:
         with explained(self._fingerprints):
             self._fingerprints.unlink(missing_ok=True)

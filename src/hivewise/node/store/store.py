@@ -270,7 +270,7 @@ class Store:
             # An erasure that was carried out later would take these with it.
             if error := (self.delay if self._erasure_waits() else self.unsaved):
                 raise error.with_traceback(None)
-        added = self._stored.add(batches)
+        added = self._stored.add(batches, self._controls.erased_among)
         self._follow_tally()
         if self._stored.model.misdated():
             with suppress(StoreError):  # the trips are stored, and `tend` tries again

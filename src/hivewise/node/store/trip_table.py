@@ -20,6 +20,7 @@ from zlib import crc32
 import msgspec
 from msgspec.structs import astuple, replace
 
+from hivewise.api.device import LogRow
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation, row_name, row_text
@@ -41,6 +42,8 @@ _log = logging.getLogger(__name__)
 
 Numbered: TypeAlias = tuple[int, Observation]
 """A stored trip. Its `repeat` is `Trip.copy`."""
+ErasedAmong: TypeAlias = Callable[[Iterable[bytes]], set[bytes]]
+"""Picks the contents of trips that have been erased."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -50,6 +53,9 @@ class Receipt(msgspec.Struct, frozen=True):
     """An id that already names a different observation. If so, none of the batch was stored."""
     conflicts: list[int] = []
     """The places in the batch of all such observations."""
+    known: list[int] = []
+    skipped: list[int] = []
+    """The places of a log's rows that were there already, and of those left out as erased."""
 
 
 class Trip(msgspec.Struct, gc=False):
@@ -126,7 +132,7 @@ class TripTable:
         self.roads = Roads(database, city)
 
     def admit(
-        self, batches: Sequence[Sequence[Observation]]
+        self, batches: Sequence[Sequence[Observation]], erased_among: ErasedAmong
     ) -> tuple[list[Receipt], list[Numbered]]:
         """Stores each batch whole or not at all. Also returns the observations that were new."""
         trips = [[Trip.of(o) for o in batch] for batch in batches]
@@ -138,7 +144,10 @@ class TripTable:
                     keys.update(Trip.of(form).key() for form in forms)
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
         admission = _Admission(self._with_keys(keys), self._as_sent_again, self.last_number())
-        receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
+        receipts = [
+            admission.add(batch, some, self._to_skip(batch, former, erased_among))
+            for batch, some in zip(batches, trips, strict=True)
+        ]
         generations = self.roads.generations(o.segment for _, o in admission.new)
         for number, o in admission.new:
             admission.changed[number].generation = generations[o.segment]
@@ -146,6 +155,20 @@ class TripTable:
         put_trips(self._database, admission.changed.values(), KEY_TABLES[0])
         self._database.put(KEY_TABLES[0], admission.plain_keys)
         return receipts, admission.new
+
+    def _to_skip(
+        self, batch: Sequence[Observation], former: dict[int, set[int]], erased_among: ErasedAmong
+    ) -> set[int]:
+        """The places of a log's rows that are not to bring an erased trip back."""
+
+        def contents() -> Iterator[tuple[int, bytes]]:
+            for place, o in enumerate(batch):
+                if isinstance(o, LogRow) and o.if_erased == "skip":
+                    for form in self._forms(o, former.get(o.segment, ())):
+                        yield place, Trip.of(form).content()
+
+        erased = erased_among(content for _, content in contents())
+        return {place for place, content in contents() if content in erased} if erased else set()
 
     def _forms(self, o: Observation, former_ids: Iterable[int]) -> list[Observation]:
         """As it is, and as it may have been stored under an earlier map or zone."""
@@ -276,7 +299,7 @@ class _Admission:
                     for plain in _unsourced(id):
                         self._sourced.setdefault((content, plain), trip.number)
 
-    def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
+    def add(self, batch: Sequence[Observation], trips: Sequence[Trip], erased: set[int]) -> Receipt:
         contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
         named: dict[str, bytes] = {}
         conflicts = [
@@ -286,14 +309,16 @@ class _Admission:
         ]
         if conflicts:
             return Receipt(0, 0, batch[conflicts[0]].id, conflicts)
-        before = len(self.new)
-        for o, trip, content in zip(batch, trips, contents, strict=True):
-            if content in self._equal:
-                self._match(o, trip, content)
+        before, known, skipped = len(self.new), [], []
+        for place, (o, trip, content) in enumerate(zip(batch, trips, contents, strict=True)):
+            if content in self._equal and self._match(o, content):
+                known += [place] * isinstance(o, LogRow)
+            elif place in erased:
+                skipped.append(place)
             else:
                 self._store(o, trip, content)
         stored = len(self.new) - before
-        return Receipt(stored, len(batch) - stored)
+        return Receipt(stored, len(batch) - stored - len(skipped), known=known, skipped=skipped)
 
     def _store(self, o: Observation, trip: Trip, content: bytes) -> None:
         trip.number = number = next(self._numbers)
@@ -303,17 +328,17 @@ class _Admission:
         self.new.append((number, o if o.repeat == trip.copy else replace(o, repeat=trip.copy)))
         self._label(o, trip, content)
 
-    def _match(self, o: Observation, trip: Trip, content: bytes) -> None:
+    def _match(self, o: Observation, content: bytes) -> bool:
+        """Whether it is one of the equal trips, which then takes its label."""
         label = "id" if o.id else "repeat" if o.repeat else "sent"
         if o.id in self._named or (label == "repeat" and (content, o.repeat) in self._repeats):
-            return
+            return True
         if o.id and (number := self._sourced.get((content, o.id))):
             self.plain_keys.append((_id_key(o.id), number))
-            return
+            return True
         if same := (o.id and self._renamed(o.id, content)) or self._without(label, content):
             self._label(o, same, content)
-        else:
-            self._store(o, trip, content)
+        return same is not None
 
     def _renamed(self, id: str, content: bytes) -> Trip | None:
         """The stored trip that has this id with no source, or hashed. It takes the whole id."""
