@@ -43,6 +43,8 @@ async def test_apps_that_choose_the_same_id_each_get_their_own_road(town, box):
     await client.observe(trips(2, seconds=200))
     phone_node, phone = await town.start("phone", seeds=(node.peer,))
     await answered(phone, 1), await answered(phone, 2)
+    replied = node.device.desk.router.hub.serving.replied
+    earlier = {*replied.old, *replied.new}
     streams, got = [await open_stream(phone_node) for _ in range(2)], []
     for segment, (_, writer) in enumerate(streams, 1):
         writer.write(frame(msgspec.structs.replace(GOOD, segment=segment)))
@@ -53,6 +55,7 @@ async def test_apps_that_choose_the_same_id_each_get_their_own_road(town, box):
     got += await replies(reader, 1)
     assert [r.seconds for r in got] == pytest.approx([60, 200, 200], rel=0.2)
     assert {r.id for r in got} == {GOOD.id}
+    assert len({*replied.old, *replied.new} - earlier) == 3  # the ids by which the hub knew them
     for _, writer in streams:
         writer.close()
 
