@@ -14,7 +14,8 @@ had the longer id.
 
 **Cost.** None.
 
-**What failed.** Giving every converted trip a key for what follows each slash was rejected on paper: `--id
+**What failed.** No fix is possible. On 0.5.0, a log imported without a source and then with one, and the same log
+imported only with it, left equal trips and keys. Giving every converted trip a key for what follows each slash was rejected on paper: `--id
 5-0` would then take that row of every source, which never had that id.
 
 **Test.** `tests/store/test_former_releases.py::test_a_trip_that_it_renamed_is_erased_by_its_first_id`, which

@@ -1,6 +1,6 @@
 # 42. Confirmed controls were undone
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the store, and of the operator's tools
 
@@ -12,10 +12,10 @@ trusted any higher serial. Files of 0.4.0 had no note, so their copies passed fo
 
 **Fix.** A control that cannot be saved takes effect, moves the stamp, and fails with 507. Serials follow the
 clock and never fall, and a stamp vouches only for its own. A file with no note is a copy if its change time
-is not its modification time.
+is not its modification time, and a folder with no notes is one if its `lock` is newer than its model's version.
 
-**Cost.** A change of owner or mode under 0.3.0 or 0.4.0 may count as a restore at the upgrade. A backup of
-those releases that is put back with its credentials and without its modification times still cannot be seen.
+**Cost.** A change of owner or mode under 0.3.0 or 0.4.0 may count as a restore at the upgrade. So may
+a `lock` that was deleted, if the model has not changed since.
 
 **What failed.** Nothing.
 
@@ -24,4 +24,4 @@ those releases that is put back with its credentials and without its modificatio
 `tests/store/test_order.py::test_a_control_that_cannot_be_saved_holds_and_is_not_confirmed`, and
 `tests/store/test_former_releases.py::test_a_backup_from_before_the_upgrade_shares_nothing`. Its scripts pass
 on an installed build.
-`test_a_backup_of_0_4_0_without_its_file_times_shares_nothing` is expected to fail.
+`test_a_backup_of_0_4_0_without_its_file_times_shares_nothing` covers the `lock`.

@@ -1,6 +1,7 @@
 """Folders that releases 0.3.0 to 0.5.0 really wrote open whole. See `make_former.py`."""
 
 import json
+import os
 import shutil
 import sqlite3
 import tarfile
@@ -41,6 +42,8 @@ def former(request, tmp_path):
         for member in archive:
             (path := tmp_path / member.name).parent.mkdir(exist_ok=True)
             path.write_bytes(archive.extractfile(member).read())
+            if path.name == "lock":
+                os.utime(path, (member.mtime, member.mtime))
     for note in tmp_path.glob("data/controls.*.original"):  # an upgrade finds the files it left
         note_original(note.with_suffix(""))
     return json.loads((tmp_path / "report.json").read_text()) | {"format": request.param}
@@ -195,8 +198,7 @@ def test_a_backup_from_before_the_upgrade_shares_nothing(former, start, tmp_path
         assert not shown(store) and "restored" in store.warnings[0]
 
 
-@pytest.mark.xfail(strict=True, reason="0.4.0 left no note, and new file times look original")
-@pytest.mark.parametrize("former", [2], indirect=True)
+@pytest.mark.parametrize("former", [1, 2], indirect=True)
 def test_a_backup_of_0_4_0_without_its_file_times_shares_nothing(former, start, tmp_path):
     for folder in filter(Path.exists, (tmp_path / "data", tmp_path / "keys")):
         shutil.copytree(folder, tmp_path / "restored" / folder.name, copy_function=shutil.copyfile)

@@ -19,6 +19,8 @@ class Folder:
         self.path = path
         self.api_url = path / "api-url"
         """Written at each start, since the config may leave the port to the system."""
+        self.lock_file = path / "lock"
+        """Made before the store, and never written."""
 
     @contextmanager
     def lock(self) -> Iterator[None]:
@@ -26,7 +28,7 @@ class Folder:
         import fcntl  # here, since a client uses this module on systems that have none
 
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with (self.path / "lock").open("ab") as file:
+        with self.lock_file.open("ab") as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:

@@ -8,6 +8,9 @@ copy, and a rollback of a whole disk image does not.
 import os
 import struct
 from pathlib import Path
+from typing import Final
+
+_ROUNDING_S: Final = 3
 
 
 def note_original(path: Path) -> None:
@@ -38,6 +41,14 @@ def is_as_written(path: Path) -> bool:
     except OSError:
         return False
     return status.st_ctime_ns == status.st_mtime_ns
+
+
+def is_written_after(path: Path, time_us: int) -> bool:
+    """By more than a file system rounds its times."""
+    try:
+        return path.stat().st_mtime > time_us / 1e6 + _ROUNDING_S
+    except OSError:
+        return False
 
 
 def has_note(path: Path) -> bool:

@@ -21,7 +21,14 @@ import msgspec
 from msgspec.structs import replace
 
 from hivewise.model.areas import Area, Landmarks
-from hivewise.node.originals import has_note, is_as_written, is_original, note_original
+from hivewise.node.folder import Folder
+from hivewise.node.originals import (
+    has_note,
+    is_as_written,
+    is_original,
+    is_written_after,
+    note_original,
+)
 from hivewise.node.store.database import StoreError, explained, sealed, unsealed
 from hivewise.node.store.erasing import Pinned
 from hivewise.pki.disk import sync_folder
@@ -83,8 +90,11 @@ class ControlFiles:
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
 
-    def load(self, in_store: Wishes | None) -> None:
-        """`in_store` is the store's own copy, which is of use if the store came without these."""
+    def load(self, in_store: Wishes | None, version: int) -> None:
+        """`in_store` is the store's own copy, which is of use if the store came without these.
+
+        `version` is its model's, which is the time of that model's last change.
+        """
         found = [_read(path, Wishes) for path in self._copies]
         own = max(filter(None, found), key=lambda wishes: wishes.serial, default=None)
         are_own, is_marked = any(map(_is_own, self._copies)), self._no_share.exists()
@@ -93,6 +103,8 @@ class ControlFiles:
         spoilt = own is None and all(map(Path.exists, self._copies))
         are_copies = bool(wishes.secret) and not are_own
         is_outdated = spoilt or is_marked or self._may_be_outdated(wishes, stamp, are_copies)
+        if not are_copies and self._is_redated_copy(version):
+            is_outdated = True
         if is_outdated:
             wishes = replace(wishes, share=False, lost=True)
         # What the stamp knows passes to any older folder, and to a new one in its folder's place.
@@ -222,6 +234,15 @@ class ControlFiles:
             and os.access(self._stamp, os.W_OK)
         )
         return wishes.serial < stamp.serial or (are_copies and not vouches)
+
+    def _is_redated_copy(self, version: int) -> bool:
+        """Of a folder with no notes. Its lock would be older than its model, but for a restore."""
+        if not version or any(map(has_note, self._copies)):
+            return False
+        credentials = self._stamp.parent.glob("*") if self._stamp and _is_own(self._stamp) else ()
+        if not all(is_written_after(path, version) for path in credentials):
+            return False  # the stamp was not restored, and tells whether a control was given since
+        return is_written_after(Folder(self._folder).lock_file, version)
 
     def _mark(self, *marks: Path) -> None:
         with suppress(OSError):

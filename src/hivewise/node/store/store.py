@@ -95,7 +95,7 @@ class Store:
     def _read_file(self, city: CityMap, today: date, calendar: Calendar) -> None:
         state = on_disk = load_state(self._database)
         if not self.unsaved:
-            self._controls.load(state.wishes if state else None)
+            self._controls.load(state.wishes if state else None, state.version if state else 0)
         if state is not None and (rows := count_trips(self._database)) != state.count:
             state = self._recounted(state, rows)
         if state is not None and self._may_have_erased_trips(state):
