@@ -1,20 +1,26 @@
 # 138. A bad bit in the journal, after a kill inside a commit, can stop the store from opening
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the store's fixes
 
 **How it showed.** The node was killed inside a commit, and one bit of `observations.db-journal` was flipped.
 In 3 of 20 tries it did not start, and called the store damaged. The trips' rows were still in the file.
 
-**Cause.** During a commit the journal has the only copy of the pages that are being changed, and SQLite's
-checksum covers every 200th byte. It is what is left of bug 3, whose window was a minute and is now one
-commit.
+**Cause.** During a commit the journal had the only copy of the pages that were being changed, and SQLite's
+checksum covers every 200th byte. It is what was left of bug 3.
 
-**Fix.** None. It needs a second copy of each such page, which SQLite does not keep.
+**Fix.** Before a commit touches the store, the journal is copied to `observations.db.undo`, with a checksum of
+every byte. It is emptied before the commit is acknowledged. A whole one that a start finds takes the journal's
+place. A random mark in the store's header keeps it from being played over another program's commit.
 
-**Cost.** None.
+**Cost.** Two more syncs for each commit, and room for the journal twice. A large commit holds up to 64 MiB in
+memory, where it held 16. None of that was timed.
 
-**What failed.** No fix was built.
+**What failed.** The journal still stands alone if the disk has no room for its spare, and until the end of a
+commit that changes over 64 MiB, since SQLite gives no notice before it writes pages early. Holding any commit
+in memory was not chosen: an erase on a large store could then exhaust it at every start.
 
-**Test.** `tests/store/test_journal.py`, whose flipped case is expected to fail.
+**Test.** `tests/store/test_journal.py`, whose last test is expected to fail. A real node was also killed at the
+writes and syncs of an upload, and one of the two files flipped or the journal removed. None of 101 starts failed or
+lacked a trip, against 44 of 62 before the fix.
