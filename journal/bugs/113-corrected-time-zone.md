@@ -1,6 +1,6 @@
 # 113. After `time_zone` is corrected, trips stay in the wrong hour
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the clients, second pass
 
@@ -16,8 +16,10 @@ Trips that waited for a step go on waiting, and a waiting erase keeps to the clo
 **Cost.** Up to three bytes for each such trip, and one more look-up for each former zone. Neither was timed. Earlier releases
 kept no offsets, so nothing can tell which of their trips had one, and those stay where they are.
 
-**What failed.** Nothing. Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
+**What failed.** Two rows with no id that are exactly equal but for being an hour apart, in the hour that autumn
+repeats under just one of the two zones, are numbered differently by each. One is then stored again. That showed in
+2 of 150 random runs of imports, maps and zones, half of them on that night. Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
 would no longer match an old copy of the store.
 
-**Test.** `tests/store/test_time_zones.py`, and
+**Test.** `tests/store/test_time_zones.py`, whose last test is expected to fail, and
 `tests/store/test_clock_changes.py::test_trips_with_offsets_follow_a_corrected_time_zone`.

@@ -104,3 +104,12 @@ def test_a_sourced_log_with_no_ids_is_stored_once_after_its_road_has_a_new_id(st
     observe(start(), UTC, source="van")
     store = start(city=CityMap(replace(s, segment=s.segment + 20) for s in city.segments.values()))
     assert observe(store, UTC, rows=4, segment=21, source="van") == Receipt(1, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: equal rows are numbered by the city's clock")
+def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(start, tmp_path):
+    rows = (f"1,2026-10-25T0{hour}:20:00Z,rain,60\n" for hour in (0, 1))
+    (path := tmp_path / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(rows))
+    for zone in (UTC, ZONE):
+        (store := start(zone=zone)).add([[o for _, o in read_rows(path, None, zone, source="van")]])
+    assert store.count == 2
