@@ -67,7 +67,8 @@ def test_an_equal_trip_at_the_hour_that_another_has_left_is_a_new_one(
 def test_trips_with_no_offset_stay_and_one_with_an_offset_is_known_without(start, observe):
     observe(store := start(), UTC)
     observe(store, UTC, "17:20:00")
-    assert hours(store := start(zone=ZONE)) == {8: 3, 17: 3}
+    store = start(zone=ZONE)
+    assert hours(store) == {8: 3, 17: 3}
     assert observe(store, ZONE, "08:20:00") == observe(store, ZONE, "17:20:00") == Receipt(0, 3)
 
 

@@ -85,7 +85,7 @@ class _Sent(NamedTuple):
     refused: list[tuple[_Entry, str]]
     """Each row that the node would not take, with the cause."""
 
-    def count(self) -> None:
+    def add_to_tallies(self) -> None:
         known, skipped = set(self.receipt.known), set(self.receipt.skipped)
         unknown = set(self.receipt.unknown_segments)
         for place, (tally, _, row) in enumerate(self.taken):
@@ -193,7 +193,7 @@ def _import(
         went_well = True
         while len(sending) > keep:
             try:
-                sending.popleft().result().count()
+                sending.popleft().result().add_to_tallies()
             except HivewiseError as error:
                 went_well = False
                 for tally in tallies:

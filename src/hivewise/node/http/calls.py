@@ -5,8 +5,7 @@ from datetime import tzinfo
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
-from msgspec.structs import astuple
-from msgspec.structs import asdict
+from msgspec.structs import asdict, astuple
 
 from hivewise.api.device import (
     MAX_AREAS,

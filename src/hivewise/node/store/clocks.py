@@ -16,7 +16,7 @@ _STEP_S: Final = 900
 
 
 def clock_of(time: datetime) -> int | None:
-    """Its offset in seconds, plus a day, so that no one bad bit makes a clock of another or none."""
+    """Its offset in seconds, plus a day, so that one bad bit cannot make another valid clock."""
     return None if (offset := time.utcoffset()) is None else offset // timedelta(seconds=1) + _DAY_S
 
 
