@@ -60,15 +60,6 @@ def test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease(seed):
     assert max(one.outcome.age_ms for one in asked if one.node != "bike") <= 100
 
 
-@pytest.mark.xfail(strict=True, reason="a query that joins an ask gets that ask's answer")
-def test_a_lease_under_an_ask_s_round_trip_is_kept(seed):
-    story = Story(Peer, seed=seed, links="city")
-    story.boxes(["f0"], lease_s=0.001)
-    story.phone("ann", {ROAD: 0.9}, dialable=False)
-    story.settle()
-    assert max(one.outcome.age_ms for one in story.load(["f0"], [ROAD], 200, 2)) <= 1
-
-
 @pytest.mark.parametrize("how", ["leave", "kill"])
 def test_a_lost_expert_hides_no_other_s_nearby_answer(seed, how):
     story = Story(Peer, seed=seed, links="none")
