@@ -34,4 +34,5 @@ varied times. The landmarks alone missed an overlap of two grids, since they lay
 `test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken`,
 `test_under_new_junction_ids_a_road_s_id_alone_is_not_believed` and
 `test_an_even_grid_with_the_same_ids_at_other_places_gives_no_other_road_s_answer`, with boxes and with
-volunteers. `tests/sim/test_hidden_offers.py` has the maps that are followed.
+volunteers. `tests/sim/test_hidden_offers.py` has the maps that are followed. On real processes the swapped
+directions and the grid, with a box and with volunteers, gave another road's answer before, and refusals after.

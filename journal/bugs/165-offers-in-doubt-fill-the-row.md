@@ -18,11 +18,12 @@ another map, since that home refused it and could then not carry the ask.
 
 **Cost.** An offer takes 12 bytes instead of 11, and cut-offs 2 more for each segment. A phone whose offer is in
 doubt stays awake as an expert unless usable offers hold it back. During a rollout, a length that changed by 5
-to 10% counts as in doubt. A road that a new map moves within its zone is not told apart in this way: while the
-boxes differ, old experts with an old agent can still fill its row.
+to 10% counts as in doubt. A road that is moved within its zone is
+[not told apart](190-moved-road-hidden-in-rollout.md) in this way.
 
 **What failed.** Nothing.
 
 **Test.** In `tests/sim/test_other_maps.py`:
 `test_offers_in_doubt_hold_back_no_offer_that_can_be_used_and_take_no_hops` and
-`test_experts_on_a_road_s_old_length_hide_none_on_its_new_one`.
+`test_experts_on_a_road_s_old_length_hide_none_on_its_new_one`. On real processes, with four boxes and seven
+old phones, the updated phone answered 0 of 15 questions before and 15 of 15 after, for either kind of map.

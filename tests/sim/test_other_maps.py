@@ -279,6 +279,19 @@ def test_experts_on_a_road_s_old_length_hide_none_on_its_new_one(seed, agent, le
     assert {one.node for one in story.load(["f1", "f3"], [ROAD], 20, 1)} == {"old0"}
 
 
+@pytest.mark.xfail(strict=True, reason="an offer names its road's length, but not its place")
+def test_experts_on_a_road_s_old_place_hide_none_on_its_new_one(seed):
+    moved = CityMap(WITHOUT_THE_ROAD["moved"])
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(4))
+    old_experts(story, ROAD, None)
+    story.remap("f0", moved)
+    story.run(REST_S)
+    story.phone("van", {ROAD: 0.5}, dialable=False, city=moved)
+    story.run(2 * GRACE_S)
+    assert {one.node for one in story.load(["f0"], [ROAD], 20, 1)} == {"van"}
+
+
 def test_a_keeper_with_the_old_map_asks_about_a_road_that_a_newer_agent_doubts(seed):
     story = town(seed, boxes=4)
     agent = agent_of(story, "van")
