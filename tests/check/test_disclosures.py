@@ -45,7 +45,7 @@ PLAIN = {
     "Query": QUERY,
     "InformedQuery": QUERY,
     "Ask": "nonce segment slot map query keeper expert alias_key opinion first patient "
-    "resent_ms for_home salt road",
+    "resent_ms for_home salt road run",
     "Road": "segment from_node to_node x y length_m geographic before after",  # from the public map
     "Landmarks": "map shape roads free_flow_s",
     "Restarted": "agents",

@@ -278,6 +278,8 @@ class Ask(Message, tag=4):
     """Whether the expert is a volunteer and its own home. No rival for its seat is sent it."""
     salt: Salt = 0
     road: Road | None = None
+    run: Count = 0
+    """With a `query`, the expert's incarnation. A later one would not know if a copy had come."""
 
 
 class AskReply(Message, tag=5):

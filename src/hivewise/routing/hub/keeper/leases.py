@@ -153,6 +153,7 @@ class Leases:
         )
         ask.road = describe(self._city, context >> 8)  # the expert's map is not known here
         ask.salt = starter.salt if live and starter is not None else 0
+        ask.run = 0 if query is None else fetch.expert.incarnation
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
         ask.patient = any(call.deadline > agenda.now + PAGING_S / 2 for call in calls)
         ask.resent_ms = in_ms(agenda.now - fetch.sent_at) + 1 if fetch.tries > 1 else 0
