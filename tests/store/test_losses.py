@@ -218,3 +218,15 @@ def test_an_erasure_is_no_loss(start, filters):
     erase(store, **filters)
     add(store, 70)
     assert not store.warnings and not start().warnings
+
+
+@pytest.mark.parametrize("lost", ["folder", "store"])
+@pytest.mark.parametrize("since", [0, 3])
+def test_a_larger_copy_lacks_the_trips_since_the_loss(old_copy, start, stop, data, lost, since):
+    stop()
+    shutil.rmtree(data) if lost == "folder" else replace_store(data)
+    add(start(), *range(55, 55 + since), segment=2)
+    stop()
+    replace_store(data, old_copy)
+    missing = since + 50 * (lost == "store")
+    assert losses(start()) == losses(start()) == [str(missing)] * bool(missing)

@@ -1,6 +1,5 @@
 """Trips stay with the road that they were made on, or are set aside. They never change road."""
 
-from contextlib import contextmanager
 from datetime import timedelta
 from random import Random
 
@@ -13,7 +12,16 @@ from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.node.store import erasing
 from hivewise.node.store.database import FILE_NAME, Database, StoreUnwritable
-from tests.store.trips import MORNING, add, erase, files_limited_to, replace_store, shown, trip
+from tests.store.trips import (
+    MORNING,
+    add,
+    erase,
+    files_limited_to,
+    refusing_commits,
+    replace_store,
+    shown,
+    trip,
+)
 
 
 def times(store):
@@ -314,16 +322,6 @@ def test_an_erase_by_a_map_that_the_disk_refused_keeps_to_its_road(
         assert times(store) == {0: 1, 1: 2} and erase(store, segments=[1]).pending
     store = start(city=new)
     assert (times(store), store.count) == ({0: 1}, 3)
-
-
-@contextmanager
-def refusing_commits(monkeypatch):
-    def refuse(*_, **__):
-        raise StoreUnwritable("the disk is full")
-
-    with monkeypatch.context() as full:
-        full.setattr(Database, "transaction", refuse)
-        yield
 
 
 @pytest.fixture(params=[False, True], ids=["few roads", "too many to list"])

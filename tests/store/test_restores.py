@@ -18,6 +18,7 @@ from tests.store.trips import (
     add,
     erase,
     files_limited_to,
+    refusing_commits,
     replace_store,
     sharing,
     shown,
@@ -304,3 +305,21 @@ def test_a_control_given_while_the_folder_was_away_holds_on_its_return(
             [] if control == "erase" else [ROAD],
             control == "suspend",
         )
+
+
+def test_an_erase_in_a_new_folder_with_new_credentials_is_not_undone_by_an_old_store(
+    phone, stop, data, tmp_path
+):
+    phone.back_up("monday")
+    (tmp_path / "keys/stamp").unlink()
+    erase(with_a_new_folder(phone, data, stop), segments=[1])
+    store = phone.put_back_store("monday")
+    assert ROAD not in shown(store)
+
+
+def test_a_folder_moved_onto_a_full_disk_shares_after_an_erase_has_waited(phone, monkeypatch):
+    phone.back_up("monday")
+    with refusing_commits(monkeypatch):
+        assert erase(phone.restore("monday", "data"), segments=[1]).pending
+    for _ in range(2):
+        assert list(shown(phone.start())) == [OTHER_ROAD]

@@ -28,6 +28,7 @@ from tests.store.trips import (
     files_limited_to,
     files_of,
     replace_store,
+    sharing,
     shown,
     trip,
 )
@@ -293,7 +294,9 @@ def test_a_store_takes_its_controls_to_a_folder_that_has_others(store, start, st
     erase(start(tmp_path / "new"))
     stop()
     shutil.copy(data / FILE_NAME, tmp_path / "new")
-    assert list(shown(start(tmp_path / "new"))) == [OTHER_ROAD]
+    store = start(tmp_path / "new")
+    assert not shown(store)  # that erase may have been meant for it
+    assert list(shown(sharing(store))) == list(shown(start(tmp_path / "new"))) == [OTHER_ROAD]
 
 
 @pytest.mark.parametrize(("spoilt", "left"), [("controls.1", [OTHER_ROAD]), ("controls.?", [])])

@@ -5,6 +5,7 @@ from datetime import datetime
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.calendar import USUAL
 from hivewise.model.observation import Observation
+from hivewise.node.store.database import Database, StoreUnwritable
 
 MORNING = datetime(2027, 1, 4, 8, 10)
 TODAY = MORNING.date()
@@ -54,6 +55,16 @@ def files_limited_to(size):
         yield
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+@contextmanager
+def refusing_commits(monkeypatch):
+    def refuse(*_, **__):
+        raise StoreUnwritable("the disk is full")
+
+    with monkeypatch.context() as full:
+        full.setattr(Database, "transaction", refuse)
+        yield
 
 
 ROAD, OTHER_ROAD = (trip(60, segment).context_in(USUAL) for segment in (1, 2))

@@ -66,6 +66,11 @@ class Wishes(msgspec.Struct, frozen=True):
     """A store from before this may have erased trips that no fingerprint will find."""
 
 
+def past_the_gap(wishes: Wishes) -> Wishes:
+    """After an erasure, which could not see the trips that have gone missing."""
+    return replace(wishes, trusted_from=max(wishes.trusted_from, wishes.gap_at))
+
+
 class _Stamp(msgspec.Struct, frozen=True):
     folder: bytes
     serial: int
@@ -122,6 +127,8 @@ class ControlFiles:
             wishes = replace(wishes, suspended=True)
         is_foreign = in_store is not None and in_store.secret not in (b"", wishes.secret)
         if in_store is not None and is_foreign:
+            # No erasure that was asked of this folder has seen its trips.
+            wishes = replace(wishes, trusted_from=max(wishes.trusted_from, wishes.erased_at))
             wishes = _with_past_of(in_store, wishes)
         self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
         if is_outdated or is_foreign or (stamp is not None and not is_same):
@@ -147,8 +154,7 @@ class ControlFiles:
 
     def erasing(self, wishes: Wishes) -> Wishes:
         """The wishes, as they are to be changed for a new erasure."""
-        trusted_from = max(wishes.trusted_from, wishes.gap_at)
-        return replace(wishes, erased_at=self._next_serial(), trusted_from=trusted_from)
+        return replace(wishes, erased_at=self._next_serial())
 
     def _next_serial(self) -> int:
         return max(self.wishes.serial + 1, time.time_ns() // 1000)

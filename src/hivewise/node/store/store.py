@@ -24,7 +24,7 @@ from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
 from hivewise.node.store import erasing
-from hivewise.node.store.controls import ControlFiles, Wishes
+from hivewise.node.store.controls import ControlFiles, Wishes, past_the_gap
 from hivewise.node.store.conversion import load_state
 from hivewise.node.store.database import READINGS, Database, explained, stored_ids
 from hivewise.node.store.database import StoreDamaged as StoreDamaged
@@ -35,7 +35,7 @@ from hivewise.node.store.private_roads import PrivateRoads, with_areas
 from hivewise.node.store.roads import Roads
 from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
-from hivewise.node.store.tally import Tally
+from hivewise.node.store.tally import Tally, new_line
 from hivewise.node.store.trip_table import Receipt as Receipt
 from hivewise.node.store.trip_table import Trip, count_trips, index_again
 
@@ -120,7 +120,7 @@ class Store:
             # It is ahead if an erasure has only just been committed, and otherwise if it is from
             # a past that a restore has undone.
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
-        state = replace(state, wishes=replace(wishes, pending=()))
+        state = replace(state, wishes=replace(wishes, pending=()), line=state.line or new_line())
         self._private = private = PrivateRoads(city, wishes)
         self._stored = StoredModel(
             self._database, state, city, today, calendar, self._zone, private, self._freshness
@@ -130,9 +130,11 @@ class Store:
         self._to_erase = set()
         self._tend(today)
         if self._follow_tally():
+            self._stored.state = replace(self._stored.state, line=new_line())
+            self._follow_tally()
             self._controls.note_gap()
             # An erasure that was waiting has not seen the missing trips either.
-            self._wish(self._controls.erasing(self.wishes) if wishes.pending else self.wishes)
+            self._wish(past_the_gap(self.wishes) if wishes.pending else self.wishes)
             self._stored.save()
 
     def _keep_erasures_to_their_roads(self, city: CityMap, state: State) -> None:
@@ -354,6 +356,7 @@ class Store:
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
+            wishes = past_the_gap(wishes)
             self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
         elif erasure not in wishes.pending:
             self._wish(replace(wishes, pending=(*wishes.pending, erasure)))
@@ -378,7 +381,9 @@ class Store:
         """Whether that shows that trips have gone missing."""
         state = self._stored.state
         is_current = state.emptied == self.wishes.emptied
-        return is_current and self._tally.follow(state.emptied, state.count + state.erased)
+        return is_current and self._tally.follow(
+            state.emptied, state.count + state.erased, state.line
+        )
 
     def _wish(self, wishes: Wishes) -> None:
         self._controls.change(wishes)
@@ -404,8 +409,8 @@ class Store:
             while self.wishes.pending:
                 erasure = self.wishes.pending[0]
                 self._delete(self._matching(erasure), by_id=erasure.ids is not None)
-                erased = stored.state.erased
-                self._wish(replace(self.wishes, erased=erased, pending=self.wishes.pending[1:]))
+                wishes = past_the_gap(self.wishes)  # not sooner, as the store must have saved it
+                self._wish(replace(wishes, erased=stored.state.erased, pending=wishes.pending[1:]))
             if stored.state.scrub_due:
                 self._database.scrub()
                 stored.state = replace(stored.state, scrub_due=False)

@@ -41,6 +41,8 @@ class State(msgspec.Struct, frozen=True):
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
     zones: tuple[str, ...] = ()
     """The city's, since the first trip with an offset. The cells were learned by the last."""
+    line: int = 0
+    """Copies of a store share it for as long as one only continues the other."""
 
     def save(self, database: Database) -> None:
         value = sealed(msgpack.encode(self))

@@ -4,6 +4,7 @@ A store cannot tell that it is an old copy, or that it has taken the place of on
 """
 
 import os
+import secrets
 import struct
 import time
 from contextlib import suppress
@@ -17,6 +18,13 @@ WARNING_S: Final = 7 * 86_400
 """A phone restarts often, so a warning that ended at the next start might never be read."""
 _RECORD: Final = struct.Struct("<qqd")
 """It is followed by how often everything had been erased, which earlier releases left out."""
+_LINE: Final = struct.Struct("<qq")
+"""Then comes the store's line, and the total at which that began."""
+
+
+def new_line() -> int:
+    """For a store that is new or has lost trips. No copy from before has the trips that follow."""
+    return 1 + secrets.randbelow(2**62)
 
 
 class Tally:
@@ -24,11 +32,13 @@ class Tally:
         self.path = folder / "acknowledged"
         self._total, self._missing, self._noticed_at = 0, 0, 0.0
         self._emptied: int | None = None
+        self._line = self._base = 0
         with suppress(OSError, struct.error):
             content = unsealed(self.path.read_bytes()) or b""
             self._total, self._missing, self._noticed_at = _RECORD.unpack_from(content)
-            if emptied := content[_RECORD.size :]:
+            if emptied := content[_RECORD.size :][:8]:
                 self._emptied = int.from_bytes(emptied)
+            self._line, self._base = _LINE.unpack_from(content, _RECORD.size + 8)
 
     @property
     def warnings(self) -> list[str]:
@@ -40,21 +50,25 @@ class Tally:
             " import them again"
         ]
 
-    def follow(self, emptied: int, total: int) -> bool:
+    def follow(self, emptied: int, total: int, line: int) -> bool:
         """At a start, and after a commit of new trips, so that it is never ahead of the store.
 
         `total` counts erased trips too, so it falls only by a loss, or when `emptied` rises.
-        Returns whether it fell by a loss. Writing it needs no room.
+        Returns whether there was a loss. Writing it needs no room.
         """
-        if (emptied, total) == (self._emptied, self._total):
+        if (emptied, total, line) == (self._emptied, self._total, self._line):
             return False
+        gone = self._total - self._base if self._line not in (0, line) else 0
         if self._emptied not in (None, emptied):
-            self._total = self._missing = 0
-        if is_loss := total < self._total:
-            self._missing = self._total - total + (self._missing if self.warnings else 0)
+            self._total = self._missing = self._base = 0
+        if is_loss := (gone := max(gone, self._total - total)) > 0:
+            self._missing = gone + (self._missing if self.warnings else 0)
             self._noticed_at = time.time()
+        if is_loss or line != self._line:
+            self._line, self._base = line, total
         is_new, self._emptied, self._total = not self._total, emptied, total
         record = _RECORD.pack(total, self._missing, self._noticed_at) + emptied.to_bytes(8)
+        record += _LINE.pack(self._line, self._base)
         with suppress(OSError):  # the trips are stored all the same, and the next commit retries
             descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
