@@ -54,7 +54,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [39](39-home-road-published.md) | The rider's home road was published | fixed |
 | [40](40-metrics-time-legs.md) | A phone's `/metrics` timed each leg of a trip under way | fixed |
 | [41](41-private-area-dropped.md) | `private --add` dropped an area | fixed |
-| [42](42-controls-undone.md) | Confirmed controls were undone | partly fixed |
+| [42](42-controls-undone.md) | Confirmed controls were undone | fixed |
 | [43](43-abandoned-call.md) | An abandoned call undid a later one | fixed |
 | [43](43-erase-overtakes-trips.md) | An erase overtook observations that had come before it | fixed |
 | [44](44-erase-leaves-trips.md) | An erase left trips behind | partly fixed |
@@ -121,7 +121,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [101](101-autumn-trip-shows-at-once.md) | A fresh trip was on offer 4 s after its end, in autumn's repeated hour | fixed |
 | [102](102-trip-across-a-clock-change.md) | A drive across a change of the clocks was taken for two | fixed |
 | [103](103-erase-in-the-repeated-hour.md) | An erase in autumn's repeated hour took trips outside its period | fixed |
-| [104](104-import-shows-home.md) | An import published the rider's home road for a moment | partly fixed |
+| [104](104-import-shows-home.md) | An import published the rider's home road for a moment | fixed |
 | [105](105-cancelled-close.md) | A cancelled close let two stores use one folder | fixed |
 | [106](106-comments-misread.md) | Rows that were commented out were stored, and a quote in a comment stopped the import | fixed |
 | [107](107-rows-between-quotes.md) | Two ditto marks dropped the rows between them | fixed |
@@ -129,10 +129,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [109](109-walks-and-a-drive.md) | A few walks and one or two drives published a time that nobody drives | fixed |
 | [110](110-long-erase.md) | The client gave up on an erase after 300 s | fixed |
 | [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
-| [112](112-other-calendar-or-zone.md) | Nothing notices a node with another `time_zone`, `weekend` or `holidays` | open |
-| [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | open |
+| [112](112-other-calendar-or-zone.md) | Nothing noticed a node with another `time_zone`, `weekend` or `holidays` | fixed |
+| [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | partly fixed |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
-| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
+| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | partly fixed |
 | [116](116-short-row.md) | A row that lacked a cell took the next column's | partly fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
@@ -155,9 +155,9 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [135](135-large-erase-on-a-full-disk.md) | On a full disk, an erase of thousands of roads failed | fixed |
 | [136](136-hole-in-the-fingerprints.md) | A later erase hid that earlier fingerprints were gone | fixed |
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
-| [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | open |
+| [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | partly fixed |
 | [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
-| [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | partly fixed |
+| [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | fixed |
 | [141](141-one-way-road-match.md) | A road matched from the old map to the new but not back, and hubs vouched past its expert | fixed |
 | [142](142-lengths-rollout-hides-experts.md) | A map that corrected lengths hid experts while it rolled out | fixed |
 | [143](143-busy-expert-refuses-other-roads.md) | One busy expert made a phone refuse questions about other roads | fixed |
@@ -182,10 +182,15 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [162](162-header-misread.md) | Rows were read by a header that was not theirs | fixed |
 | [163](163-retry-rounded-to-a-millisecond.md) | A retry across the upgrade got 409 if 0.5.0 had rounded its time up to a millisecond | fixed |
 | [164](164-two-directions-in-doubt.md) | Of two offers in doubt for one road, the later hid the better | fixed |
-| [165](165-offers-in-doubt-fill-the-row.md) | Offers from phones with the old map hold back an updated phone's | open |
+| [165](165-offers-in-doubt-fill-the-row.md) | Offers from phones with the old map held back an updated phone's | fixed |
 | [166](166-deputy-vouches-past-a-dispute.md) | A deputy vouched for an answer that was known to be disputed | fixed |
 | [167](167-unreadable-avoid.md) | An asker could send a query that no hub could read | fixed |
 | [168](168-falling-list-number.md) | A zone did not catch up after the list's number had fallen | fixed |
 | [170](170-waiting-erase-in-an-old-copy.md) | An erase that waited took another road's trips from an older copy of the store | fixed |
+| [171](171-folder-returns-after-controls.md) | An erase or a suspension was undone when the data folder itself came back | fixed |
+| [172](172-failed-read-while-running.md) | One failed read in a running node had a sound store called damaged | fixed |
+| [173](173-sourced-log-after-new-ids.md) | A log with a source and no ids was stored twice after its roads had new ids | fixed |
 | [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
 | [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |
+| [222](222-retirement-from-the-retired-box.md) | A retirement did not spread from the retired box, if that started with it | fixed |
+| [223](223-wipe-during-replacement.md) | During a replacement, a wiped box could not join after the guide's revocation | fixed |

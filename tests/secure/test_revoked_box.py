@@ -27,3 +27,18 @@ async def test_the_list_spreads_from_the_box_that_it_revokes(town):
     assert (
         first.device.desk.router.hub.mesh.directory.seating.number == town.authority.hubs().number
     )
+
+
+async def test_the_list_spreads_from_a_retired_box_that_starts_with_it(town):
+    town.authority.list_hubs(["first", "retired"])
+    first, _ = await town.start("first")
+    town.configure("retired", kind="fog")
+    town.configure("phone", seeds=(first.peer,))  # so that the first list stays in use
+    number = town.authority.retire("retired").number
+    (town.folder / "retired/credentials/revoked.pem").write_bytes(town.authority.revocations())
+    await town.start("retired", kind="fog", seeds=(first.peer,))
+
+    async def spread():
+        return first.device.status().gauges["list_number"] == number
+
+    await eventually(spread)

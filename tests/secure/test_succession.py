@@ -100,9 +100,9 @@ def test_the_list_does_not_fall_back_at_the_last_step(authority):
         assert successor.hubs().names == {0: "a", 1: "b"}
 
 
-def both_trusted(hub, authority, successor, first_list, clock=time.time):
+def both_trusted(hub, authority, successor, first_list, clock=time.time, role="fog"):
     """Until the last step, a hub holds only the successor's first list."""
-    revoked = authority.revocations() + first_list
+    revoked = authority.revocations(role) + first_list
     return KnownRevocations(hub.credentials(authority, successor, revoked=revoked), clock)
 
 
@@ -200,3 +200,17 @@ def test_a_hub_keeps_no_list_of_an_authority_that_it_has_dropped(authority):
     known = both_trusted(hub, authority, successor, successor.revocations())
     known.reload(last := hub.credentials(revoked=successor.revocations()))
     assert known.save() == KnownRevocations(last, time.time).save()
+
+
+@pytest.mark.parametrize("role", ["fog", "phone"])
+@pytest.mark.parametrize("names", [(), ("van",)])
+def test_the_old_authority_s_file_alone_serves_a_wiped_node_that_trusts_both(
+    authority, names, role
+):
+    hub, other = boxes(authority, "hub other")
+    Device(authority, "van", role="phone")
+    successor = replace(authority)
+    move(other, successor, "fog")
+    authority.revoke(*names)
+    known = both_trusted(hub, authority, successor, b"", role=role)
+    assert known.fault(other.credentials().identity) is None and not known.warnings()

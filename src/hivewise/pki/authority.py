@@ -133,6 +133,7 @@ class Authority:
                 if replaced is not None:
                     ledger.inherit(Seating(replaced).to_hand_on())
                     ledger.bar(replaced.marks())
+                    replaced.carry(ledger)
             if replaces is not None and replaced is not None:
                 way = os.path.relpath(folder.resolve(), replaces.folder.resolve())
                 replaced.successor = name, way

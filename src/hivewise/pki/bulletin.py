@@ -187,12 +187,15 @@ class Signer:
         blocks = [(_CRL, each) for each in lists] + [(_CARRIED, each) for each in carried]
         blocks += [(_HUBS, hubs)] * bool(hubs)
         summary = Summary(_digest(data for _, data in blocks), dropped_until, for_phones)
-        extension = x509.UnrecognizedExtension(_SUMMARY, msgspec.msgpack.encode(summary))
-        blocks.append((_CRL, self._list(self.authority.expires_at, [], extension, critical=False)))
+        blocks.append((_CRL, self.closing(summary)))
         return b"".join(
             b"-----BEGIN %b-----\n%b-----END %b-----\n" % (label, _base64(data), label)
             for label, data in blocks
         )
+
+    def closing(self, summary: Summary) -> bytes:
+        extension = x509.UnrecognizedExtension(_SUMMARY, msgspec.msgpack.encode(summary))
+        return self._list(self.authority.expires_at, [], extension, critical=False)
 
     def for_phones(self, pem: bytes) -> bytes:
         blocks = _blocks(pem)
@@ -200,9 +203,8 @@ class Signer:
         if not last.summary.digest:  # signed before 0.5.0, and the ledger not opened since
             return pem
         needed = [each.der for each in lists if each.of_hubs]
-        carried = [
-            d for label, d in blocks if label == _CARRIED and RevocationList.parse(d).of_hubs
-        ]
+        others = (RevocationList.parse(data) for label, data in blocks if label == _CARRIED)
+        carried = [each.der for each in others if each.of_hubs or each.closing]
         hubs = dict(blocks).get(_HUBS, b"")
         return self.bulletin(needed, carried, hubs, last.summary.dropped_until, True)
 

@@ -14,7 +14,7 @@ from typing import Any, Final
 
 import msgspec
 
-from hivewise.pki.bulletin import Bulletin, Signer, unpack_hubs
+from hivewise.pki.bulletin import Bulletin, Signer, Summary, unpack_hubs
 from hivewise.pki.disk import write_over
 from hivewise.pki.hublist import Contents, HubList
 from hivewise.pki.identity import (
@@ -384,8 +384,11 @@ class Ledger:
         self._set(successor=name, successor_folder=os.fsencode(folder))
 
     def carry(self, heir: "Ledger") -> None:
-        """Its revocations go out with this one's, so that no restore of it can undo them."""
-        self._set(carried=heir._get("lists"), unwritten=1)
+        """Its lists go out with this one's, so that one file serves a node that trusts both, and
+        no restore of the heir can undo a revocation."""
+        lists = msgspec.msgpack.decode(heir._get("lists"), type=list[bytes])
+        last = heir._signer.closing(Summary(dropped_until=heir._get("dropped_until")))
+        self._set(carried=msgspec.msgpack.encode([*lists, last]), unwritten=1)
 
     def inherit(self, hubs: Contents) -> None:
         self._set(inherited=1)

@@ -165,12 +165,12 @@ class Links:
         link.hello, link.member = hello, member if own and role != "phone" else None
         link.layout = hello.layout
         self._compare_calendars(link)
+        hubs = self._host.hubs.current
+        unlisted = self._host.settings.name not in hubs.seat_of
+        if unlisted and link.member is not None and hello.list_number < hubs.number:
+            # Hubs fetch lists only from hubs. And a revocation of this node would end the link.
+            link.send(Members([], hubs.signed))
         if items := self._lacks(link):
-            hubs = self._host.hubs.current
-            unlisted = self._host.settings.name not in hubs.seat_of
-            if unlisted and link.member is not None and hello.list_number < hubs.number:
-                # These may revoke this very node, and so end the link before the list is asked for.
-                link.send(Members([], hubs.signed))
             for first in range(0, len(items), _REVOCATIONS):
                 link.send(Revoked(items[first : first + _REVOCATIONS]))
         elif news:
