@@ -35,12 +35,18 @@ def surveyed(roads):
     return [replace(road, y=road.segment % 2 * 12.0 - 6) for road in roads]
 
 
+def longer(roads):
+    return [replace(road, length_m=1.02 * road.length_m) for road in roads]
+
+
 OTHER_CARRIAGEWAY = Segment(4, 82, 81, 4000.0, 15.0, 315.0, 40.0)
 MAPS = {
     "ids_then_survey": [street(100), street(100, east_m=3)],
     "survey_then_ids": [street(east_m=3), street(100, east_m=3)],
     "ids_then_junctions": [street(100), street(100, 900)],
     "junctions_then_survey": [street(0, 900), surveyed(street(0, 900))],
+    "ids": [street(100)],
+    "lengths": [longer(street())],
     "near_origin": [street(east_m=30)],
     "other_carriageway": [[OTHER_CARRIAGEWAY if s.segment == 4 else s for s in street()]],
 }

@@ -18,7 +18,7 @@ from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from tests.store import make_mapped
-from tests.store.trips import MORNING, erase, sharing, shown
+from tests.store.trips import MORNING, add, erase, refusing_commits, sharing, shown
 
 
 class Exports:
@@ -145,17 +145,56 @@ def test_each_trip_stays_with_its_road_or_is_set_aside(start, monkeypatch, seed)
         counted()
 
 
-@pytest.mark.parametrize("name", make_mapped.MAPS)
-def test_trips_that_an_earlier_release_misplaced_find_their_roads(start, data, name):
+def unpack(name, data):
     data.mkdir()
     with tarfile.open(Path(__file__).with_name("mapped_3.tar.gz")) as archive:
         (data / "observations.db").write_bytes(archive.extractfile(name).read())
+
+
+@pytest.mark.parametrize("name", make_mapped.MAPS)
+def test_trips_that_an_earlier_release_misplaced_find_their_roads(start, data, name):
+    unpack(name, data)
     city = make_mapped.MAPS[name][-1]
     roads = [s for s in city.segments.values() if s != make_mapped.OTHER_CARRIAGEWAY]
     expected = {road.segment: make_mapped.seconds(road.segment % 100) for road in roads}
     for _ in ("converted", "again"):
         found = {split(c)[0]: e.seconds for c, e in shown(sharing(start(city=city))).items()}
         assert found == pytest.approx(expected, rel=0.012)
+
+
+BOTH_CHANGES = make_mapped.longer(make_mapped.street(100))
+
+
+@pytest.mark.parametrize("name", ["ids", "lengths"])
+def test_an_upgrade_may_come_with_a_further_map(start, data, name):
+    unpack(name, data)
+    expected = {road.segment: make_mapped.seconds(road.segment % 100) for road in BOTH_CHANGES}
+    for _ in ("converted", "again"):
+        store = sharing(start(city=CityMap(BOTH_CHANGES)))
+        found = {split(c)[0]: e.seconds for c, e in shown(store).items()}
+        assert found == pytest.approx(expected, rel=0.012)
+
+
+@pytest.mark.parametrize("name", ["ids", "lengths"])
+def test_an_upgrade_gives_no_closed_roads_trips_to_the_road_beside_it(start, data, name):
+    unpack(name, data)
+    city = CityMap([replace(BOTH_CHANGES[3], segment=900, y=15.0), *BOTH_CHANGES[4:]])
+    assert 900 not in {split(context)[0] for context in shown(sharing(start(city=city)))}
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: 0.5.0 did not keep the survey's lengths")
+def test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey(start, data):
+    unpack("lengths", data)
+    assert len(shown(sharing(start(city=CityMap(BOTH_CHANGES[1:]))))) == 23
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a map that the disk refused is forgotten")
+def test_two_maps_on_a_full_disk_keep_the_trips_through_a_restart(start, monkeypatch):
+    add(store := start(city=CityMap(make_mapped.street())), 55, 60, 65)
+    with refusing_commits(monkeypatch):
+        store.set_map(CityMap(make_mapped.street(100)))
+        store.set_map(city := CityMap(BOTH_CHANGES))
+    assert shown(start(city=city)).keys() == shown(store).keys() != set()
 
 
 def test_a_new_map_of_the_same_size_and_time_is_read(tmp_path):

@@ -142,6 +142,7 @@ class Roads:
             changes.append(MapChange(city, landmarks_of(known)))
             traced = changes[-1].by_neighbours(known)
         was_searched = self._name == city.digest  # by release 0.5.0, whose name had no revision
+        is_renumbered = self._revision != _REVISION and self._is_copied(changes[0], city)
         changed: set[int | None] = set(city.segments) if self._in_doubt else set()
         moves: dict[RoadKey, tuple[int | None, int | None]] = {}
         for key, value in rows.items():
@@ -156,6 +157,8 @@ class Roads:
                 clue = traced.get(row.lies_at)
                 if was_searched and before is not None and not clue:
                     clue = changes[0].bears_out(row.lies_at, before)
+                elif self._revision != _REVISION and before is not None and not clue:
+                    clue = _past_the_last_map(row.lies_at, before, changes[0], is_renumbered)
                 now, after = _followed(row, changes, clue, city)
                 if after != row:
                     described[key] = _encoded(after)
@@ -170,6 +173,11 @@ class Roads:
         self._described = described
         self._count_set_aside()
         return Followed({segment for segment in changed if segment is not None}, waiting)
+
+    def _is_copied(self, change: MapChange, city: CityMap) -> bool:
+        """Whether a map is the last one again, but for ids, as far as the store can tell."""
+        copies = [any(map(mark.is_copied_by, change.alike(mark))) for mark in self._landmarks]
+        return self._segments == len(city.segments) and bool(copies) and all(copies)
 
     def _carry_waiting(
         self, waiting: Mapping[Context, int], moves: Mapping[RoadKey, tuple[int | None, int | None]]
@@ -306,6 +314,16 @@ def _followed(
         return None, replace(row, lost_at=Place(city.geographic, named))  # no other clue is left
     lost_at = None if lies_at == row.places[0] else lies_at
     return None, replace(row, lost_at=lost_at, is_placed=row.is_placed and change.is_placed)
+
+
+def _past_the_last_map(
+    first: Place, last_id: int, change: MapChange, is_renumbered: bool
+) -> Segment | None:
+    """Release 0.5.0 kept a road's first description, and of the last map only the road's id."""
+    alike = change.alike(first)
+    if len(alike) != 1 or junctions(alike[0]) != junctions(first.road) or change.renames_junctions:
+        return None
+    return alike[0] if is_renumbered or alike[0].segment == last_id else None
 
 
 def _candidates(row: Described, changes: list[MapChange]) -> Iterator[Segment | None]:
