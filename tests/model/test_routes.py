@@ -225,6 +225,38 @@ async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(r
     assert 0.77 < await covered(Road(40, 0, (0, 0)), riders, days, legs=1) < 0.9
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: nothing that four trips publish shows a ferry")
-async def test_a_route_allows_for_ferries_that_riders_of_four_trips_missed():
-    assert await covered(ROADS_WITH_STOPS["a ferry"], 20, 4, legs=5) > 0.7
+@pytest.mark.parametrize("legs", [1, 5, 20])
+@pytest.mark.parametrize(("riders", "days"), [(1, 4), (4, 4), (20, 4), (20, 7)])
+async def test_a_route_allows_for_ferries_that_riders_of_few_trips_missed(riders, days, legs):
+    assert await covered(ROADS_WITH_STOPS["a ferry"], riders, days, legs) > 0.7
+
+
+@pytest.mark.parametrize(("others", "is_wide"), [(0, True), (2, False)])
+async def test_one_timer_left_running_moves_no_time_and_other_riders_rule_it_out(others, is_wide):
+    async def trip_with(seconds):
+        said = [commuted([*trips(3), *seconds]), *[commuted(trips(3, 62))] * others]
+        context = context_of(0, slot_of("weekday", 8, "clear"))
+        return await ask_trip(ROUTE[:1], at(8, 30), "clear", Oracle({context: said}).ask_all)
+
+    plain, timed = await trip_with([]), await trip_with([3000])
+    assert (timed.seconds, timed.low_s) == (plain.seconds, plain.low_s)
+    assert timed.high_s > 1200 if is_wide else timed.high_s == plain.high_s
+
+
+async def test_stops_that_one_of_two_riders_saw_stay_in_the_interval():
+    assert await covered(ROADS_WITH_STOPS["a long road's light"], 2, 6, legs=2) > 0.75
+
+
+async def test_a_leg_moves_by_ratios_toward_an_hour_whose_trips_all_stopped():
+    mixed, slow = commuted(trips(8, 75, 0.1) + trips(4, 1500, 0.2)), expert(1840)
+    ask_all = offering({8: slow, 9: mixed}).ask_all
+    trip = await ask_trip(ROUTE[:1], at(9), "clear", ask_all)
+    assert trip.seconds == pytest.approx((1840 * mixed.seconds) ** 0.5, rel=0.2)
+
+
+async def test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again():
+    wide = commuted(trips(48, 60, 0.4))
+    route = await ask_trip(ROUTE, at(8, 20), "clear", offering({8: wide}, ROUTE).ask_all)
+    assert route.seconds == pytest.approx(
+        len(ROUTE) * fmean(trips(48, wide.seconds, 0.4)), rel=0.02
+    )

@@ -20,6 +20,9 @@ SHARED_GUESS: Final = {"nearby": 0.12, "free_flow": 0.25}
 """Added to the correlation of two legs that are filled in the same way."""
 TAIL: Final = 0.22
 """In deviations, what rare long delays add to a leg's mean beyond what its interval shows."""
+MOST_TAIL: Final = 0.1
+"""In log time, the furthest that they lift its mean above its median. A leg with a wide interval
+is wide because its experts met those delays, so they must not be added again."""
 TAIL_CANCELS: Final = 0.98
 """Those delays also widen a trip's interval, as if a little less of the variance cancelled."""
 SLOW_PACE: Final = 2.5
@@ -196,11 +199,7 @@ def _moving(legs: list[Times]) -> Times:
         cancelled -= shared * _products(filled_s)
     cancelled = cancelled / sum(spreads_s) ** 2 if cancelled else 0.0
 
-    # Where a leg has stops, its rare delays are among them.
-    seconds = sum(
-        leg.seconds * math.exp(cancelled * deviation * (TAIL * (not leg.stops) + deviation / 2))
-        for leg, deviation in zip(legs, deviations, strict=True)
-    )
+    seconds = sum(leg.seconds * math.exp(cancelled * _to_mean(leg)) for leg in legs)
     plain_s = sum(leg.seconds for leg in legs)
     low_s, high_s = (
         seconds * (sum(ends_s) / plain_s) ** math.sqrt(1 - TAIL_CANCELS * cancelled)
@@ -209,6 +208,13 @@ def _moving(legs: list[Times]) -> Times:
         for ends_s in ([leg.low_s for leg in legs], [leg.high_s for leg in legs])
     )
     return Times("answer", seconds, low_s, high_s)
+
+
+def _to_mean(leg: Times) -> float:
+    """From its median, in log time. Where a leg has stops, its rare delays are among them."""
+    deviation = leg.deviation
+    lift = deviation * (TAIL * (not leg.stops) + deviation / 2)
+    return min(lift, MOST_TAIL) if leg.source == "answer" else lift
 
 
 def _products(values: list[float]) -> float:

@@ -17,7 +17,8 @@ from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import HALF_LIFE_DAYS
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS
-from hivewise.model.stops import held_between, hidden_share, is_sound, mixed, times_with
+from hivewise.model.sifting import ORDINARY_WAIT_S
+from hivewise.model.stops import held_between, hidden_share, is_short, is_sound, mixed, times_with
 
 # How far apart two experts must be to contradict each other: both in standard errors of their
 # difference and in log time. One expert alone must be much further off than each of two.
@@ -27,6 +28,7 @@ APART: Final[tuple[float, ...]] = (5.5, log(1.35))
 """The same, between the most confident and the middle of the rest, for it to lose the reply. Some
 honest rider is always unlucky, and on a busy road that rider's answer goes to thousands."""
 _NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
+_NARROWER_MOVING: Final = 0.95  # the same of its moving trips, which are fewer
 _WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
 _ERRORS: Final[tuple[float, ...]] = (0.02, 0.3)  # a claimed standard error is clamped to this
 _ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
@@ -55,6 +57,7 @@ class _Opinion:
         self.idle: int = idle_of(estimate)
         self.fade: float = 0.5 ** (self.idle * PERIOD_DAYS / HALF_LIFE_DAYS)
         self.count: int = min(max(estimate.count, 1), COUNTS[-1])
+        self.long_wait: bool = estimate.long_wait
         stops = estimate.stops
         self.stops: Stops | None = stops if stops is not None and is_sound(stops) else None
         # The same three times, of the trips that met no stop.
@@ -75,7 +78,8 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     """
     if len(estimates) == 1:
         only = estimates[0]
-        return Consensus(only.seconds, only.low_s, only.high_s, 1, only.stops), 0, False
+        times_s = only.seconds, only.low_s, only.high_s
+        return Consensus(*times_s, 1, only.stops, long_wait=only.long_wait), 0, False
     opinions = [_Opinion(estimate) for estimate in estimates]
     first = opinions[0]
     # It was chosen as the most confident, so a wide interval does not excuse it.
@@ -93,7 +97,7 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     if len(voters) == 1 or (len(voters) == 2 and _side(voters[0], voters[1], ONE_AGAINST)):
         # Nothing tells which of two is right, and a time between them would be wrong either way.
         low, high = min(o.low for o in voters), max(o.high for o in voters)
-        consensus = _consensus(voters[0].time, low, high, len(voters), voters[0].stops, False)
+        consensus = _consensus(voters[0].time, low, high, voters, voters[0].stops, False)
         return consensus, reply, disputed or len(voters) == len(opinions)
     return _pooled(voters), reply, disputed
 
@@ -199,7 +203,7 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     below, above = reach([o.below for o in opinions]), reach([o.above for o in opinions])
     if not _has_stops(opinions):
         time = mean([o.time for o in opinions])
-        return _consensus(time, time - below, time + above, len(opinions), None, crowded)
+        return _consensus(time, time - below, time + above, opinions, None, crowded)
     # The vote was on the whole times, so these have yet to be held near each other.
     seen = _seen(opinions)
     quick = [_stopped_share(o, seen) < _NEARLY_NONE for o in opinions]
@@ -209,7 +213,7 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     usual = sorted(times)[len(times) // 2] if len(times) > 2 else times[0]
     time = mean([min(max(one, usual - limit), usual + limit) for one in times])
     # The others' intervals also hold the stops that they could not set apart.
-    spread = min(seen.moving_spread, (below + above) / (2 * NORMAL_90), 1.0)
+    spread = min(_NARROWER_MOVING * seen.moving_spread, (below + above) / (2 * NORMAL_90), 1.0)
     stops = _pooled_stops(opinions, seen, exp(time), spread)
     least, most = min(o.time for o in opinions), max(o.time for o in opinions)
     stops = _published(stops)
@@ -218,7 +222,7 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     stops = _published(held_between(stops, exp(least), exp(most)))
     median, low, high = (log(time_s) for time_s in times_with(stops))
     median = min(max(median, least), most)
-    return _consensus(median, min(low, median), max(high, median), len(opinions), stops, crowded)
+    return _consensus(median, min(low, median), max(high, median), opinions, stops, crowded)
 
 
 def _has_stops(opinions: list[_Opinion]) -> bool:
@@ -226,8 +230,8 @@ def _has_stops(opinions: list[_Opinion]) -> bool:
     seen = [o.stops for o in opinions if o.stops is not None]
     with_stops = sum(o.count for o in opinions if o.stops is not None)
     return (
-        2 * len(seen) > len(opinions)
-        or any(s.wait_s > 2 * s.moving_s for s in seen)
+        2 * len(seen) >= len(opinions)
+        or not all(map(is_short, seen))
         or with_stops > 2 * sum(o.count for o in opinions if o.stops is None)
     )
 
@@ -280,6 +284,8 @@ def _implied(one: _Opinion, seen: Stops, moving_s: float, usual: float | None = 
     """
     share = _stopped_share(one, seen)
     if share < _NEARLY_NONE:
+        if one.long_wait and seen.wait_s > ORDINARY_WAIT_S:
+            return replace(seen, share=1 / (one.count + 1))
         return replace(seen, share=0.0 if usual is None else hidden_share(usual, one.count))
     if share <= 1 - _NEARLY_NONE:
         return replace(seen, share=share)
@@ -293,7 +299,9 @@ def _published(stops: Stops) -> Stops:
 
 
 def _consensus(
-    time: float, low: float, high: float, experts: int, stops: Stops | None, crowded: bool
-) -> Consensus:
+    time: float, low: float, high: float, experts: list[_Opinion], stops: Stops | None,
+    crowded: bool,
+) -> Consensus:  # fmt: skip
     seconds, low_s, high_s = (significant(exp(value)) for value in (time, low, high))
-    return Consensus(seconds, low_s, high_s, experts, stops, crowded)
+    long_wait = sum([o.count if o.long_wait else -o.count for o in experts]) >= 0
+    return Consensus(seconds, low_s, high_s, len(experts), stops, crowded, long_wait)

@@ -60,6 +60,10 @@ def trips_of(history: bytes) -> list[Trip]:
     return sorted(map(_trip, _keys(history)))
 
 
+def size_of(history: bytes) -> int:
+    return len(history) // 8
+
+
 def last_day(history: bytes) -> int:
     """0 if it is empty."""
     return _day(int.from_bytes(history[-8:], "little"))
@@ -70,7 +74,7 @@ def _trip(key: int) -> Trip:
 
 
 def _keys(history: bytes) -> tuple[int, ...]:
-    return unpack(f"<{len(history) // 8}Q", history)
+    return unpack(f"<{size_of(history)}Q", history)
 
 
 def _key(arrival: Arrival) -> int:

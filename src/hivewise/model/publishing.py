@@ -25,11 +25,11 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
-from hivewise.model.history import Arrival, Trip, extended, last_day, trips_of
+from hivewise.model.history import Arrival, Trip, extended, last_day, size_of, trips_of
 from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
-from hivewise.model.sifting import counted
+from hivewise.model.sifting import FEW_TRIPS, counted, has_long_wait
 from hivewise.model.walks import may_hold_walks, without_walks
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
@@ -194,16 +194,20 @@ class Model(Snapshot):
         """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
         shared = {
-            context: evidence
+            context: (evidence, cell)
             for context, cell in {**self.cells, **changed}.items()
             if cell and not private(split(context)[0]) and (evidence := self._shown(context, cell))
         }
-        prior = prior_of(shared.values()) if renew_prior or today != self.today else self.prior
+        prior = self.prior
+        if renew_prior or today != self.today:
+            prior = prior_of([evidence for evidence, _ in shared.values()])
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
-        for context, evidence in shared.items():
-            if (new := estimate(evidence, prior, day)) != self.estimates.get(context):
+        for context, (evidence, cell) in shared.items():
+            if (new := estimate(evidence, prior, day, _waited(cell))) != self.estimates.get(
+                context
+            ):
                 estimates[context] = new
         version = version if estimates else self.version
         return Publication(version, estimates, changed, today, prior, private)
@@ -247,7 +251,9 @@ class Model(Snapshot):
 
     def _estimate(self, context: Context, cell: Cell) -> Estimate | None:
         evidence = self._shown(context, cell)
-        return estimate(evidence, self.prior, self.today.toordinal()) if evidence else None
+        if evidence is None:
+            return None
+        return estimate(evidence, self.prior, self.today.toordinal(), _waited(cell))
 
     def _shown(self, context: Context, cell: Cell) -> Evidence | None:
         evidence, road = cell.evidence, self.roads.get(split(context)[0])
@@ -273,6 +279,13 @@ def _after(cell: Cell, arrivals: list[Arrival], road: Segment | None) -> Cell:
             if min(len(before), len(after)) < STEP or is_a_step(before, after):
                 return Cell(evidence, history)
     return Cell(cell.evidence, cell.history, waiting, extended(cell.waiting_history, arrivals))
+
+
+def _waited(cell: Cell) -> bool:
+    """Among more trips a ferry shows as stops, so a lone long wait is a fault."""
+    evidence, trips = cell.evidence, size_of(cell.history)
+    some_left_out = evidence.count + (evidence.waits.count if evidence.waits else 0) < trips
+    return some_left_out and trips in FEW_TRIPS and has_long_wait(trips_of(cell.history))
 
 
 def _drives(road: Segment | None, evidence: Evidence, trips: list[Trip]) -> list[Trip]:

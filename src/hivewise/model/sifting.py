@@ -22,7 +22,8 @@ _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
 
 _FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
-_FEW_TRIPS: Final = range(5, 13)  # among which two long waits are likelier a ferry than faults
+FEW_TRIPS: Final = range(4, 12)  # among which a ferry may well have made just one long wait
+_TWO_WILL_DO: Final = range(5, 13)  # trips, among which two are likelier a ferry than faults
 
 _LEAST_IN_A_GROUP: Final = 2  # as one trip alone would be published as it is
 _LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
@@ -41,6 +42,13 @@ def counted(trips: list[Trip]) -> list[Trip]:
     trips = _since_change(trips)
     low, high = _credible_range(sorted([value for _, value in trips]))
     return [trip for trip in trips if low <= trip[1] <= high]
+
+
+def has_long_wait(trips: list[Trip]) -> bool:
+    """Whether so few trips have a delay that does not count, though a ferry's may be as long."""
+    values = sorted([value for _, value in trips])
+    is_long = exp(values[-1]) - exp(median(values)) > ORDINARY_WAIT_S
+    return is_long and values[-1] > _credible_range(values)[1]
 
 
 def _since_change(trips: list[Trip]) -> list[Trip]:
@@ -125,7 +133,7 @@ def _credible_range(values: Sequence[float]) -> tuple[float, float]:
     low, high = middle - _FAR, middle + _FAR
     if low <= values[0] and values[-1] <= high:
         return low, high
-    least_if_long = 2 if len(values) in _FEW_TRIPS else max(3, len(values) / 20)
+    least_if_long = 2 if len(values) in _TWO_WILL_DO else max(3, len(values) / 20)
     for value in values:
         if middle - _FAR <= value <= middle + _FAR:
             continue

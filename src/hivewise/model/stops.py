@@ -27,6 +27,7 @@ _LUCK: Final = 0.45  # standard errors by which experts picked from many have wa
 _LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the rest widens it
 _BLINDNESS: Final = {3: (1.0, 1.0), 6: (0.8, 0.0)}  # by count, of a sole expert and of several
 _ORDINARY_DELAY_S: Final = (12.0, 32.0)  # its mean, and how far above that one trip in ten lies
+_FERRY_WAIT_S: Final = (1200.0, 600.0)  # its mean and deviation. The one that was seen is private
 
 _Group: TypeAlias = tuple[float, float, float]
 """A share of the trips, with the mean and the deviation of their log times."""
@@ -75,6 +76,11 @@ def scaled(stops: Stops, factor: float, moving_s: float) -> Stops:
     """With waits that are longer by a factor."""
     waits_s = factor * stops.wait_s, factor * stops.wait_deviation_s
     return Stops(stops.share, *waits_s, moving_s, stops.moving_spread)
+
+
+def is_short(stops: Stops) -> bool:
+    """Whether a rider may take one for an ordinary slow trip."""
+    return stops.wait_s <= 2 * stops.moving_s
 
 
 def mean_s(stops: Stops) -> float:
@@ -153,9 +159,13 @@ def unseen_s(stops: Stops, count: int, experts: int) -> float:
     missing, and the result is negative. journal/stops.md has the measurements.
     """
     one_s = stops.wait_s / count
+    if experts >= _MOST_EXPERTS and is_short(stops):
+        return 0.0  # a lone one is counted in its rider's time, and so was pooled
     if stops.share >= 0.5:
         return -one_s if (1 - stops.share) * count < _FEW_STOPS else 0.0
-    hidden = 0 if stops.share * count >= _FEW_STOPS else 2 if experts == 1 else 1
+    met = stops.share * count
+    mostly_unseen = experts == 1 or (experts == 2 and count in _BLINDNESS and 2 * met < _FEW_STOPS)
+    hidden = 0 if met >= _FEW_STOPS else 2 if mostly_unseen else 1
     if experts >= _MOST_EXPERTS and count > max(_BLINDNESS):
         hidden = 0  # among so many trips, a stop shows
     variance = max(_square(stops) - (stops.share * stops.wait_s) ** 2, 0.0)
@@ -176,6 +186,17 @@ def with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> fl
     mean_s, deviation_s = _ORDINARY_DELAY_S
     variance = deviation_s**2 * fsum(one * one for one in blind)
     return seconds + mean_s * fsum(blind) + sqrt((high_s - seconds) ** 2 + variance)
+
+
+def ferry_share(count: int) -> float:
+    """How often a ferry may be waited for, if one trip beside `count` did: as if two had."""
+    return 2 / (count + 1)
+
+
+def with_ferries(seconds: float, high_s: float, shares: Sequence[float]) -> float:
+    """The high end of an interval, if these shares of trips also wait long on some of its legs."""
+    waits = [Stops(share, *_FERRY_WAIT_S, seconds, 0.0) for share in shares]
+    return high_s - seconds + _times(_groups(waits, seconds, 0.0))[2]
 
 
 def hidden_share(share: float, count: int) -> float:
