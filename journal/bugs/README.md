@@ -190,7 +190,14 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [171](171-folder-returns-after-controls.md) | An erase or a suspension was undone when the data folder itself came back | fixed |
 | [172](172-failed-read-while-running.md) | One failed read in a running node had a sound store called damaged | fixed |
 | [173](173-sourced-log-after-new-ids.md) | A log with a source and no ids was stored twice after its roads had new ids | fixed |
+| [174](174-larger-copy-hides-a-loss.md) | Trips that were lost to an older, larger copy of the store drew no warning | fixed |
+| [175](175-moved-onto-a-full-disk.md) | A folder that was moved onto a full disk stopped sharing after an erase had waited | fixed |
+| [176](176-erase-with-no-stamp.md) | With a new folder and new credentials, an old store undid an erase | fixed |
+| [177](177-upgrade-with-a-new-map.md) | An upgrade that came with a new map set every trip aside | partly fixed |
+| [178](178-two-maps-on-a-full-disk.md) | Two maps on a full disk, and then a restart, set every trip aside | open |
+| [190](190-moved-road-hidden-in-rollout.md) | While a map that moves a road rolls out, its old experts can hide a new one | open |
 | [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
 | [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |
 | [222](222-retirement-from-the-retired-box.md) | A retirement did not spread from the retired box, if that started with it | fixed |
 | [223](223-wipe-during-replacement.md) | During a replacement, a wiped box could not join after the guide's revocation | fixed |
+| [224](224-list-falls-below-what-phones-heed.md) | After a replacement's last step, phones labelled every answer without end | fixed |

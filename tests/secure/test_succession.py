@@ -9,6 +9,7 @@ from hivewise.node.runtime import kept
 from hivewise.pki.authority import Authority
 from hivewise.pki.identity import DAY_S, CertificateError, Fault
 from hivewise.pki.revocations import KnownRevocations
+from hivewise.pki.seating import Seating
 from tests.secure.harness import Device, boxes
 
 
@@ -214,3 +215,16 @@ def test_the_old_authority_s_file_alone_serves_a_wiped_node_that_trusts_both(
     authority.revoke(*names)
     known = both_trusted(hub, authority, successor, b"", role=role)
     assert known.fault(other.credentials().identity) is None and not known.warnings()
+
+
+def test_phones_heed_the_list_of_a_successor_that_the_old_authority_has_lost_sight_of(authority):
+    boxes(authority, "a")
+    Device(authority, "van", role="phone")
+    boxes(authority, "b c")
+    successor = replace(authority)
+    authority.revoke(no_successor=True)
+    with authority._open() as ledger:  # as the first `ca publish` after an upgrade does
+        Seating(ledger)._sign(ledger.hubs, anyway=True)
+    authority.forget_earlier_lists()
+    assert authority.hubs().in_use == [0b111]
+    assert authority.hubs().contents.oldest <= successor.hubs().number < authority.hubs().number

@@ -1,6 +1,7 @@
 """The authority's rules for the list of hubs. journal/enrolment.md has the reasons."""
 
 from collections.abc import Sequence
+from math import inf
 from typing import Final
 
 from msgspec.structs import replace
@@ -49,8 +50,11 @@ class Seating:
             self._ledger.on_first_list = False
 
     def forget_earlier(self) -> None:
-        self._number = max(self._number, self._ledger.hubs_number + 1)
-        self._sign(self._ledger.hubs.forgetting(self._ledger.hubs_number))
+        """Only up to the last change. Phones heed no hub with an earlier list, and a successor that
+        is not known here may have the same hubs under that number."""
+        contents = self._ledger.hubs
+        self._number = max(self._number, contents.number + 1)
+        self._sign(contents.forgetting(contents.oldest_at(inf)))
 
     def admit(self, name: str, role: Role) -> None:
         if role == "fog":
