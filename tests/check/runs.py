@@ -41,6 +41,7 @@ class Script:
         self.tapes = {name: Tapes.blank() for name in self.names}
         self.questions, self.observations, self.held, self.events = [], [], [], []
         self.version, self.machine_of = 0, None
+        self.places = [0.0] * len(SEGMENTS)
         self._recorders = {
             name: Recorder.in_memory(self.tapes[name], name, lambda: self.now)
             for name in self.names
@@ -67,10 +68,10 @@ class Script:
                 self.node(name, at_s + lag_s).acknowledged([(id_, context(road))])
                 self.held += [(name, id_)] * kept
 
-    def publish(self, name, confidence, at_s=-20.0, road=0, count=3, seconds=60.0):
+    def publish(self, name, confidence, at_s=-20.0, road=0, count=3, seconds=60.0, stops=None):
         self.version += 1
         version = Random(self.version).getrandbits(53)
-        estimate = Estimate(seconds, seconds - 10, seconds + 10, confidence, count, 0.1, 0.1)
+        estimate = Estimate(seconds, seconds - 10, seconds + 10, confidence, count, 0.1, 0.1, stops)
         estimates = {context(road): estimate}
         model = SimpleNamespace(version_of=lambda _: version, estimates=estimates)
         self.node(name, at_s).published(model)
@@ -98,6 +99,10 @@ class Script:
 
         answer = answer and replace(answer, node=shown(answer.node))
         outcome = Outcome(list(map(shown, path)), answer, reason, options.get("age_ms", 0))
+        outcome.consensus = options.get("consensus")
+        if "nearby" in options:
+            slot, other, outcome.nearby_disputed = options["nearby"]
+            outcome.nearby = slot, replace(other, node=shown(other.node))
         if answer and not reason:
             outcome.vouched_by = shown(options.get("vouched_by", asker))
         for wait_s in waits:
@@ -108,7 +113,10 @@ class Script:
         self.log.disks(self.held)
         self.log.close()
         self.replies.close()
-        roads = [Segment(id_, 0, 1, 0.0, 0.0, 500.0, 36.0) for id_ in SEGMENTS]
+        roads = [
+            Segment(id_, 0, 1, x, 0.0, 500.0, 36.0)
+            for id_, x in zip(SEGMENTS, self.places, strict=True)
+        ]
         observed, asked = len(self.observations), len(self.questions)
         when = np.full(observed, np.datetime64("2027-01-04T08:10:00"))
         observations = Observations(*_columns(self.observations), when, np.full(observed, 60.0))

@@ -6,10 +6,12 @@ import polars as pl
 import pytest
 
 from hivewise.lab.check import CheckError, check_run
+from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.run import Run
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import write_world
 from hivewise.lab.world.generate import generate
-from tests.check.runs import faults
+from tests.check.runs import context, faults
 
 
 def test_an_answer_cannot_bear_a_version_from_the_future(run):
@@ -40,10 +42,48 @@ def test_a_reply_needs_its_fields_and_they_must_be_true(run, change, fault):
     assert fault in faults(check_run(run.folder, world))
 
 
-def test_trips_that_were_given_a_source_are_not_lost(run):
-    run.observe("b", 2, at_s=1, kept=False)
-    run.held += [("b", "fleet/van/0"), ("b", "van/11")]
+@pytest.mark.parametrize(
+    ("again", "trip", "road", "lost"),
+    [
+        ("fleet/van/t", 7, 0, {}),
+        ("fleet/van/t", 8, 0, {"lost": 1}),
+        ("fleet/van/t", 7, 1, {"lost": 1}),
+        ("fleet/van/tt", 7, 0, {"lost": 1}),
+    ],
+    ids=["renamed", "another time", "another road", "another id"],
+)
+def test_an_id_with_a_source_stands_only_for_the_same_trip(run, again, trip, road, lost):
+    run.node("b", 1).acknowledged([("t", context())], [7])
+    run.node("b", 2).acknowledged([(again, context(road))], [trip])
+    run.held.append(("b", again))
+    assert faults(run.check()) == lost
+
+
+def test_another_source_s_equal_id_hides_no_loss(run):
+    run.observe("b", 1, at_s=1, kept=False)
+    run.held.append(("b", "van/0"))
     assert faults(run.check()) == {"lost": 1}
+
+
+def test_a_trip_that_is_erased_by_its_longer_id_is_not_lost(run):
+    run.node("b", 1).acknowledged([("t", context()), ("van/t", context())], [7, 7])
+    run.node("b", 2).erased(["van/t"])
+    assert not faults(run.check())
+
+
+@pytest.mark.parametrize(
+    ("restarts", "change", "reloaded"),
+    [(True, {}, True), (False, {}, False), (True, {"count": 6}, False), (True, None, False)],
+    ids=["reloaded", "no restart", "another count", "another version"],
+)
+def test_only_an_offer_that_a_restart_repeats_whole_is_no_step(run, restarts, change, reloaded):
+    run.offer("b", 0.8)
+    if restarts:
+        run.event(5, "kill", "b")
+        run.event(6, "start", "b")
+    run.version -= change is not None
+    run.publish("b", 0.8, at_s=6.5, **change or {})
+    assert Offers(Run(run.folder, run.finish())).reloaded.tolist() == [False, reloaded]
 
 
 def test_a_run_is_not_judged_against_a_world_that_was_generated_again(tmp_path):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hivewise.lab.check import broken, check_run, render
 from hivewise.lab.records import Outage
 from hivewise.routing import messages
-from tests.check.runs import context, faults
+from tests.check.runs import SEGMENTS, context, faults
 
 
 def test_a_clean_run_keeps_every_promise(run):
@@ -148,11 +148,21 @@ def test_a_young_repeat_in_a_quiet_zone_is_warned_of(run):
     assert broken(report) == [] and report["warnings"]["unexplained_ask"]["count"] == 1
 
 
-def test_a_device_on_another_map_excuses_only_its_own_young_repeats(run):
-    run.log.event(-1, "other_map", ["c"])
-    run.ask(1, run.offer("b", 0.8), path="a fog", age_ms=40)
-    run.ask(5, run.offer("c", 0.8), path="a fog", age_ms=40)
-    assert run.check()["warnings"]["unexplained_ask"]["count"] == 1
+@pytest.mark.parametrize(
+    ("spell", "other_zone", "warned"),
+    [("0,9,c", 5, 0), ("0,9,c", 6, 1), ("0,3,c", 5, 1), ("6,9,c", 5, 1), ("0,9,d", 5, 1)],
+    ids=["it joins the zones", "it does not", "earlier", "later", "a bystander's"],
+)
+def test_another_map_explains_a_young_repeat_only_by_a_question_in_its_own_zone(
+    run, spell, other_zone, warned
+):
+    run.places[1] = 5000.0
+    zones = {SEGMENTS[0]: 5, SEGMENTS[1]: other_zone}
+    rows = [f"{spell},{segment},{zone}\n" for segment, zone in zones.items()]
+    (run.folder / "other_maps.csv").write_text("from_s,to_s,device,segment,zone\n" + "".join(rows))
+    run.ask(5, None, "unknown", road=1)
+    run.ask(5.01, run.offer("c", 0.8), path="a fog", age_ms=40)
+    assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
 
 
 @pytest.mark.parametrize(
@@ -211,9 +221,9 @@ def test_a_stale_answer_gives_way_to_the_askers_own_if_that_is_near(run, own, ex
 
 @pytest.mark.parametrize(
     ("unasked", "asked", "paused", "warned"),
-    [(11, 10, False, 11), (10, 0, False, 0), (11, 11, False, 0), (11, 0, True, 0)],
+    [(2, 0, False, 2), (1, 0, False, 0), (6, 50, False, 6), (3, 50, False, 0), (11, 0, True, 0)],
 )
-def test_stale_answers_whose_experts_were_mostly_not_asked_are_warned_of(
+def test_stale_answers_with_more_asks_missing_than_links_lose_are_warned_of(
     run, unasked, asked, paused, warned
 ):
     answer = run.offer("b", 0.8)

@@ -29,7 +29,7 @@ def test_records_survive_sigkill_and_restarts(tmp_path):
     merge(tmp_path, zero_s=100)
     assert pl.read_csv(tmp_path / "visits.csv")["id"].to_list() == [*range(10_000)] * 2
     assert pl.read_csv(tmp_path / "load.csv").rows() == [("../phone", 1, 18_000, 2_000)]
-    ack = (1.5, "../phone", "trip, first", 8812, 8, "rain", "weekday")
+    ack = (1.5, "../phone", "trip, first", 8812, 8, "rain", "weekday", None)
     assert pl.read_csv(tmp_path / "acks.csv").rows() == [ack] * 2
 
 

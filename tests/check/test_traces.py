@@ -18,7 +18,7 @@ from hivewise.model.aliases import alias
 from hivewise.model.holdback import HoldBack
 from hivewise.model.publishing import Model, Snapshot
 from hivewise.routing.interface import Answer, Outcome
-from tests.check.runs import faults
+from tests.check.runs import MORNING, faults
 
 RIDERS, LEGS, END_S = 70, 6, 2000.0
 CITY = grid_city(12)
@@ -100,10 +100,9 @@ class Phone:
 
 @pytest.fixture
 def play(tmp_path):
-    def play(shown=lambda name, zone: alias(name.encode(), zone), other_map=False, folder=tmp_path):
+    def play(shown=lambda name, zone: alias(name.encode(), zone), other_map=()):
         """Rider 0 asks about each leg, and rider 1 answers."""
-        folder.mkdir(exist_ok=True)
-        world, log, replies = commutes(), RunLog(folder), ReplyLog(folder)
+        world, log, replies = commutes(), RunLog(tmp_path), ReplyLog(tmp_path)
         phones = [Phone(world, rider) for rider in range(RIDERS)]
         asker, expert = phones[:2]
         for row, (segment, answer) in enumerate(zip(ROUTE, expert.answers, strict=True)):
@@ -113,14 +112,17 @@ def play(tmp_path):
             asker.recorder.visited(row, None)
             expert.recorder.visited(row, True)
         if other_map:
-            log.event(-1.0, "other_map", [phones[-1].name])
+            rider, from_s, to_s, zone_of = other_map
+            rows = [(from_s, to_s, phones[rider].name, road, zone_of(road)) for road in ROUTE]
+            columns = ["from_s", "to_s", "device", "segment", "zone"]
+            pl.DataFrame(rows, columns, orient="row").write_csv(tmp_path / "other_maps.csv")
         log.info(RunInfo(world="world", hold_back=True, end_s=END_S))
         log.close()
         replies.close()
         names = Names({phone.name: [phone.name.encode()] for phone in phones})
         tapes = {phone.name: phone.disk.tapes for phone in phones}
-        merge(folder, 0.0, tapes, world=world, names=names)
-        report = check_run(folder, world)
+        merge(tmp_path, 0.0, tapes, world=world, names=names)
+        report = check_run(tmp_path, world)
         return {name for name, found in report["promises"]["privacy"].items() if found["count"]}
 
     return play
@@ -140,7 +142,7 @@ def test_a_phone_that_shows_its_name_is_caught(play):
 def test_a_name_beside_a_refusal_is_caught_too(run):
     run.ask(1, waits=[])
     run.replies.outcome(
-        0, 1.1, 1000, Outcome(["a"], None, "unknown", nearby=(33, run.offer("b", 0.8)))
+        0, 1.1, 1000, Outcome(["a"], None, "unknown", nearby=(MORNING, run.offer("b", 0.8)))
     )
     assert faults(run.check()) == {"real_name": 1}
 
@@ -149,15 +151,30 @@ def test_an_alias_for_all_zones_is_caught(play):
     assert play(lambda name, zone: alias(name.encode(), CITY.zones[0])) == {"alias_links_zones"}
 
 
-def test_another_map_lets_an_alias_span_two_neighbouring_zones_and_no_more(play, tmp_path):
-    zones = list(dict.fromkeys(CITY.zone_of[segment] for segment in ROUTE))
+@pytest.mark.parametrize(
+    ("rider", "from_s", "to_s", "joined", "spanned", "linked"),
+    [
+        (0, -9, 9, 2, 2, False),
+        (1, -9, 9, 2, 2, False),
+        (1, -9, 9, 2, 3, True),
+        (1, -9, 9, 1, 2, True),
+        (2, -9, 9, 2, 2, True),
+        (1, -9, -5, 2, 2, True),
+        (1, 5, 9, 2, 2, True),
+    ],
+    ids=["asker", "expert", "too far", "same zones", "bystander", "earlier", "later"],
+)
+def test_an_alias_spans_only_the_zones_that_the_map_of_a_party_joins(
+    play, rider, from_s, to_s, joined, spanned, linked
+):
+    zones = [CITY.zone_of[segment] for segment in ROUTE]
 
-    def spanning(count):
-        return lambda name, zone: alias(name.encode(), zones[0] if zone in zones[:count] else zone)
+    def merged(zone, count):
+        return zones[0] if zone in zones[:count] else zone
 
-    assert play(spanning(2), folder=tmp_path / "one map") == {"alias_links_zones"}
-    assert play(spanning(2), other_map=True, folder=tmp_path / "two") == set()
-    assert play(spanning(3), other_map=True, folder=tmp_path / "three") == {"alias_links_zones"}
+    other_map = rider, from_s, to_s, lambda road: merged(CITY.zone_of[road], joined)
+    found = play(lambda name, zone: alias(name.encode(), merged(zone, spanned)), other_map)
+    assert found == ({"alias_links_zones"} if linked else set())
 
 
 def test_one_version_for_a_whole_model_is_caught(play, monkeypatch):

@@ -96,13 +96,21 @@ def small_city(*faults):
 
 
 def test_a_run_s_events_are_those_that_happened(tmp_path):
-    schedule = small_city(Fault("burst", 2, 3, ("p0",)), Fault("starve", 3, 1, ("f1",)))
+    schedule = small_city(
+        Fault("burst", 2, 3, ("p0",)),
+        Fault("starve", 3, 1, ("f1",)),
+        Fault("roam", 6, 2, ("p1",)),
+        Fault("other_map", 7, 1, ("f0", "p2")),
+    )
     rows = (schedule.play(tmp_path) / "events.csv").read_text().splitlines()[1:]
     assert [row.partition(",")[2] for row in rows if float(row.partition(",")[0]) > 0] == [
         "burst,p0",
         "starve,f1",
         "end_starve,f1",
         "end_burst,p0",
+        "roam,p1",
+        "other_map,f0 p2",
+        "end_other_map,f0",
     ]
 
 

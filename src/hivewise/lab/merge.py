@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain, repeat
 from pathlib import Path
 from typing import IO, Final, get_args
 
@@ -29,6 +30,7 @@ _STATEMENT: Final = np.dtype(
     ]
 )
 _CONTEXT: Final = ("segment", "hour", "weather", "days")
+_NEARBY: Final = "^nearby_.*$"
 _NOTES: Final[msgspec.json.Decoder[Note]] = msgspec.json.Decoder(Note)
 
 
@@ -92,7 +94,9 @@ def merge(
     for part in sorted(parts.glob("replies-*")):
         replies = _read_replies(part)
         replies = replies if resolver is None else resolver.resolve(replies)
-        out.add("replies.csv", replies.drop("nearby_node"))
+        out.add("replies.csv", replies.drop(_NEARBY))
+        nearby = replies.drop_nulls("nearby_node").select("question", "replied_s", _NEARBY)
+        out.add("nearby.csv", nearby.rename(lambda name: name.removeprefix("nearby_")))
     _write_stalls(out, sorted(parts.glob("stalls-*")))
     if resolver is not None:
         out.add("shown.csv", resolver.shown())
@@ -189,10 +193,14 @@ def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
 
 def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
     statements, mark = _spell_slots(statements), pl.col("mark")
-    offers = statements.filter(mark == records.PUBLISHED)
-    offers = offers.select("at_s", "device", "model_version", *_CONTEXT, *_FIGURES)
+    stops = {
+        name: pl.when(mark == records.STOPS).then(figure).shift(-1)
+        for name, figure in zip(records.STOP_COLUMNS, _FIGURES, strict=False)
+    }
+    offers = statements.with_columns(**stops).filter(mark == records.PUBLISHED)
+    offers = offers.select("at_s", "device", "model_version", *_CONTEXT, *_FIGURES, *stops)
     out.add("offers.csv", offers)
-    claims = statements.filter(mark != records.PUBLISHED)
+    claims = statements.filter(mark != records.PUBLISHED, mark != records.STOPS)
     answers = claims.filter(mark == records.ANSWER)
     out.add("sent_answers.csv", answers.select("at_s", "device", "model_version", *_FIGURES))
     confidences = claims.filter(mark != records.ANSWER).select(
@@ -204,7 +212,7 @@ def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
 def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dict[str, list[str]]:
     """Returns the neighbours of each device that was running when play began."""
     at_start: dict[str, list[str]] = {}
-    acks: list[tuple[float, str, str | None, int, int]] = []
+    acks: list[tuple[float, str, str | None, int, int, int | None]] = []
     erased: list[tuple[float, str, str]] = []
     opaque: list[tuple[float, str, str]] = []
     linked: list[tuple[float, str, str, bool]] = []
@@ -215,7 +223,10 @@ def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dic
                 at_s = round(note.at_s - zero_s, 6)
                 match note:
                     case Acknowledged():
-                        acks += [(at_s, device, *row) for row in note.observations]
+                        trips = zip(
+                            note.observations, chain(note.trips, repeat(None)), strict=False
+                        )
+                        acks += [(at_s, device, *row, trip) for row, trip in trips]
                     case Erased():
                         erased += [(at_s, device, id_) for id_ in note.ids]
                     case Opaque():
@@ -229,9 +240,9 @@ def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dic
                             at_start.setdefault(device, note.status.neighbours)
                         row = msgspec.structs.asdict(note) | {"at_s": at_s, "device": device}
                         snapshots.write(msgspec.json.encode(row) + b"\n")
-    schema = {"at_s": float, "device": str, "id": str, "segment": int, "slot": int}
+    schema = {"at_s": float, "device": str, "id": str, "segment": int, "slot": int, "trip": int}
     frame = _spell_slots(pl.DataFrame(acks, schema, orient="row"))
-    out.add("acks.csv", frame.select("at_s", "device", "id", *_CONTEXT))
+    out.add("acks.csv", frame.select("at_s", "device", "id", *_CONTEXT, "trip"))
     schema = {"at_s": float, "device": str, "id": str}
     out.add("erased.csv", pl.DataFrame(erased, schema, orient="row"))
     schema = {"at_s": float, "device": str, "message": str}

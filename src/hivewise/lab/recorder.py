@@ -186,17 +186,19 @@ class Recorder(Observer):
             contexts, self._offered_before = {*before, *(contexts or estimates)}, set()
         self._state(
             b"".join(
-                _statement(now, model.version_of(context), context, estimates[context], PUBLISHED)
+                _published(now, model.version_of(context), context, estimates[context])
                 if context in estimates
                 else _statement(now, 0, context, _WITHDRAWN, PUBLISHED)
                 for context in (estimates if contexts is None else contexts)
             )
         )
 
-    def acknowledged(self, observations: Iterable[tuple[str | None, Context]]) -> None:
+    def acknowledged(
+        self, observations: Iterable[tuple[str | None, Context]], trips: Iterable[int] = ()
+    ) -> None:
         """The app is about to be told that these observations, by id and context, are stored."""
         rows = [(id_, *split(context)) for id_, context in observations]
-        self._write(records.Acknowledged(self._clock(), rows))
+        self._write(records.Acknowledged(self._clock(), rows, list(trips)))
 
     def erased(self, ids: Iterable[str]) -> None:
         """The app asked for these observations to be erased, and they have been."""
@@ -209,6 +211,14 @@ class Recorder(Observer):
 
     def _write(self, note: records.Note) -> None:
         self._note(msgspec.json.encode(note) + b"\n")
+
+
+def _published(now: float, version: int, context: Context, said: Estimate) -> bytes:
+    statement = _statement(now, version, context, said, PUBLISHED)
+    if said.stops is None:
+        return statement
+    figures = msgspec.structs.astuple(said.stops)
+    return statement + STATEMENT.pack(now, version, *split(context), *figures, 0, 0, records.STOPS)
 
 
 def _statement(now: float, version: int, context: Context, said: Estimate, mark: int) -> bytes:

@@ -15,6 +15,7 @@ import msgspec
 
 from hivewise.api.outcomes import reply_to
 from hivewise.api.replies import Reply
+from hivewise.model.estimate import Stops
 from hivewise.routing.interface import Outcome, Status
 
 FORMAT: Final = 1
@@ -30,7 +31,9 @@ OWN, SERVED, BUSY = 1, 2, 3
 STATEMENT: Final = Struct("<dqqB6dIB")
 """Time, version, segment, slot, confidence, seconds, low_s, high_s, variance, entropy, count,
 and a mark below."""
-PUBLISHED, ANSWER, OFFER, HEARSAY = 1, 2, 3, 4
+PUBLISHED, ANSWER, OFFER, HEARSAY, STOPS = 1, 2, 3, 4, 5
+STOP_COLUMNS: Final = tuple(f"stops_{name}" for name in Stops.__struct_fields__)
+"""A statement of `STOPS` follows the published one that has them, with these as its figures."""
 
 STALL_S: Final = 0.01
 """Shorter stalls are not recorded. A client ends a question 25 ms before its deadline."""
@@ -78,6 +81,8 @@ class Acknowledged(msgspec.Struct, tag=True):
     at_s: float
     observations: list[tuple[str | None, int, int]]
     """Id if the app gave one, segment and slot."""
+    trips: list[int] = []
+    """A digest of each one's time and duration, where a store can give it a longer id."""
 
 
 class Erased(msgspec.Struct, tag=True):
@@ -175,7 +180,19 @@ class ReplyRow(msgspec.Struct, omit_defaults=True, gc=False):
     consensus_high_s: float | None = None
     consensus_experts: int | None = None
     nearby_node: str | None = None
-    """Only to see what name was shown. It is left out of replies.csv."""
+    """This and those below go to nearby.csv instead."""
+    nearby_model_version: int | None = None
+    nearby_days: str | None = None
+    nearby_hour: int | None = None
+    nearby_weather: str | None = None
+    nearby_confidence: float | None = None
+    nearby_seconds: float | None = None
+    nearby_low_s: float | None = None
+    nearby_high_s: float | None = None
+    nearby_disputed: bool | None = None
+
+
+_NEARBY: Final = [name for name in ReplyRow.__struct_fields__ if name.startswith("nearby_")]
 
 
 def replies_part(run: Path, part: str | int) -> Path:
@@ -201,7 +218,8 @@ class ReplyLog:
             row.consensus_seconds, row.consensus_experts = pooled.seconds, pooled.experts
             row.consensus_low_s, row.consensus_high_s = pooled.low_s, pooled.high_s
         elif r.nearby is not None:
-            row.nearby_node = r.nearby.node
+            for name in _NEARBY:
+                setattr(row, name, getattr(r.nearby, name.removeprefix("nearby_")))
         self._write(self._encode(row) + b"\n")
 
     def outcome(self, question: int, replied_s: float, query_id: int, outcome: Outcome) -> None:

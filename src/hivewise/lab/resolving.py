@@ -10,7 +10,7 @@ import polars as pl
 from hivewise.lab.names import Names
 from hivewise.lab.world import World
 
-_SHOWN = {"name": pl.String, "zone": pl.Int64, "device": pl.String}
+_SHOWN = {"name": pl.String, "zone": pl.Int64, "device": pl.String, "question": pl.Int64}
 
 
 class Resolver:
@@ -49,34 +49,47 @@ class Resolver:
             ),
             zone=self._zone_of(pl.Series(asked.segment)),
             asker=self._devices.gather(asked.device.astype(np.int64)),
+            question=pl.col("question").cast(pl.Int64),
         )
-        shown = (
+        each = (
             named.lazy()
             .with_columns(pl.col("name").str.split(" "))
             .explode("name")
             .filter(pl.col("name") != pl.col("asker"), pl.col("name") != "")
-            .select("name", "zone")
-            .unique()
-            .collect(engine="streaming")
         )
+        shown = each.select("name", "zone").unique().collect(engine="streaming")
         likely = sorted(self._served, key=self._served.__getitem__, reverse=True)
         devices = [
             self._names.resolve(name, zone, self._candidates(zone, likely))
             for name, zone in shown.iter_rows()
         ]
-        self._shown.append(shown.with_columns(device=pl.Series(devices, dtype=pl.String)))
-        aliases = self._shown[-1].filter(pl.col("name") != pl.col("device")).unique("name")
+        shown = shown.with_columns(device=pl.Series(devices, dtype=pl.String))
+        self._note(shown, each)
+        aliases = shown.filter(pl.col("name") != pl.col("device")).unique("name")
         if aliases.is_empty():
             return replies
         old, new = aliases["name"], aliases["device"]
         path = pl.col("path").str.split(" ").list.eval(pl.element().replace(old, new))
         return replies.with_columns(
-            path.list.join(" "), pl.col("node", "vouched_by").replace(old, new)
+            path.list.join(" "), pl.col("^(node|vouched_by|nearby_node)$").replace(old, new)
         )
 
+    def _note(self, shown: pl.DataFrame, each: pl.LazyFrame) -> None:
+        rows = shown.select("name", "device", "zone").iter_rows()
+        is_odd = pl.Series(
+            [self._names.is_for_another_zone(*row) for row in rows], dtype=pl.Boolean
+        )
+        self._shown.append(shown.filter(~is_odd).with_columns(question=pl.lit(None, pl.Int64)))
+        if is_odd.any():
+            odd = shown.filter(is_odd).lazy().join(each, on=["name", "zone"])
+            self._shown.append(odd.select(*_SHOWN).collect())
+
     def shown(self) -> pl.DataFrame:
-        """Each name that an app was shown for a device other than its own, and in which zones."""
-        return pl.concat(self._shown).unique().sort("device", "zone", "name")
+        """Each name that an app was shown for a device other than its own, and in which zones.
+
+        An alias that was made for another zone has a row for each `question` that brought it.
+        """
+        return pl.concat(self._shown).unique().sort("device", "zone", "name", "question")
 
     def _zone_of(self, segments: pl.Series) -> pl.Series:
         return segments.replace_strict(self._segments, self._zones, default=None).alias("zone")

@@ -1,7 +1,6 @@
 """Judges a run from its files and its world's alone. It knows nothing of routing."""
 
 import json
-from collections.abc import Sequence
 from pathlib import Path
 
 from hivewise.lab.check import durability, knowledge, network, privacy, service, traces
@@ -12,9 +11,9 @@ from hivewise.lab.check.overlay import Overlay
 from hivewise.lab.check.run import CheckError, Run
 from hivewise.lab.check.tally import Judge, add_up, has_tallies, read_tallies, write_tally
 from hivewise.lab.check.text import broken, render
-from hivewise.lab.world import Event, World
+from hivewise.lab.world import World
 
-__all__ = ["CheckError", "broken", "check_run", "check_slice", "check_supposing", "render"]
+__all__ = ["CheckError", "broken", "check_run", "check_slice", "render"]
 
 
 def check_run(folder: Path, world: World | Path | None = None) -> Section:
@@ -26,11 +25,6 @@ def check_run(folder: Path, world: World | Path | None = None) -> Section:
     report = add_up(read_tallies(folder), {}) if has_tallies(folder) else _whole(Run(folder, world))
     (folder / "report.json").write_text(json.dumps(report, allow_nan=False) + "\n", "utf-8")
     return report
-
-
-def check_supposing(folder: Path, events: Sequence[Event]) -> Section:
-    """The report as it would be if these had happened too. It writes nothing into the run."""
-    return _whole(Run(folder, supposed=events))
 
 
 def check_slice(folder: Path, world: World, index: int, slices: int, out: Path) -> None:
@@ -54,7 +48,7 @@ def _whole(run: Run) -> Section:
     offering, late_offers, late_steps = durability.offer_delays(run, offers, observed)
     skew, clocks_apart = clocks.report()
     findings = {
-        "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers),
+        "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers, scores),
         "durability": durability.check(run, observed),
         "warnings": {"late_offer": late_offers, "clocks_apart": clocks_apart},
     }
@@ -67,8 +61,7 @@ def _whole(run: Run) -> Section:
     report = add_up([judge.tally()], findings)
     report["overlay"] |= shape
     report["accuracy"] |= accuracy
-    if not run.supposed:
-        service.misses(run, scores).write_csv(run.folder / "misses.csv")
+    service.misses(run, scores).write_csv(run.folder / "misses.csv")
     return report | {
         "top1_link_share": shape["top1_link_share"],
         "offering": offering,

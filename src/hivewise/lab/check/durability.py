@@ -22,16 +22,13 @@ def check(run: Run, observed: Observed) -> Findings:
         return {}
     disks = run.read("disks.csv", {"device": str, "id": str})
     disks = disks.with_columns(device=run.devices(disks["device"], "disks.csv"))
-    # A log that is imported again with a source has its ids renamed to SOURCE/ID.
-    renamed = disks
-    while len(renamed := renamed.filter(pl.col("id").str.contains("/", literal=True))):
-        renamed = renamed.with_columns(pl.col("id").str.replace("^[^/]*/", ""))
-        disks = pl.concat([disks, renamed])
     if nameless := observed.acks["id"].null_count():
         run.unchecked.append(f"durability of {nameless:,} observations: they have no id")
     named = observed.acks.drop_nulls("id")
+    renames = _renames(named)
+    disks, erased = (_with_former_ids(ids, renames) for ids in (disks, observed.erased))
     gone = named.join(disks, on=["device", "id"], how="anti", maintain_order="left")
-    gone = _not_erased(observed.erased, gone)
+    gone = _not_erased(erased, gone)
     devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
     destroyed = [name for o in run.info.outages if o.to_s >= run.end_s for name in o.devices]
     excused = run.timeline.next_wipe(devices, at_s) < inf
@@ -42,6 +39,23 @@ def check(run: Run, observed: Observed) -> Findings:
         return f"observation {gone['id'][row]}, acknowledged by {where}"
 
     return {"lost": found(~excused, describe)}
+
+
+def _renames(acks: pl.DataFrame) -> pl.DataFrame:
+    """A trip that is sent again with a source is stored once, as SOURCE/ID and no longer as ID.
+
+    Both must have been acknowledged, for the same context, time and duration.
+    """
+    same = ["device", "context", "trip"]
+    acks = acks.drop_nulls("trip").select(*same, "id")
+    sourced = acks.filter(pl.col("id").str.contains("/", literal=True))
+    pairs = sourced.join(acks.rename({"id": "former"}), on=same)
+    return pairs.filter(pl.col("id").str.ends_with("/" + pl.col("former")))
+
+
+def _with_former_ids(rows: pl.DataFrame, renames: pl.DataFrame) -> pl.DataFrame:
+    former = rows.join(renames, on=["device", "id"]).with_columns(id="former")
+    return pl.concat([rows, former.select(rows.columns)])
 
 
 def _not_erased(erased: pl.DataFrame, gone: pl.DataFrame) -> pl.DataFrame:
@@ -68,12 +82,14 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
     held_s = held.select(pl.col("until_s").cum_max().over("holding")).to_series().to_numpy()
     limit_s = np.maximum(at_s + OFFER_WITHIN_S, held_s)
     undisturbed = (run.timeline.running_since(devices, at_s, limit_s) < inf) & (limit_s < run.end_s)
-    judged = undisturbed & (stored >= ENOUGH) & ~observed.has_absurd(holdings)
+    judged = undisturbed & (stored >= ENOUGH)
     # A phone may keep a road to itself, but not once it has it on offer.
     standing = History(offers.holding, offers.at_s).latest(holdings, limit_s)
     is_shown = take(offers.confidence, standing, 0) > 0
     was_shown = take(offers.at_s, standing, inf) <= at_s
     judged &= (is_shown & was_shown) | ~observed.ends.may_hide(devices, contexts)
+    withheld = judged & observed.has_absurd(holdings) & (at_s + delay_s > limit_s)
+    judged &= ~observed.has_absurd(holdings)
     waits_s = delay_s[judged & (delay_s < inf)].clip(min=0)
     late = judged & (at_s + delay_s > limit_s)
 
@@ -81,6 +97,7 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
         return run.describe(devices[row], contexts[row], at_s[row])
 
     section = {"judged": int(judged.sum()), "max_s": percentile(waits_s, 100)}
+    section["withheld"] = int(withheld.sum())
     was_held = held_s == limit_s
     return section, found(late & ~was_held, describe), found(late & was_held, describe)
 

@@ -53,7 +53,7 @@ class HeldBack:
         old = self._acks.filter(self.due_s < 0)
         handed = History(old["holding"].to_numpy(), old["at_s"].to_numpy())
         before, after = (handed.count(offers.holding, offers.at_s + s) for s in (-2.0, 2.0))
-        is_step = (before == after) & (offers.confidence > 0) & ~offers.repeats
+        is_step = (before == after) & (offers.confidence > 0) & ~offers.reloaded
         holdings, steps_s = offers.holding[is_step], offers.at_s[is_step]
         steps = History(holdings, steps_s)
         first = steps.following(legs["holding"].to_numpy(), legs["due_s"].to_numpy())

@@ -59,6 +59,12 @@ class Labels:
     def missing(
         self, grace_s: float = GRACE_S, idle_askers: bool = False, exception: bool = True
     ) -> Finding:
+        return found(*self.unlabelled(grace_s, idle_askers, exception))
+
+    def unlabelled(
+        self, grace_s: float = GRACE_S, idle_askers: bool = False, exception: bool = True
+    ) -> tuple[Bools, Callable[[int], str]]:
+        """Which replies lack a label, and a way to describe one."""
         reach = self.small_groups.spans if exception else self._run.timeline.reach.spans
         scores, suspects, names = self._scores, self._suspects, self._run.names
         answer, witness, as_asker = (column.to_numpy() for column in self._witnesses)
@@ -75,8 +81,8 @@ class Labels:
         limits = highest_near(scores.confidence[suspects])
         better = self._offers.highest(scores.asked.only(suspects), is_known, limits)
 
-        def describe(place: int) -> str:
-            reply = scores.replies.row(row := int(suspects[place]), named=True)
+        def describe(row: int) -> str:
+            reply, place = scores.replies.row(row, named=True), np.searchsorted(suspects, row)
             return (
                 f"{scores.describe(row)}: {reply['node']} answered with {scores.confidence[row]},"
                 f" vouched by {reply['vouched_by']} on the path {reply['path']}, while"
@@ -84,7 +90,7 @@ class Labels:
                 f" within reach of {names[knew[place]]}"
             )
 
-        return found(better.device >= 0, describe)
+        return np.bincount(suspects[better.device >= 0], minlength=len(scores.low)) > 0, describe
 
     def _upheld(
         self,

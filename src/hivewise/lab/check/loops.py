@@ -4,6 +4,7 @@ An ask that a query starts and waits for is part of it, whatever its id. So that
 a fresh answer must come from a node that recorded the query, by links between nodes that did.
 """
 
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Final
 
@@ -11,14 +12,16 @@ import numpy as np
 import polars as pl
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
+from scipy.special import bdtrc
 
 from hivewise.lab.check.findings import EXAMPLES, Finding, Findings, found
 from hivewise.lab.check.links import Links
 from hivewise.lab.check.lookup import Bools, History
+from hivewise.lab.check.maps import other_zones, read_maps
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, HOP_LIMIT, Run
 from hivewise.lab.check.scoring import Scores
-from hivewise.lab.citylinks import PAGING_S, RADIO_WAKE_S
-from hivewise.lab.world import Floats
+from hivewise.lab.citylinks import PAGING_S, PHONE_LOSS, RADIO_WAKE_S
+from hivewise.lab.world import Floats, Ints
 from hivewise.model.aliases import ALIAS_MARK
 
 _DRAINING_S: Final = 1.0
@@ -26,7 +29,9 @@ _DRAINING_S: Final = 1.0
 
 _HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
 """On mobile links or amid faults, an ask can be under way this long after its query has ended."""
-_LOST_ASKS: Final = 10
+_LOST_ASKS: Final = 2 * PHONE_LOSS
+"""The share of packets that is lost between two phones."""
+_BY_CHANCE: Final = 0.001
 
 
 class Journeys:
@@ -139,10 +144,12 @@ class Journeys:
             "unasked_stale": self._unasked_stale(),
         }
 
-    def _alone(self, among: Bools, from_s: Floats, to_s: Floats) -> Bools:
+    def _alone(
+        self, among: Bools, from_s: Floats, to_s: Floats, zones: Ints | None = None
+    ) -> Bools:
         """Those with no other question about their zone open between these times."""
         scores, rows = self._scores, np.flatnonzero(among)
-        zones = self._run.zones(scores.asked.context)
+        zones = self._run.zones(scores.asked.context) if zones is None else zones
         questions = History(zones, scores.asked.due_s)
         troubled = self._run.timeline.stable_period(from_s[rows], to_s[rows]) < 0
         held_up_s = _HELD_UP_S * (troubled | (self._run.info.links == "mobile"))
@@ -153,7 +160,7 @@ class Journeys:
     def _unasked_stale(self) -> Finding:
         """Stale answers with no sign that their expert, though in reach, was asked.
 
-        A lost ask looks the same, so they count only if they are many, and most of those judged.
+        A lost ask looks the same, so they count only beyond what the links' loss explains.
         """
         scores, timeline = self._scores, self._run.timeline
         judged = self._from_afar & scores.stale
@@ -165,8 +172,8 @@ class Journeys:
         )
         judged = self._alone(judged, scores.asked.due_s, scores.column("replied_s"))
         unasked = judged & ~self._node_recorded
-        many = unasked.sum() > max(_LOST_ASKS, judged.sum() / 2)
-        return found(unasked & many, scores.describe)
+        chance = bdtrc(unasked.sum() - 1, judged.sum(), _LOST_ASKS)
+        return found(unasked & (chance < _BY_CHANCE), scores.describe)
 
     def _unexplained_asks(self) -> Finding:
         """Repeats that seem to have started their own ask, under no id or another.
@@ -177,13 +184,20 @@ class Journeys:
         scores = self._scores
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
-        if self._run.other_maps.any():  # these go by zones of their own
-            vouchers = self._run.devices(scores.replies["vouched_by"])
-            for devices in (scores.node, vouchers):
-                unexplained &= ~np.isin(devices, np.flatnonzero(self._run.other_maps))
-        due_s, replied_s = scores.asked.due_s, scores.column("replied_s")
-        alone = self._alone(unexplained, due_s - scores.age_s, replied_s - scores.age_s)
+        window = scores.asked.due_s - scores.age_s, scores.column("replied_s") - scores.age_s
+        alone = self._alone(unexplained, *window)
+        for met, zones in self._other_maps() if alone.any() else ():
+            alone &= ~met | self._alone(alone & met, *window, zones)
         return found(alone, scores.describe)
+
+    def _other_maps(self) -> Iterator[tuple[Bools, Ints]]:
+        """For each other map, the replies that met a device with it, and every question's zone."""
+        run, scores, key = self._run, self._scores, ["device", "from_s"]
+        segments = pl.Series(run.world.questions.segment[scores.question])
+        maps = read_maps(run).partition_by(key, as_dict=True)
+        for whose, met in other_zones(run, scores).partition_by(key, as_dict=True).items():
+            zones = segments.replace_strict(maps[whose]["segment"], maps[whose]["zone"], default=-1)
+            yield np.bincount(met["row"], minlength=len(segments)) > 0, zones.to_numpy()
 
     def _unrecorded(self) -> Finding:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""

@@ -29,7 +29,8 @@ class Observed:
     """Counts for each holding (a context on one disk) that was offered or acknowledged."""
 
     def __init__(self, run: Run, offers: Offers) -> None:
-        acks = run.read("acks.csv", {"at_s": float, "device": str, **CONTEXT_COLUMNS}, {"id": str})
+        columns = {"at_s": float, "device": str, **CONTEXT_COLUMNS}
+        acks = run.read("acks.csv", columns, {"id": str, "trip": int})
         devices, contexts = (
             run.devices(acks["device"], "acks.csv"),
             run.contexts_in(acks, "acks.csv"),
@@ -37,7 +38,8 @@ class Observed:
         holdings = run.holdings(devices, contexts, acks["at_s"].to_numpy())
         row = pl.col("id").str.extract(r"^(?:row-)?(\d+)$").cast(pl.Int64, strict=False)
         self.acks = (
-            acks.select("at_s", "id", row=row, device=devices, context=contexts, holding=holdings)
+            acks.select("at_s", "id", "trip", row=row, device=devices, context=contexts)
+            .with_columns(holding=holdings)
             .sort("at_s", maintain_order=True)
             .with_columns(latest_s=pl.col("at_s").max().over("holding", "id"))
             .filter(pl.col("id").is_null() | pl.struct("holding", "id").is_first_distinct())

@@ -1,16 +1,19 @@
 """What each node offered, and when: the truth that answers are judged against."""
 
-from collections.abc import Callable, Mapping
-from functools import cached_property
+from collections.abc import Callable, Iterable, Mapping
+from functools import cache, cached_property
 from math import inf
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from hivewise.lab.check.lookup import Bools, History, continues, position, ranges, search, take
 from hivewise.lab.check.run import CLOCK_ERROR_S, CONTEXT_COLUMNS, DEADLINE_S, Run
+from hivewise.lab.records import STOP_COLUMNS
 from hivewise.lab.world import Floats, Ints
+from hivewise.model.estimate import Estimate, Stops
 
 FIGURES: Final = ("confidence", "seconds", "low_s", "high_s")
 _MARGIN: Final = 0.04
@@ -57,7 +60,7 @@ class Offers:
         self.names = run.names
         optional = {
             "model_version": int,
-            **dict.fromkeys((*FIGURES[1:], *_SPREADS, "count"), float),
+            **dict.fromkeys((*FIGURES[1:], *_SPREADS, "count", *STOP_COLUMNS), float),
         }
         frame = read_statements(run, "offers.csv", optional).with_row_index("turn")
         frame = frame.sort("holding", maintain_order=True)
@@ -69,6 +72,8 @@ class Offers:
         self.count: Floats = frame["count"].to_numpy()
         self.figures: dict[str, Floats] = {name: frame[name].to_numpy() for name in FIGURES}
         self.spreads: dict[str, Floats] = {name: frame[name].to_numpy() for name in _SPREADS}
+        self._stops = frame.select(STOP_COLUMNS)
+        self.estimate = cache(self._estimate)
         self.confidence = self.figures["confidence"]
         self.replaces = continues(self.holding)
         replaced_s = np.where(np.roll(self.replaces, -1), np.roll(self.at_s, -1), inf)
@@ -81,18 +86,29 @@ class Offers:
         self._models = History(self.models(self.device, self.version), self._turn)
         self._rank()
 
-    @cached_property
-    def repeats(self) -> Bools:
-        """The rows that change no figure, as those that a restart writes again."""
+    def _estimate(self, row: int) -> Estimate:
+        said = {name: float(its[row]) for name, its in (self.figures | self.spreads).items()}
+        stops, count = self._stops.row(row), int(np.nan_to_num(self.count[row]))
+        return Estimate(**said, count=count, stops=None if None in stops else Stops(*stops))
+
+    def _repeats(self, columns: Iterable[NDArray[Any]]) -> Bools:
+        """The rows that follow on from one with the same values in these columns."""
         same: Bools = self.replaces & (np.roll(self.until_s, 1) == self.at_s)
-        for figures in self.figures.values():
-            same &= continues(np.nan_to_num(figures))
+        for column in columns:
+            same &= continues(np.nan_to_num(column))
         return same
+
+    @cached_property
+    def reloaded(self) -> Bools:
+        """The rows that a restart wrote again, with nothing in them changed."""
+        said = *self.figures.values(), *self.spreads.values(), self.count, self.version
+        _, restarted_s = self._run.timeline.end_of_life(self.device, np.roll(self.at_s, 1))
+        return self._repeats(said) & (restarted_s <= self.at_s + CLOCK_ERROR_S)
 
     @cached_property
     def changed_s(self) -> Floats:
         """When each row's figures ended."""
-        same = self.repeats
+        same = self._repeats(self.figures.values())
         ends_s: Floats = self.until_s[np.roll(~same, -1)][np.cumsum(~same) - 1]
         return ends_s
 

@@ -10,6 +10,7 @@ from hivewise.api.replies import Reason
 from hivewise.lab.check import repeats
 from hivewise.lab.check.findings import Finding, Findings, found, listed
 from hivewise.lab.check.lookup import Bools, take
+from hivewise.lab.check.news import News
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores
@@ -25,6 +26,7 @@ def check(run: Run, offers: Offers, scores: Scores) -> Findings:
         "unvouched": scores.says("degraded", "false") & ~_is_vouched(run, scores),
         "false_tags": scores.answered & ~_truly_tagged(offers, scores),
         **repeats.faults(run, offers, scores),
+        **News(run, offers, scores).faults(),
     }
     findings = {name: found(rows, scores.describe) for name, rows in faults.items()}
     return findings | {"reused_version": _reused_versions(run, offers)}

@@ -1,11 +1,13 @@
 """Promise 5: answers are near the best when all is stable, and labelled when they are not."""
 
+from collections.abc import Iterable
 from typing import Final
 
 import numpy as np
 
-from hivewise.lab.check.findings import Finding, Findings, listed
+from hivewise.lab.check.findings import Findings, listed
 from hivewise.lab.check.labels import Labels
+from hivewise.lab.check.lookup import Bools
 from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import DEADLINE_S, Run
@@ -29,25 +31,25 @@ def check(
         "missing_with_idle_askers": judge.missing(idle_askers=True)["count"],
         "missing_without_exception": unexcepted["count"],
     }
-    return {"missing_label": missing, "poor_stable_period": _poor_periods(run, scores)}, counts
+    poor = listed([*poor_periods(run, scores, scores.low).values()])
+    return {"missing_label": missing, "poor_stable_period": poor}, counts
 
 
-def _poor_periods(run: Run, scores: Scores) -> Finding:
+def poor_periods(run: Run, scores: Scores, low: Bools) -> dict[int, str]:
+    """By their numbers, or -1 for all together. Poor answers that are not `low` are left out."""
     due_s = scores.asked.due_s
     period = run.timeline.stable_period(due_s, due_s + DEADLINE_S)
-    judged = scores.answered & (period >= 0)
-    due_s, period, fine = due_s[judged], period[judged], ~scores.low[judged]
-    parts = [period == number for number in np.unique(period)]
-    poor = [
-        part
-        for part in parts
-        if part.sum() >= _OWN_VERDICT_ANSWERS and fine[part].mean() < STABLE_SHARE
-    ]
-    if not poor and len(fine) and fine.mean() < STABLE_SHARE:
-        poor = [period >= 0]
-    faults = [
-        f"{fine[part].mean():.1%} of {part.sum()} answers were near the best"
-        f" from {due_s[part][0]:.0f} s to {due_s[part][-1]:.0f} s"
-        for part in poor
-    ]
-    return listed(faults)
+    period[~scores.answered] = -1
+    numbers, sizes = np.unique(period[period >= 0], return_counts=True)
+    period[scores.low & ~low] = -1
+
+    def judged(parts: Iterable[tuple[int, Bools]]) -> dict[int, str]:
+        return {
+            number: f"{share:.1%} of {part.sum()} answers were near the best"
+            f" from {due_s[part][0]:.0f} s to {due_s[part][-1]:.0f} s"
+            for number, part in parts
+            if part.any() and (share := (~low[part]).mean()) < STABLE_SHARE
+        }
+
+    long = numbers[sizes >= _OWN_VERDICT_ANSWERS].tolist()
+    return judged((number, period == number) for number in long) or judged([(-1, period >= 0)])

@@ -1,24 +1,18 @@
 """How old an answer may be: a second under a lease, and 3 minutes as a `stale` last resort."""
 
-from math import inf
 from typing import Final
 
 import numpy as np
 
-from hivewise.lab.check.lookup import Bools, take
+from hivewise.lab.check.lookup import Bools
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.reach import Reach
 from hivewise.lab.check.run import DEADLINE_S, TICK_S, Run
 from hivewise.lab.check.scoring import Scores, near
-from hivewise.lab.check.timeline import STABLE_AFTER_S
-from hivewise.lab.world import CUTS
 
 LEASE_S: Final = 1.0
 STALE_S: Final = 180.0
 LAST_QUARTER_S: Final = 0.75 * DEADLINE_S
-NEWS_S: Final = 10.0
-_TELLING_S: Final = 1.0
-"""What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
 
 
 def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
@@ -28,7 +22,6 @@ def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
         "false_age": scores.answered & (scores.age_s < 0) | _could_not_be_asked(run, scores),
         "early_stale": scores.stale & (scores.wait_s < LAST_QUARTER_S - TICK_S),
         "needless_stale": _asker_knew(offers, scores),
-        "outdated_stale": _outdated(run, offers, scores),
     }
 
 
@@ -57,29 +50,3 @@ def _asker_knew(offers: Offers, scores: Scores) -> Bools:
     needless = np.zeros(len(scores.stale), bool)
     needless[rows] = near(np.minimum(*own), scores.confidence[rows])
     return needless
-
-
-def _outdated(run: Run, offers: Offers, scores: Scores) -> Bools:
-    """Stale answers that their expert had replaced, and a hub had known of that for over 10 s.
-
-    No record says when a hub learned of it. One must have by the end of the first second in which
-    the expert was running, and no fog box and no cut had had an event for 15 s.
-    """
-    timeline, rows = run.timeline, np.flatnonzero(scores.stale & (scores.node >= 0))
-    (due_s, askers, contexts), nodes = scores.asked.only(rows), scores.node[rows]
-    said = offers.named_by(nodes, contexts, scores.replies[rows])
-    changed_s = np.minimum(take(offers.changed_s, said, inf), due_s)
-    calm_s = changed_s.copy()
-    boxes = set(np.flatnonzero(run.is_fog).tolist())
-    for event in timeline.disturbances if len(rows) else ():
-        if event.action in CUTS or not boxes.isdisjoint(event.devices):
-            upset = event.at_s < calm_s + _TELLING_S
-            calm_s[upset] = np.maximum(calm_s[upset], event.at_s + STABLE_AFTER_S)
-    told_s = calm_s + _TELLING_S
-    outdated = np.zeros(len(scores.stale), bool)
-    outdated[rows] = (
-        (due_s > told_s + NEWS_S)
-        & (timeline.running_since(nodes, calm_s, told_s) < inf)
-        & timeline.reach.throughout(askers, nodes, changed_s, due_s)
-    )
-    return outdated

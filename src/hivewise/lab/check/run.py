@@ -34,7 +34,7 @@ class Run:
     def __init__(
         self, folder: Path, world: World | Path | None = None, supposed: Sequence[Event] = ()
     ) -> None:
-        self.folder, self.supposed = folder, supposed
+        self.folder, self._supposed = folder, supposed
         for name in ("offers.csv", "visits.csv", "events.csv"):
             if not self.has(name):
                 raise CheckError(f"{folder} is not a finished run: it has no {name}")
@@ -149,7 +149,7 @@ class Run:
         events = [Event(at_s, action, tuple((names or "").split())) for at_s, action, names in rows]
         path = self.folder / "events.csv"
         try:
-            return Timeline([*events, *self.supposed], self.world.index_of, self.is_fog)
+            return Timeline(events, self.world.index_of, self.is_fog, self._supposed)
         except KeyError as name:
             raise CheckError(f"{path}: {name} is not a device of the world") from None
         except ValueError as error:
@@ -160,12 +160,6 @@ class Run:
         """Which devices were on a machine that was lost, perhaps with some of their records."""
         names = [name for outage in self.info.outages for name in outage.devices]
         return np.isin(np.arange(len(self.names)), self.devices(pl.Series(names, dtype=pl.String)))
-
-    @cached_property
-    def other_maps(self) -> Bools:
-        """Which devices ever had a map that is not the world's. Their zones are not known."""
-        theirs = [d for e in self.timeline.events if e.action == "other_map" for d in e.devices]
-        return np.isin(np.arange(len(self.names)), theirs)
 
     @cached_property
     def end_s(self) -> float:

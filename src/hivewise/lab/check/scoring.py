@@ -95,8 +95,14 @@ def _were_asked(run: Run) -> Bools:
     if not run.needs("replies.csv", "replies and their quality"):
         return np.zeros(len(questions), bool)
     asked = questions.at_s + DEADLINE_S <= run.end_s + TICK_S
+    due = asked.sum()
     for outage in run.info.outages:
         lost = np.isin(questions.device, run.devices(pl.Series(outage.devices, dtype=pl.String)))
         during = (outage.from_s - DEADLINE_S <= questions.at_s) & (questions.at_s <= outage.to_s)
         asked &= ~(lost & during)
+    if unseen := due - asked.sum():
+        run.unchecked.append(
+            f"missing replies to {unseen:,} questions, and late ones from a frozen machine: their"
+            " askers' machines were lost or frozen"
+        )
     return asked

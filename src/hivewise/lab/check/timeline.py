@@ -32,8 +32,17 @@ class Start(NamedTuple):
 
 
 class Timeline:
-    def __init__(self, events: Sequence[Event], index_of: Mapping[str, int], is_fog: Bools) -> None:
-        """Raises KeyError for an unknown name, and ValueError for a block with no direction."""
+    def __init__(
+        self,
+        events: Sequence[Event],
+        index_of: Mapping[str, int],
+        is_fog: Bools,
+        supposed: Sequence[Event] = (),
+    ) -> None:
+        """Raises KeyError for an unknown name, and ValueError for a block with no direction.
+
+        Cuts that are `supposed` change who reaches whom. They end no stable period.
+        """
         events, devices = sorted(events, key=lambda event: event.at_s), len(is_fog)
         self.events = [
             Happening(at_s, action, [index_of[name] for name in names if name != ARROW])
@@ -57,6 +66,7 @@ class Timeline:
         self.most_disks = int(np.bincount(device).max(initial=0)) + 1
         self.disturbances = [event for event in self.events if _disturbs(event)]
         self._disturbed_s = np.array([-inf, *(event.at_s for event in self.disturbances)])
+        events = sorted([*events, *supposed], key=lambda event: event.at_s)
         self.reach = Reach(events, index_of, is_fog, self._runs)
 
     @cached_property
@@ -93,6 +103,9 @@ class Timeline:
         """When each device next stopped, and when it started again after that."""
         stop_s = self._next(("leave", "kill", "wipe"), devices, at_s)
         return stop_s, self._next(("start", "wipe"), devices, np.nextafter(stop_s, -inf))
+
+    def next_running(self, devices: Ints, after_s: Floats) -> Floats:
+        return self._next(("ready", "resume"), devices, after_s)
 
     def _next(self, actions: Sequence[str], devices: Ints, after_s: Floats) -> Floats:
         if not len(devices):

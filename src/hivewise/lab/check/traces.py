@@ -6,9 +6,10 @@ import numpy as np
 import polars as pl
 
 from hivewise.lab.check.findings import Finding, Findings, listed
+from hivewise.lab.check.maps import other_zones
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
-from hivewise.model.citymap import ZONE_M
+from hivewise.lab.check.scoring import Scores
 from hivewise.model.context import SLOTS
 
 _CLOSE: Final = 2**53 // 1000
@@ -20,7 +21,7 @@ _RARE: Final = 0.03
 _OFTEN: Final = 0.15
 
 
-def check(run: Run, offers: Offers) -> Findings:
+def check(run: Run, offers: Offers, scores: Scores) -> Findings:
     figures = {**offers.figures, **offers.spreads, "count": offers.count}
     rows = pl.DataFrame(
         {
@@ -44,23 +45,19 @@ def check(run: Run, offers: Offers) -> Findings:
         "figure_links_zones": _telling_figures(rows, [*figures]),
     }
     if run.needs("shown.csv", "the names that riders were shown"):
-        findings |= _names(run)
+        findings |= _names(run, scores)
     return findings
 
 
-def _names(run: Run) -> Findings:
-    shown = run.read("shown.csv", {"name": str, "zone": int, "device": str})
+def _names(run: Run, scores: Scores) -> Findings:
+    shown = run.read("shown.csv", {"name": str, "zone": int, "device": str}, {"question": int})
     boxes = pl.Series(run.names).filter(run.is_fog)
-    names = (
-        shown.filter(~pl.col("device").is_in(boxes.implode()))
-        .group_by("name", "device")
-        .agg(zones=pl.col("zone").n_unique())
-        .sort("name")
-    )
+    shown = shown.filter(~pl.col("device").is_in(boxes.implode()))
+    names = shown.group_by("name", "device").agg(zones=pl.col("zone").n_unique()).sort("name")
     is_real = pl.col("name").is_in(run.names)
     real, aliases = names.filter(is_real), names.filter(~is_real, pl.col("zones") > 1)
-    if run.other_maps.any():
-        aliases = aliases.join(_within_a_zone_s_width(run, shown), on="name", how="anti")
+    if len(aliases):
+        aliases = aliases.join(_of_one_zone(run, scores, shown), on="name", how="anti")
     return {
         "real_name": listed([f"{name} was shown to other riders" for name in real["name"]]),
         "alias_links_zones": listed(
@@ -69,24 +66,13 @@ def _names(run: Run) -> Findings:
     }
 
 
-def _within_a_zone_s_width(run: Run, shown: pl.DataFrame) -> pl.DataFrame:
-    """The names whose zones one zone of another map can overlap.
-
-    A phone's alias goes by the zone on its own map, on the asker's or on the keeper's.
-    """
-    zone_of = run.world.city.zone_of
-    roads = pl.DataFrame(
-        [(zone_of[road.segment], road.x, road.y) for road in run.world.segments],
-        {"zone": pl.Int64, "x": pl.Float64, "y": pl.Float64},
-        orient="row",
-    )
-    places = pl.col("x", "y")
-    edges = roads.group_by("zone").agg(
-        places.min().name.prefix("first_"), places.max().name.prefix("last_")
-    )
-    gaps = [pl.col(f"first_{axis}").max() - pl.col(f"last_{axis}").min() for axis in "xy"]
-    names = shown.join(edges, on="zone").group_by("name").agg(gap_m=pl.max_horizontal(gaps))
-    return names.filter(pl.col("gap_m") < ZONE_M)
+def _of_one_zone(run: Run, scores: Scores, shown: pl.DataFrame) -> pl.DataFrame:
+    """The names that were always shown in one zone, on the world's map or on that of a party."""
+    shown = shown.with_row_index("showing").with_columns(times=pl.len().over("name"))
+    others = other_zones(run, scores, shown.drop_nulls("question")).select("question", "zone")
+    also = shown.drop("zone").join(others, on="question").select(shown.columns)
+    zones = pl.concat([shown, also]).group_by("name", "zone", "times")
+    return zones.agg(pl.col("showing").n_unique()).filter(pl.col("showing") == pl.col("times"))
 
 
 def _telling_versions(rows: pl.DataFrame) -> Finding:

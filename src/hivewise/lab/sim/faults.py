@@ -130,21 +130,11 @@ class Fault:
                 if action is not None:
                     yield Event(at_s, action, names)
 
-    def notes(self, everyone: tuple[str, ...]) -> Iterator[Event]:
-        """The cuts to suppose, in seeing whether this fault accounts for a breach.
-
-        A device whose uplink misbehaves is cut off, alone: its new offers need not be known yet,
-        and its old ones still call for labels. A spell with two maps is cuts that part nobody, so
-        that it is not stable.
-        """
-        if self.kind in ("burst", "roam"):
-            for name in self.names:
-                yield Event(self.at_s, "partition", (name,))
-                yield Event(self.end_s, "heal", (name,))
-        elif self.kind == "other_map":
-            steps = range(int(self.for_s / UNSTABLE_S) + 1)
-            for at_s in (*(self.at_s + step * UNSTABLE_S for step in steps), self.end_s):
-                yield from (Event(at_s, "partition", everyone), Event(at_s, "heal", everyone))
+    def as_cuts(self) -> Iterator[Event]:
+        """Each device cut off alone. Its old offers are still known, but not its new ones."""
+        for name in self.names:
+            yield Event(self.at_s, "partition", (name,))
+            yield Event(self.end_s, "heal", (name,))
 
     def inject(self, city: City, usual: Conditions | None) -> None:
         """Schedule the part of this fault that is not among the world's events."""

@@ -2,19 +2,19 @@
 
 import csv
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise, product
 from math import inf
 from pathlib import Path
 from random import Random
 from typing import Final, NamedTuple
 
-from hivewise.lab.check import check_run, check_supposing
+from hivewise.lab.check import check_run
+from hivewise.lab.check.breaches import LABEL, OUTDATED, PERIOD, Breaches
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
 from hivewise.lab.check.findings import Finding, Findings, listed
-from hivewise.lab.check.lookup import Section
 from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
@@ -25,6 +25,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.traffic import CALM_S, Traffic
 from hivewise.lab.world import Device, Event, write_world
 from hivewise.lab.world.blocks import ARROW
+from hivewise.model.citymap import CityMap
 from hivewise.routing.interface import RouterFactory
 from hivewise.routing.params import TRUST_S
 from hivewise.routing.peer import Peer
@@ -52,8 +53,8 @@ _SURGED_CAPACITY: Final = 400
 """Of all the boxes together, where there is a surge, so that it takes few questions."""
 _BUSY_START_S: Final = 0.3, 8.0
 """The longest stall of a box that is busy as the city starts, and how long that goes on."""
-_STABILITY: Final[tuple[str, ...]] = ("poor_stable_period",)
-_QUALITY: Final[tuple[str, ...]] = ("missing_label", *_STABILITY)
+_OF_REACH: Final = LABEL, PERIOD, *OUTDATED
+"""The breaches that depend on who could reach whom."""
 
 
 class Verdict(NamedTuple):
@@ -153,11 +154,15 @@ class Schedule:
             for name in self.old_maps:
                 city.devices[name].city = old_map
 
+        maps: dict[float, CityMap] = {}
+
         def script(city: City) -> None:
             for device in city.network.devices:
                 device.conditions = self.usual
             for fault in self.happening:
                 fault.inject(city, self.usual)
+            for at_s in {at_s for at_s, _, _ in self._map_spells()}:
+                maps[at_s] = other_map(city, "old" if at_s == -inf else f"{at_s}")
             if watch is not None:
                 watch(city)
 
@@ -176,7 +181,19 @@ class Schedule:
             speed=self.speed,
         )
         _add_events(run, list(self._other_events()))
+        if maps:
+            _write_maps(run, self._map_spells(), maps, {*world.questions.segment.tolist()})
         return run
+
+    def _map_spells(self) -> list[tuple[float, float, str]]:
+        """From when to when each device has another map. One that cannot be a hub keeps it."""
+        hubs = {device.name for device in self.devices if device.dialable}
+        given = [(-inf, inf, name) for name in self.old_maps]
+        for fault in (fault for fault in self.happening if fault.kind == "other_map"):
+            at_s, names = fault.at_s, fault.names
+            given = [(a, min(b, at_s) if name in names else b, name) for a, b, name in given]
+            given += [(at_s, fault.end_s if name in hubs else inf, name) for name in names]
+        return given
 
     def _other_events(self) -> Iterator[tuple[float, str, tuple[str, ...]]]:
         """The start and the end of each fault that a world's events do not tell, by its name."""
@@ -185,25 +202,25 @@ class Schedule:
         for fault in self.happening:
             if fault.kind in ("retire", "switch_off") or not any(fault.events()):
                 yield fault.at_s, fault.kind, fault.names
-                yield fault.end_s, f"end_{fault.kind}", fault.names
+                ended = fault.names
+                if fault.kind == "other_map":
+                    ended = tuple(n for _, to_s, n in self._map_spells() if to_s == fault.end_s)
+                if ended and fault.kind not in ("roam", "clock_step"):  # these take no time
+                    yield fault.end_s, f"end_{fault.kind}", ended
 
-    def lossy_uplinks(self) -> Iterator[Event]:
-        """A device that loses most packets, or whose address changes unseen, as if cut off."""
-        return self._as_cuts(f for f in self.happening if f.kind in ("burst", "roam"))
+    def _as_cuts(self, kind: str) -> list[Event]:
+        return [cut for fault in self.happening if fault.kind == kind for cut in fault.as_cuts()]
 
-    def mixed_maps(self) -> Iterator[Event]:
-        """The time for which a hub has another map, as if it were not stable. Every zone moves."""
+    def mixed_maps(self) -> Iterator[tuple[float, float]]:
+        """When some hubs have a map that another has not."""
         hubs = {device.name for device in self.devices if device.dialable}
-        remapped = (fault for fault in self.happening if fault.kind == "other_map")
-        return self._as_cuts(fault for fault in remapped if not hubs.isdisjoint(fault.names))
-
-    def _as_cuts(self, faults: Iterable[Fault]) -> Iterator[Event]:
-        everyone = tuple(device.name for device in self.devices)
-        return (event for fault in faults for event in fault.notes(everyone))
+        for fault in self.happening:
+            if fault.kind == "other_map" and 0 < len(hubs & {*fault.names}) < len(hubs):
+                yield fault.at_s, fault.end_s
 
     def mute_phones(self) -> Iterator[Event]:
         """A phone on a side where it knows nobody who can be dialled, as if it were alone there."""
-        turns_s = sorted({at_s for f in self.happening for at_s in f.span_s if abs(at_s) < inf})
+        turns_s = sorted({at_s for f in self.happening for at_s in (f.at_s, f.end_s)})
         for from_s, to_s in pairwise(turns_s):
             for name in self._mute_at(from_s):
                 yield Event(from_s, "partition", (name,))
@@ -262,26 +279,13 @@ class Schedule:
         return self.verdict(run).wrong
 
     def verdict(self, run: Path) -> Verdict:
-        """The run is judged as it happened. A breach is put down to a known issue only if it is
-        none once the devices that the issue keeps apart are supposed cut off, for just that long.
-        """
+        """The run is judged as it happened. Then each breach is tried against the known issues."""
         report, known = check_run(run), Counter[str]()
-        findings = _findings(report)
+        parts = report["warnings"], *report["promises"].values()
+        findings: Findings = {name: finding for part in parts for name, finding in part.items()}
         findings["late_ready"] = self._late_without_cause(Run(run), known)
-        supposed: list[Event] = []
-        for issue, apart, kinds in (
-            ("heavy loss", self.lossy_uplinks, _QUALITY),
-            ("a box that a phone has not heard of", self.unknown_ways, _QUALITY),
-            ("phones with nobody to dial", self.mute_phones, _STABILITY),
-            ("hubs on different maps", self.mixed_maps, _STABILITY),
-        ):
-            if any(findings[kind]["count"] for kind in kinds) and (events := list(apart())):
-                supposed += events
-                otherwise = _findings(check_supposing(run, supposed))
-                for kind in kinds:
-                    if (fewer := findings[kind]["count"] - otherwise[kind]["count"]) > 0:
-                        known[f"{issue}: {kind}"] += fewer
-                        findings[kind] = otherwise[kind]
+        if any(findings[kind]["count"] for kind in _OF_REACH):
+            findings |= self._without_cause(Breaches(run), known)
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
             for name, finding in findings.items()
@@ -295,6 +299,24 @@ class Schedule:
             wrong.append(f"unrecovered: {good} good answers to the last {answerable} questions")
         return Verdict(wrong, known)
 
+    def _without_cause(self, breaches: Breaches, known: Counter[str]) -> Findings:
+        """An issue accounts for a reply that would be right if those whom it parts were cut off."""
+        for issue, excuse in {
+            "heavy loss": partial(breaches.excuse_cuts, self._as_cuts("burst"), _OF_REACH),
+            "a phone's unseen new address": partial(
+                breaches.excuse_cuts, self._as_cuts("roam"), _OF_REACH
+            ),
+            "a box that a phone has not heard of": partial(
+                breaches.excuse_cuts, [*self.unknown_ways()], _OF_REACH
+            ),
+            "phones with nobody to dial": partial(
+                breaches.excuse_cuts, [*self.mute_phones()], [PERIOD]
+            ),
+            "hubs on different maps": partial(breaches.excuse_poor_answers, self.mixed_maps()),
+        }.items():
+            known.update({f"{issue}: {kind}": count for kind, count in excuse().items()})
+        return breaches.findings()
+
     def _late_without_cause(self, run: Run, known: Counter[str]) -> Finding:
         late = []
         for start in late_starts(run):
@@ -305,7 +327,7 @@ class Schedule:
             if any(  # the lab sees that it is ready only while it runs
                 f.kind == "starve" and name in f.names and f.at_s < start.from_s + READY_WITHIN_S
                 for f in self.happening
-                if f.end_s > start.from_s
+                if f.end_s > start.from_s and to_s <= f.end_s + READY_WITHIN_S
             ):
                 known["a stalled process: late_ready"] += 1
             elif self.strands(name, start.from_s, to_s, ready_s):
@@ -400,9 +422,17 @@ def _draw_next_s(random: Random, last: Fault) -> float:
     return last.at_s + max(random.choices([within, around, later], [4, 5, 1])[0], 0)
 
 
-def _findings(report: Section) -> Findings:
-    parts = report["warnings"], *report["promises"].values()
-    return {name: finding for part in parts for name, finding in part.items()}
+def _write_maps(
+    run: Path,
+    spells: Iterable[tuple[float, float, str]],
+    maps: Mapping[float, CityMap],
+    segments: set[int],
+) -> None:
+    with (run / "other_maps.csv").open("w", newline="", encoding="utf-8") as file:
+        write = csv.writer(file, lineterminator="\n").writerow
+        write(("from_s", "to_s", "device", "segment", "zone"))
+        for (from_s, to_s, name), segment in product(spells, sorted(segments)):
+            write((from_s, to_s, name, segment, maps[from_s].zone_of[segment]))
 
 
 def _add_events(run: Path, events: Sequence[tuple[float, str, tuple[str, ...]]]) -> None:

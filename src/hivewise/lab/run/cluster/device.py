@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
+from zlib import crc32
 
 from hivewise.files.maps import read_map
 from hivewise.lab.citylinks import Links
@@ -117,7 +118,10 @@ class _LabHooks(Hooks):
         self._recorder.published(model, contexts)
 
     def acknowledged(self, observations: Sequence[Observation]) -> None:
-        self._recorder.acknowledged((o.id, o.context_in(USUAL)) for o in observations)
+        self._recorder.acknowledged(
+            ((o.id, o.context_in(USUAL)) for o in observations),
+            (crc32(f"{o.wall_time} {float(o.seconds)}".encode()) for o in observations),
+        )
 
     def erased(self, ids: Sequence[str | None]) -> None:
         self._recorder.erased(filter(None, ids))

@@ -1,0 +1,174 @@
+"""A change in what a device publishes must reach replies within 10 s of when a hub learns of it."""
+
+from math import inf
+from typing import Final
+
+import numpy as np
+import polars as pl
+
+from hivewise.lab.check.lookup import Bools, History, search, take
+from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.panels import Said, can_give
+from hivewise.lab.check.run import CLOCK_ERROR_S, Run
+from hivewise.lab.check.scoring import Scores
+from hivewise.lab.check.timeline import STABLE_AFTER_S
+from hivewise.lab.world import CUTS, Floats, Ints
+
+NEWS_S: Final = 10.0
+_TELLING_S: Final = 1.0
+"""What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
+_POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
+
+
+class News:
+    def __init__(self, run: Run, offers: Offers, scores: Scores) -> None:
+        self._run, self._offers, self._scores = run, offers, scores
+        self._answers = offers.named_by(scores.node, scores.asked.context, scores.replies)
+        self._told_s = self._told()
+
+    def _told(self) -> Floats:
+        """By when a hub knew that each offer had been replaced or withdrawn.
+
+        A fog box is a hub itself, and one that vouches for a later offer has seen it. Failing
+        those, the device has told one by the end of a calm second in which it was running.
+        """
+        offers, timeline = self._offers, self._run.timeline
+        rows = np.flatnonzero(offers.changed_s < inf)
+        devices, changed_s = offers.device[rows], offers.changed_s[rows]
+        back_s = timeline.next_running(devices, changed_s) + STABLE_AFTER_S
+        own_s = np.where(self._run.is_fog[devices], changed_s, inf)
+        chances_s = own_s, self._calm(changed_s), self._calm(back_s)
+        told_s = np.full(len(offers.at_s), inf)
+        told_s[rows] = np.min(
+            [self._next_vouched(rows), *(self._told_by(devices, at_s) for at_s in chances_s)], 0
+        )
+        return told_s
+
+    def _told_by(self, devices: Ints, from_s: Floats) -> Floats:
+        runs = self._run.timeline.running_since(devices, from_s, from_s + _TELLING_S) < inf
+        return np.where(runs, from_s + _TELLING_S, inf)
+
+    def _calm(self, from_s: Floats) -> Floats:
+        """The first moments from these at which no fog box and no cut has had an event for 15 s."""
+        calm_s, boxes = from_s.copy(), set(np.flatnonzero(self._run.is_fog).tolist())
+        for event in self._run.timeline.disturbances if len(calm_s) else ():
+            if event.action in CUTS or not boxes.isdisjoint(event.devices):
+                upset = event.at_s < calm_s + _TELLING_S
+                calm_s[upset] = np.maximum(calm_s[upset], event.at_s + STABLE_AFTER_S)
+        return calm_s
+
+    def _next_vouched(self, rows: Ints) -> Floats:
+        """When a hub first vouched for one of the offers that came after each of these."""
+        offers, scores = self._offers, self._scores
+        vouched = (self._answers >= 0) & scores.says("degraded", "false")
+        shown_s = np.full(len(offers.at_s), inf)
+        np.minimum.at(shown_s, self._answers[vouched], scores.column("replied_s")[vouched])
+        since = pl.col("at_s").cum_min(reverse=True).over("holding")
+        table = pl.DataFrame({"holding": offers.holding, "at_s": shown_s})
+        before_s = np.nextafter(offers.changed_s[rows], -inf)
+        later = History(offers.holding, offers.at_s).following(offers.holding[rows], before_s)
+        return take(table.select(since).to_series().to_numpy(), later, inf)
+
+    def _is_overdue(self, replies: Ints, offered: Ints) -> Bools:
+        """Whether each offer's end was known for over 10 s on the side of each reply's asker."""
+        due_s, askers, _ = self._scores.asked.only(replies)
+        told_s = take(self._told_s, offered, inf)
+        overdue: Bools = due_s > told_s + NEWS_S
+        rows = np.flatnonzero(overdue)
+        devices, due_s = self._offers.device[offered[rows]], due_s[rows]
+        ends, timeline = (askers[rows], devices), self._run.timeline
+        since_s = told_s[rows] - _TELLING_S
+        overdue[rows] = timeline.reach.throughout(*ends, since_s, due_s)
+        # After a cut between the two, the hubs on the asker's side are yet to be told.
+        if len(cut := np.flatnonzero(~overdue[rows])):
+            joined = timeline.reach.spans(askers[rows[cut]], devices[cut])
+            kept, from_s, to_s = joined.within(np.arange(len(cut)), since_s[cut], due_s[cut])
+            cut, from_s = cut[kept[to_s == due_s[cut[kept]]]], from_s[to_s == due_s[cut[kept]]]
+            overdue[rows[cut]] = (
+                due_s[cut] > self._told_by(devices[cut], self._calm(from_s)) + NEWS_S
+            )
+        return overdue
+
+    def faults(self) -> dict[str, Bools]:
+        scores = self._scores
+        stale = np.flatnonzero(scores.stale)
+        said = scores.replies.select(*_POOLED, disputed=scores.disputed).with_row_index("reply")
+        said = said.with_columns(offer=self._answers)
+        pooled = said.filter(pl.col("disputed") | (pl.col("consensus_experts") > 1))
+        nearby = self._nearby()
+        replies, offered = nearby["reply"].to_numpy(), nearby["offer"].to_numpy()
+        outvoted = self._on_old_opinions(
+            pl.concat([pooled, nearby.filter("disputed")], how="diagonal_relaxed")
+        )
+        is_disputed = scores.disputed[outvoted] | ~scores.answered[outvoted]
+        found = {
+            "outdated_stale": stale[self._is_overdue(stale, self._answers[stale])],
+            "outdated_consensus": outvoted[~is_disputed],
+            "outdated_dispute": outvoted[is_disputed],
+            "false_nearby": replies[offered < 0],
+            "outdated_nearby": replies[self._is_overdue(replies, offered)],
+        }
+        size = len(scores.stale)
+        return {kind: np.bincount(rows, minlength=size) > 0 for kind, rows in found.items()}
+
+    def _nearby(self) -> pl.DataFrame:
+        """Each `reply` that has a nearby answer, its `offer`, and whether it is `disputed`."""
+        run, scores, file = self._run, self._scores, "nearby.csv"
+        run.needs(file, "nearby answers")
+        columns = {"question": int, "hour": int, "weather": str, "days": str, "disputed": str}
+        columns |= {"node": str, "model_version": int, "replied_s": float, "confidence": float}
+        rows = run.read(file, columns | dict.fromkeys(("seconds", "low_s", "high_s"), float))
+        asked = scores.replies.select("question", "replied_s").with_row_index("reply")
+        rows = rows.join(asked, on=["question", "replied_s"])
+        segments = run.world.questions.segment[rows["question"].to_numpy()]
+        contexts = run.contexts_in(rows.with_columns(segment=segments), file)
+        unsaid = dict.fromkeys((*_POOLED, "count", "variance", "entropy"), pl.lit(None, pl.Float64))
+        offered = self._offers.named_by(
+            run.devices(rows["node"]), contexts, rows.with_columns(**unsaid)
+        )
+        return rows.select("reply", disputed=pl.col("disputed") == "true", offer=offered)
+
+    def _on_old_opinions(self, said: pl.DataFrame) -> Ints:
+        """The replies whose consensus or dispute comes out only with an overdue offer."""
+        offers, scores = self._offers, self._scores
+        said = said.filter(pl.col("offer") >= 0)
+        replies, contexts = said["reply"].to_numpy(), offers.context[said["offer"].to_numpy()]
+        by_s = scores.column("replied_s")[replies] + CLOCK_ERROR_S
+        ended = History(offers.context, self._told_s + NEWS_S)
+        said = said.with_columns(
+            begun=History(offers.context, offers.at_s).count(contexts, by_s),
+            ended=ended.count(contexts, scores.asked.due_s[replies]),
+        ).filter(pl.col("ended") > 0)
+        outdated: list[int] = []
+        unknown = 0
+        alike = said.group_by(pl.exclude("reply")).agg("reply")
+        for offer, is_disputed, its, *pooled in alike.select(
+            "offer", "disputed", "reply", *_POOLED
+        ).iter_rows():
+            first, end = (
+                search(offers.context, offers.context[[offer]], side)[0]
+                for side in ("left", "right")
+            )
+            rows = np.arange(first, end)
+            is_other = offers.device[rows] != offers.device[offer]
+            by_then = offers.at_s[rows] <= scores.column("replied_s")[its[0]] + CLOCK_ERROR_S
+            rows = rows[is_other & by_then & (offers.confidence[rows] > 0)]
+            reply = Said(
+                offers.estimate(offer), None if pooled[0] is None else tuple(pooled), is_disputed
+            )
+            if self._gives(reply, rows[scores.asked.due_s[its[0]] <= self._told_s[rows] + NEWS_S]):
+                continue
+            if not self._gives(reply, rows):
+                unknown += len(its)
+                continue
+            for one in its:  # some of their askers may have been cut off from the news
+                if not self._gives(reply, rows[~self._is_overdue(np.full(len(rows), one), rows)]):
+                    outdated.append(one)
+        if unknown:
+            self._run.unchecked.append(
+                f"the age of the opinions in {unknown:,} replies: no recorded offers give them"
+            )
+        return np.array(outdated, np.int64)
+
+    def _gives(self, reply: Said, rows: Ints) -> bool:
+        return can_give(reply, map(self._offers.estimate, rows.tolist()))

@@ -1,0 +1,36 @@
+"""A known issue accounts for single breaches, and for no others beside them."""
+
+import pytest
+
+from hivewise.lab.check.breaches import LABEL, PERIOD, Breaches
+from hivewise.lab.world import Event, write_world
+
+
+def breaches(run):
+    write_world(run.finish(), run.folder / "world")
+    return Breaches(run.folder)
+
+
+def cut(name, from_s, to_s):
+    return [Event(from_s, "partition", (name,)), Event(to_s, "heal", (name,))]
+
+
+def test_a_supposed_cut_excuses_only_the_missing_labels_of_the_device_that_it_parts(run):
+    for road, expert in enumerate("bc"):
+        run.observe(expert, 3, road=road)
+        run.publish(expert, 0.9, at_s=1, road=road)
+        run.ask(20, run.offer("d", 0.3, road=road), road=road)
+    left = breaches(run)
+    assert left.excuse_cuts(cut("b", 0, 30), [LABEL]) == {LABEL: 1}
+    assert "c offered 0.9" in left.findings()[LABEL]["examples"][0]
+
+
+@pytest.mark.parametrize(("others", "excused"), [(5, {PERIOD: 1}), (15, {})])
+def test_a_supposed_cut_does_not_hide_other_poor_answers_in_its_period(run, others, excused):
+    good, poor = run.offer("b", 0.9), run.offer("d", 0.3)
+    for n in range(100):
+        run.ask(1 + n / 10, poor if n < others else good, "timeout")
+        run.ask(1 + n / 10, poor, "timeout", asker="d")
+    left = breaches(run)
+    assert left.excuse_cuts(cut("d", 0, 30), [PERIOD]) == excused
+    assert left.findings()[PERIOD]["count"] == (not excused)

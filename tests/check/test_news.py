@@ -1,0 +1,101 @@
+"""A change reaches `consensus`, `disputed` and `nearby` within 10 s of a hub learning of it."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.model.consensus import weigh
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.estimate import Stops
+from tests.check.runs import SEGMENTS, faults
+
+EVENING = slot_of("weekday", 17, "clear")
+
+
+def pooled(*answers):
+    return weigh([answer.estimate for answer in answers])[0]
+
+
+def change(run, name, at_s=20, **figures):
+    run.observe(name, 3, at_s=at_s)
+    return run.publish(name, **{"confidence": 0.7, "seconds": 66} | figures, at_s=at_s, count=6)
+
+
+@pytest.mark.parametrize("stops", [None, Stops(0.3, 200.0, 5.0, 58.0, 0.1)])
+@pytest.mark.parametrize("new", [{}, {"confidence": 0}], ids=["replaced", "withdrawn"])
+def test_an_opinion_must_leave_the_consensus(run, new, stops):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64, stops=stops)
+    others = [run.offer("d", 0.6, seconds=55), run.offer("e", 0.5, seconds=70)]
+    change(run, "c", **new)
+    for at_s, panel in ((30.9, [old, *others]), (31.1, [old, *others]), (32, others)):
+        run.ask(at_s, best, consensus=pooled(best, *panel))
+    report = run.check()
+    assert faults(report) == {"outdated_consensus": 1} and not report["unchecked"]
+
+
+def test_a_dispute_must_end_with_the_opinion_behind_it(run):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=600)
+    change(run, "c")
+    for at_s in (30.9, 31.1):
+        run.ask(at_s, best, "disputed", consensus=pooled(best, old))
+    assert faults(run.check()) == {"outdated_dispute": 1}
+
+
+@pytest.mark.parametrize(
+    ("expert", "events", "seen_s", "due_s"),
+    [
+        ("c", [(19, "kill", "fog3")], None, 45),
+        ("fog2", [(19, "kill", "fog3")], None, 31),
+        ("c", [(19, "kill", "fog3")], 22.9, 33),
+        ("c", [(20.5, "pause", "c"), (40, "resume", "c")], None, 66),
+        ("c", [(10, "partition", "c"), (40, "heal", "c")], None, 66),
+    ],
+    ids=["a box died", "a box knows its own", "a hub vouched for it", "paused", "cut off"],
+)
+def test_the_10_s_count_from_when_a_hub_surely_knew(run, expert, events, seen_s, due_s):
+    best, old = run.offer("b", 0.75), run.offer(expert, 0.7, seconds=64)
+    new = change(run, expert)
+    for event in events:
+        run.event(*event)
+    if seen_s:
+        run.ask(seen_s, new, path="a fog c", vouched_by="fog")
+    for at_s in (due_s - 0.1, due_s + 0.1):
+        run.ask(at_s, best, consensus=pooled(best, old))
+    assert faults(run.check()) == {"outdated_consensus": 1}
+
+
+def test_an_asker_that_was_cut_off_from_the_news_may_have_the_old_opinion(run):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.event(1, "partition", "c d")
+    change(run, "c")
+    run.ask(40, best, consensus=pooled(best, old))
+    assert not faults(run.check())
+
+
+def test_a_consensus_that_no_offers_give_is_listed_as_unchecked(run):
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    change(run, "c")
+    run.ask(40, best, consensus=replace(pooled(best, old), seconds=1.0))
+    assert "opinions in 1 replies" in run.check()["unchecked"][0]
+
+
+def test_a_nearby_answer_must_be_true_and_recent(run):
+    def in_the_evening(answer, at_s):
+        estimates = {context_of(SEGMENTS[0], EVENING): answer.estimate}
+        model = SimpleNamespace(version_of=lambda _: answer.version, estimates=estimates)
+        run.node(answer.node, at_s).published(model)
+        return answer
+
+    old, rival = run.offer("b", 0.8, road=1), run.offer("c", 0.7, road=1, seconds=600)
+    for answer in (old, rival):
+        in_the_evening(answer, -20)
+    for answer, at_s in ((rival, 1), (old, 20)):
+        withdrawn = replace(answer.estimate, confidence=0)
+        in_the_evening(replace(answer, version=0, estimate=withdrawn), at_s)
+    forged = replace(old, estimate=replace(old.estimate, seconds=61))
+    asked = [(11.9, old, True), (12.1, old, True), (13, forged, False)]
+    for at_s, answer, disputed in [*asked, (30.9, old, False), (31.1, old, False)]:
+        run.ask(at_s, None, "unknown", nearby=(EVENING, answer, disputed))
+    found = {k: v["count"] for k, v in run.check()["promises"]["one_reply"].items() if v["count"]}
+    assert found == {"outdated_dispute": 1, "false_nearby": 1, "outdated_nearby": 1}
