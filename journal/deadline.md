@@ -92,7 +92,7 @@ boxes died it waited 243 ms, and 370 replies were late. It now asks for nine tim
 
 No timer fires in a process that does not run, so a bare assertion on real processes would test the
 machine. The client's timer is tested on a loop with a virtual clock and planted stalls. The replay
-tests fail on a late reply unless their load generator was itself held up for over 15 ms. In four runs
+tests fail on a late reply unless a stall of its own load generator held it up by all of its lateness. In four runs
 on two busy cores it was held up for at most 8 ms, and no reply was late.
 
 ## Earlier audits

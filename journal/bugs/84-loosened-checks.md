@@ -5,36 +5,54 @@
 **Found by:** reading the schedules and the history of the tests
 
 **How it showed.** The schedules wrote partitions and blocks that never happened into a run's `events.csv`. If any device had another map they dropped
-`alias_links_zones` and `unexplained_ask` for the whole run. Late starts were excused with no count.
+`alias_links_zones` and `unexplained_ask` for the whole run. Late starts were excused with no count. Nothing judged the 10 s in which a change must reach
+`consensus`, `disputed` and `nearby`. Six tests had been changed after they failed.
 
 **Cause.** Each excuse was added to get a failing sweep through, in the only form that the checker could read.
 
-**Fix.** A run's events are now those that happened, each under its own name, and it is judged by them. If it has a missing label or a poor stable
-period, the checker judges it again in memory, supposing what each known issue amounts to. What that removes is counted under the issue's name, and all else fails.
+**Fix.** A run's events are now those that happened, and it is judged by them. Each reply that falls short is then tried against each known issue. What that
+removes is counted under the issue's name, and all else fails. A supposed cut changes only who reaches whom, so a stable period stays one, and its other answers are still judged.
 
 | Known issue | What is supposed | It may account for |
 | --- | --- | --- |
-| Heavy loss, or an unseen new address | That device is cut off, for that long | Missing labels and poor periods |
+| Heavy loss, or a phone's unseen new address | That device is cut off, for that long | Missing labels, poor answers and outdated ones |
 | A box that a phone has not heard of | That phone is blocked from that box, until it can have been told | The same |
-| Phones with nobody to dial | Each of those is alone, for that long | Poor periods |
-| Hubs on different maps | That time is not stable | Poor periods |
+| Phones with nobody to dial | Each of those is alone, for that long | Poor answers |
+| Hubs on different maps | Nothing | Poor answers while some hubs have a map that another has not |
 
-Late starts are counted likewise, for a stalled process and for a new device with no seed in reach. The middle of a retirement is now judged as stable.
-With another map in the run, an alias may span only zones that one zone could overlap, and only that device's repeats are spared.
+Late starts are counted likewise: for a new device with no seed in reach, and for a stalled process that is ready within 5 s of the stall's end.
 
-Of CI's 1,600 schedules, 681 were picked as those that this judges more strictly, and 519 of the cheapest were played. 29 of those have over 15 boxes, and none over 60.
-It uncovered one breach that the old excuses hid: in four, only 68 to 82% of answers were near the best while hubs had different maps. That is now a known
-issue. No other failed. 13 had a poor period among phones with nobody to dial, 31 a late start with no seed in reach, and 17 one in a stall.
+The checker changed as follows:
 
-The old forms of three loosened tests still fail. A paged answer can come in 1.294 s, so the bound of 1.3 s was wrong. A phone is unsettled while it dials homes
-from which its story blocks it. A dead idle expert is given up as much as 5 s later than its test once allowed.
+- It judges [the 10 s for changes](../../docs/measures.md#changes) in `consensus`, `disputed`, `nearby` and `stale`. The clock waits for calm only if nothing shows that a hub knew sooner.
+- Another map explains an alias or a repeat only by its true zones, for a question that met a device with that map at that time.
+- `unasked_stale` needed over 10 and a majority. It now needs more than the links' loss explains, which can be 2.
+- `SOURCE/ID` stands for `ID` only for the same trip, and only an offer that a restart repeats whole is no step (77).
+- Offers that odd trips excuse are counted in `offering.withheld`, and questions on a lost or frozen machine are listed in `unchecked`.
 
-**Cost.** A run with such a breach is checked up to four more times.
+| Loosened test | Now |
+| --- | --- |
+| `blames_the_hop_limit` waited 5 s longer | Replaced. The old 45 s still fail: the keeper knows after 46 to 47 s. It now asks alone throughout the wait, and gives the keeper 3 s from when the agent drops the phone. |
+| `settled` in `test_far_keepers` | Replaced. The old form fails while the phone dials a box from which its story blocks it. It must be settled unless it is dialling, and within 10 s anyway. |
+| A paged answer after 1.3 s, then 1.29 s | Replaced by the least time that the links allow, 1.294 s. |
+| The overdue check's story | The old story is back beside the new one, as `test_overdue_offers.py`. It allows the best answer too, where the old one needed a poor one. |
+| The rejoined halves at 600 questions a second | Restored. It runs at 200 and at 600. |
+| The console's cut of 10 s | Replaced. A short cut is healed first, and the console must then say when labels end or that there are none. |
+| Replay tests passed any late reply after any stall of 15 ms | Each late reply needs a stall of its own app that covers its lateness. Those are printed as a warning. |
+
+The 1,274 cheapest of CI's 1,600 schedules were played and judged by these rules, and none failed. 12 had a poor period among phones with nobody to dial, and 4 while hubs had different
+maps. 49 had a late start with no seed in reach, and 75 one in a stall. Pooling the offers again uncovered [bug 210](210-one-device-pooled-twice.md).
+
+**Cost.** A run with such a breach is scored up to five more times. A run's records also have its nearby answers, and each offer's stops.
 
 **What failed.** Sparing only the aliases of phones that have another map: a phone on the world's map is also named by the asker's or the keeper's zones.
-Not begun: the 10 s for `consensus`, `disputed` and `nearby` in `lab check`, the limits of `unasked_stale` and `unexplained_ask`, the exemptions of the checks of
-privacy and offers, late replies in replay tests, and the tests of the overdue check, the rejoined halves and the console's cut.
 
-**Test.** In `tests/sim/test_schedules.py`, `test_a_run_s_events_are_those_that_happened` and the two after it;
-`tests/check/test_traces.py::test_another_map_lets_an_alias_span_two_neighbouring_zones_and_no_more`;
-`tests/check/test_promises.py::test_a_device_on_another_map_excuses_only_its_own_young_repeats`. `tests/known/test_poor_periods.py` is expected to fail.
+Still open:
+
+- `unexplained_ask` is a warning, and is seen only in a quiet zone. Amid faults, a question up to 1.38 s older explains it.
+- A consensus that leaves out a new offer passes. A world in parts has no check of `nearby`.
+- The privacy checks keep the exemptions that docs/measures.md lists. Late offers and slow starts are warnings, though they fail a schedule.
+- The lab's kills do not test syncing.
+
+**Test.** `tests/check/test_news.py`, `test_excuses.py` and `test_false_verdicts.py`; the tests of other maps in `test_traces.py` and `test_promises.py`;
+`tests/sim/test_schedules.py`. `tests/known/test_poor_periods.py` is expected to fail.

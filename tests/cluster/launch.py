@@ -5,17 +5,15 @@ import os
 import subprocess
 import sys
 import time
+import warnings
 from contextlib import contextmanager
 from dataclasses import replace
-from math import inf
 from pathlib import Path
 
 from hivewise.lab.world import Event, write_world
 from hivewise.lab.world.generate import generate
 
 HIVEWISE = str(Path(sys.executable).with_name("hivewise"))
-HELD_UP_MS = 15
-"""The client's margin of 25 ms, less the grain with which the lab measures a stall."""
 
 
 def small_world(folder, *, devices=12, fog=3, seconds=5, rate=50, events=(), alter=None):
@@ -56,12 +54,13 @@ def eventually(condition, within_s=60):
 
 
 def broken_promises(report):
-    """Lateness counts too, unless the test machine held up the asking process itself.
+    """A late reply counts too, unless a stall of its own app held it up by all of its lateness.
 
-    No timer can fire in a process that does not run, and how long that lasts is not the product's
-    doing. A run over several machines keeps no such figure.
+    No timer can fire in a process that does not run. That is bug 87, and is reported as a warning.
     """
-    held_up = report["run"]["extra"].get("worst_app_lag_ms", inf) > HELD_UP_MS
+    if stalled := report["late"]["stalled"]:
+        warnings.warn(f"known issue, a stalled process: {stalled} late replies", stacklevel=2)
+    held_up = not report["late"]["not_stalled"]
     return {
         f"{promise}.{kind}": finding["examples"]
         for promise, findings in report["promises"].items()

@@ -405,6 +405,11 @@ async def test_a_reader_watches_the_city_and_makes_trouble(console, page):
     await page.click("text=Restart it")
     await expect(page.locator("#summary")).to_contain_text("8 devices running")
     await page.click("[data-button=partition]")
+    await expect(page.locator("#labels")).to_contain_text("on the other side")
+    await page.click("[data-button=heal]")
+    ending = re.compile(r"healed.*( within \d+ s|(No|Hardly any) answer is marked degraded)")
+    await expect(page.locator("#story")).to_contain_text(ending)
+    await page.click("[data-button=partition]")
     await expect(page.locator("[data-button=heal]")).to_be_enabled()
     assert len(set(cluster.board.side)) == 2
     await expect(page.locator("#labels")).to_contain_text("on the other side")

@@ -249,11 +249,12 @@ def test_a_question_goes_to_no_other_half_after_a_hub_was_silent(seed, monkeypat
 
 
 @any_seed
-def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoined(seed):
+@pytest.mark.parametrize("rate", [200, 600])
+def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoined(seed, rate):
     story, boxes, phones = wrongly_split(seed)
     roads = [road(phone) for phone in phones]
     said = listen(story)
-    asked = story.load(phones, ROADS + roads, 600, 5)  # a second visit would raise
+    asked = story.load(phones, ROADS + roads, rate, 5)  # a second visit would raise
     listed, allowed = story.devices["f0"].router.hub.mesh.directory.seating.listed, {}
     refused = {(one.id, by) for by, _, one in said if isinstance(one, Reply) and not one.reached}
     for by, to, query in said:  # a try that went no further has used no other hub

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hivewise.lab.citylinks import Radio
+from hivewise.lab.citylinks import FOG_S, PAGING_S, PHONE_FIXED_S, Radio
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ask, Reply
 from hivewise.routing.peer import Peer
@@ -60,7 +60,8 @@ def test_a_long_deadline_outwaits_an_idle_radio(seed, boxes):
     story = street(seed, boxes)
     asker = through_a_home(story) if boxes > 1 else "bob"
     asked = ask_idle(story, asker, deadline_ms=3000)
-    assert (asked.node, asked.outcome.age_ms) == ("ann", 0) and 1.29 < asked.wait_s < 1.9
+    soonest_s = PAGING_S - 0.01 + 2 * (FOG_S + PHONE_FIXED_S)  # its turn, then one trip each way
+    assert (asked.node, asked.outcome.age_ms) == ("ann", 0) and soonest_s < asked.wait_s < 1.9
     assert asked.outcome.reason in (None, "catching_up")
 
 

@@ -49,6 +49,10 @@ def test_one_batch_calls_at_every_keeper_and_each_takes_only_its_own_zones(city)
     batches = [m for by, _, m in said if by == agent and isinstance(getattr(m, "body", 0), Deliver)]
     assert len(offers) == 3 and len(batches) < len(set().union(*offers.values())) / 2
     assert city.devices["ann"].router.homes.delivered
+    # Only a dial to one of the boxes that it is blocked from may keep it unsettled.
+    endpoint = city.devices["ann"].router.links.endpoint
+    assert city.status("ann").settled == (not endpoint.dialling)
+    city.run_until(lambda: city.status("ann").settled, within_s=GRACE_S)
 
 
 def test_a_dead_stop_holds_the_others_up_for_less_than_would_label(city):

@@ -252,8 +252,14 @@ def test_the_hop_limit_counts_every_attempt(plain, hop_limit):
 def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(plain):
     story = town(**plain)
     hub = next(name for name in keepers(story, road("p4")) if name != "p4")
+    agent = agent_of(story, "p4")
     story.kill("p4")
-    story.run(KEEP_ALIVE_S + DEAD_S + 6 + PROBE_S)  # its agent sweeps every 6 s, and then waits
+    ends_s = story.now + KEEP_ALIVE_S + DEAD_S + 6  # its agent sweeps every 6 s
+    while "p4" in story.status(agent).neighbours:
+        assert story.now < ends_s
+        assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
+        story.run(0.1)
+    story.run(PROBE_S)  # another home has this long to take it over
     assert story.ask(hub, road("p4")).outcome.reason == "expert_lost"
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 
