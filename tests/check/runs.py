@@ -68,10 +68,12 @@ class Script:
                 self.node(name, at_s + lag_s).acknowledged([(id_, context(road))])
                 self.held += [(name, id_)] * kept
 
-    def publish(self, name, confidence, at_s=-20.0, road=0, count=3, seconds=60.0, stops=None):
+    def publish(self, name, confidence, at_s=-20.0, road=0, count=3, seconds=60.0, **more):
         self.version += 1
         version = Random(self.version).getrandbits(53)
-        estimate = Estimate(seconds, seconds - 10, seconds + 10, confidence, count, 0.1, 0.1, stops)
+        estimate = Estimate(
+            seconds, seconds - 10, seconds + 10, confidence, count, 0.1, 0.1, **more
+        )
         estimates = {context(road): estimate}
         model = SimpleNamespace(version_of=lambda _: version, estimates=estimates)
         self.node(name, at_s).published(model)

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import nan
 from pathlib import Path
 from typing import Any, Final, Self
 
@@ -215,10 +216,11 @@ class Recorder(Observer):
 
 def _published(now: float, version: int, context: Context, said: Estimate) -> bytes:
     statement = _statement(now, version, context, said, PUBLISHED)
-    if said.stops is None:
+    if said.stops is None and not said.long_wait:
         return statement
-    figures = msgspec.structs.astuple(said.stops)
-    return statement + STATEMENT.pack(now, version, *split(context), *figures, 0, 0, records.STOPS)
+    stops = (nan,) * 5 if said.stops is None else msgspec.structs.astuple(said.stops)
+    more = STATEMENT.pack(now, version, *split(context), *stops, said.long_wait, 0, records.STOPS)
+    return statement + more
 
 
 def _statement(now: float, version: int, context: Context, said: Estimate, mark: int) -> bytes:
