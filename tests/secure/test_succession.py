@@ -7,6 +7,7 @@ import pytest
 
 from hivewise.node.runtime import kept
 from hivewise.pki.authority import Authority
+from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.identity import DAY_S, CertificateError, Fault
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.pki.seating import Seating
@@ -228,3 +229,16 @@ def test_phones_heed_the_list_of_a_successor_that_the_old_authority_has_lost_sig
     authority.forget_earlier_lists()
     assert authority.hubs().in_use == [0b111]
     assert authority.hubs().contents.oldest <= successor.hubs().number < authority.hubs().number
+
+
+def test_a_recovered_successor_signs_a_list_that_phones_heed(authority, tmp_path):
+    boxes(authority, "a b c")
+    Device(authority, "van", role="phone")
+    successor = replace(authority)
+    backup = shutil.copytree(successor.folder, tmp_path / "backup")
+    authority.revoke("c")
+    authority.forget_earlier_lists()
+    restore(successor, backup)
+    later = Authority(successor.folder, lambda: time.time() + 60)
+    later.recover(Bulletin.read(later.revocations(), later.roots))
+    assert later.hubs().number >= authority.hubs().contents.oldest

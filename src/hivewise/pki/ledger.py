@@ -145,7 +145,11 @@ class Ledger:
     def has_phones(self) -> bool:
         """Whether any device but a fog box may ever have been enrolled."""
         enrolled = self._one("SELECT 1 FROM issued WHERE role IN ('phone', 'relay')")
-        return bool(enrolled or self._get("inherited") or not self.whole)
+        return bool(enrolled or self.is_heir or not self.whole)
+
+    @property
+    def is_heir(self) -> bool:
+        return bool(self._get("inherited"))
 
     def knows(self, name: str) -> bool:
         return bool(self._one("SELECT 1 FROM issued WHERE name = ?", name))

@@ -129,7 +129,9 @@ class Seating:
             if name in revoked or ledger.is_banned(name):
                 contents = contents.retiring(name, self._number)
         ledger.to_retire = []
-        self._sign(contents, anyway=ledger.hubs_number < own.number)
+        # Hubs may have fallen back to a successor's list, from a later one of the old authority's.
+        fell = ledger.is_heir and newest is not None
+        self._sign(contents, anyway=fell or ledger.hubs_number < own.number)
 
     def warnings(self) -> list[str]:
         hubs = HubList(self._ledger.hubs).aged(self._ledger.now)
