@@ -3,8 +3,6 @@
 from contextlib import nullcontext
 from types import SimpleNamespace
 
-import pytest
-
 from hivewise.api.device import Stored
 from hivewise.cli import observe as command
 from hivewise.files.maps import read_map
@@ -44,7 +42,6 @@ def test_rows_are_not_judged_by_a_map_that_the_node_has_yet_to_load(tmp_path, mo
     assert imported(tmp_path, monkeypatch, rows, is_loaded=False) == [11, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: files are sent one after the other")
 def test_a_phone_gets_trips_whole_from_a_file_for_each_road(tmp_path, monkeypatch):
     files = [[f"{n},2027-01-0{day}T08:1{n},rain,60\n" for day in range(1, 8)] for n in range(3)]
     assert imported(tmp_path, monkeypatch, *files) == [0, 1, 2] * 7
