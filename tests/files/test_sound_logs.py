@@ -48,8 +48,35 @@ def test_no_row_is_read_by_a_header_that_may_not_be_its_own(tmp_path, second, ca
         read(tmp_path, [HEAD, second, "33,2027-01-04T08:10:00,clear,20"])
 
 
-@pytest.mark.xfail(strict=True, reason="a column that is seldom filled may be left out")
 def test_a_row_that_lacks_its_seconds_does_not_take_a_seldom_filled_column_s(tmp_path):
     rows = [text + "," + "20" * (n % 3 == 0) for n, text in enumerate(ROWS)]
     found, _ = read(tmp_path, [f"{HEAD},delay", *rows, "2,2027-01-04T08:10:00,clear,12"])
     assert len(found) == 30
+
+
+def test_a_first_row_that_lacks_its_seconds_is_known_by_the_rows_below(tmp_path):
+    rows = [f"{text},20" for text in ROWS]
+    found, errors = read(tmp_path, [f"{HEAD},delay", "2,2027-01-04T08:10:00,clear,12", *rows])
+    assert (len(found), [error.line for error in errors]) == (30, [2])
+
+
+@pytest.mark.parametrize(("size", "is_cut"), [(4096, True), (4095, False), (8192, True)])
+def test_a_last_line_that_ends_with_a_block_of_the_disk_is_named(tmp_path, size, is_cut):
+    (path := tmp_path / "log.csv").write_text("\n".join([HEAD, *ROWS]).rjust(size))
+    errors = []
+    assert len(list(read_rows(path, None, UTC, errors.append))) == len(ROWS) - is_cut
+    assert ["half written" in error.cause for error in errors] == [True] * is_cut
+
+
+@pytest.mark.parametrize(
+    ("lines", "cause"),
+    [
+        ([f"# {HEAD}", HEAD, "# seconds,time,weather,segment"], "a comment or a further header"),
+        ([HEAD, "\t# seconds,time,weather,segment"], "a comment or a further header"),
+        ([HEAD, "// seconds,time,weather,segment"], "or its //"),
+        (["# seconds,time,weather,segment", "road,time,weather,secs"], "no column named segment"),
+    ],
+)
+def test_no_row_is_read_by_a_header_that_is_commented_out(tmp_path, lines, cause):
+    with pytest.raises(FileError, match=cause):
+        read(tmp_path, [*lines, "20,2027-01-04T08:10:00,clear,33"])

@@ -64,6 +64,15 @@ def is_number(cell: str) -> bool:
     return _NUMBER.fullmatch(cell) is not None
 
 
+def holds_numbers(cells: Sequence[str | None]) -> bool:
+    """Of one column, with None where a row left it out. Then no row may leave it out.
+
+    One number is enough if the writer has kept the delimiter of every empty cell.
+    """
+    numbers = sum(is_number(cell) for cell in cells if cell)
+    return 2 * numbers > len(cells) or (numbers > 0 and "" in cells and None not in cells)
+
+
 def looks_whole(row: list[str], numbered: int, needed: int) -> bool:
     """Whether it has the cells that are needed, and a number in the column that must have one."""
     return len(row) >= needed and is_number(row[numbered])

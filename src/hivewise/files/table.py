@@ -9,19 +9,22 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
-from hivewise.files.rows import MANY_ROWS, Rows, is_number, looks_cut, looks_whole
+from hivewise.files.rows import MANY_ROWS, Rows, holds_numbers, looks_cut, looks_whole
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _MAX_LINE_CHARS: Final = 1 << 20
+_BLOCK: Final = 4096
 _TEXT_COLUMNS: Final = ("", "note", "notes", "comment", "comments", "remark", "remarks", "name")
 _MEASURE: Final = re.compile(r"speed|k[mp]_?h|mph|length|dist|count|^l(at|on)$|_(m|km|s|ms)$")
 """Names of columns of numbers, for a first row, when no cell has shown what they hold."""
+_MARK: Final = re.compile(r"\s*([#%;!*]|//|--|/\*)")
+"""With which people comment out a line."""
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -110,8 +113,9 @@ def read_table(
 
         def check_finished(row: list[str]) -> None:
             last = len(row) - 1
-            above = [other[last].strip() for other in recent]
-            if header[last] in may_be_cut and looks_cut(row[last].strip(), above):
+            above = [other[last].strip() if last < len(other) else "" for other in recent]
+            is_cut = looks_cut(row[last].strip(), above) or _ends_with_a_block(path)
+            if header[last] in may_be_cut and is_cut:
                 raise ValueError(
                     f"the file ends in {header[last]} {row[last][:40]!r}, which may be half"
                     " written; if it is whole, end the file with a line break"
@@ -121,13 +125,16 @@ def read_table(
             """A column of numbers may be what is left, where an earlier cell was left out."""
             if header[column] in _TEXT_COLUMNS:
                 return True
-            if not recent:
-                return not _MEASURE.search(header[column])
-            return 2 * sum(is_number(other[column]) for other in recent) <= len(recent)
+            if not recent and _MEASURE.search(header[column]):
+                return False
+            others = recent or first_rows[1:]
+            return not holds_numbers([o[column] if column < len(o) else None for o in others])
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
-        rows = Rows(text, delimiter, above, is_comment)
+        ahead = list(islice(text, MANY_ROWS)) if may_be_cut and needed < len(header) else []
+        first_rows = [next(csv.reader([one], delimiter=delimiter)) for one in ahead]
+        rows = Rows(chain(ahead, text), delimiter, above, is_comment)
         for row in _checked(path, rows):
             line = rows.line
             if rows.swallows_rows(row, columns[0], needed):
@@ -136,25 +143,31 @@ def read_table(
                 continue  # a comment that a spreadsheet has put in quotes
             # Nearly every row has a number there, and need not be looked at any closer.
             is_data = columns[0] < len(row) and row[columns[0]].isdigit()
-            under = header if line == above + 1 else None  # it may give that one's units
+            # It may give that one's units, unless that one may be a comment.
+            under = header if line == above + 1 and not is_marked else None
             if not is_data and (again := _header_again(path, line, row, required, under)):
-                if row[0].startswith("#") and not is_marked and again != header:
-                    cause = "this may be a comment or a further header; delete it, or its #"
+                if (mark := _MARK.match(row[0])) and not is_marked and again != header:
+                    cause = (
+                        f"this may be a comment or a further header; delete it, or its {mark[1]}"
+                    )
                     raise FileError(path, line, cause)
+                is_marked = is_marked and mark is not None
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
+                first_rows.clear()
                 continue
             try:
                 if rows.is_unended and len(row) <= len(header):
                     check_finished(row)
+                whole = row
                 if len(row) != (width := len(header)):
                     is_short = may_be_cut and not all(map(may_leave_out, range(len(row), width)))
                     if is_short or len(row) < needed or "".join(row[width:]).strip():
                         raise ValueError(f"the header has {width} cells, but this row {len(row)}")
-                    row += [""] * (width - len(row))
-                row.append("")  # column -1
-                cells = [row[column].strip() for column in columns]
+                    whole = [*row, *[""] * (width - len(row))]
+                whole.append("")  # column -1
+                cells = [whole[column].strip() for column in columns]
                 for index in unsettled:
                     cells[index] = with_decimal_point(cells[index], names[index], decimal)
             except ValueError as error:
@@ -162,6 +175,11 @@ def read_table(
             else:
                 recent.append(row)
                 yield line, cells
+
+
+def _ends_with_a_block(path: Path) -> bool:
+    """A writer's buffer, a full disk and a power cut all leave whole blocks."""
+    return path.is_file() and path.suffix.lower() != ".gz" and not path.stat().st_size % _BLOCK
 
 
 def _checked(path: Path, rows: Rows) -> Iterator[list[str]]:
@@ -201,7 +219,7 @@ def _find_header(
 ) -> tuple[int, str, list[str], bool]:
     """The first line that names every required column decides the delimiter.
 
-    Also returns whether it starts with #.
+    Also returns whether it starts like a comment.
     """
     line, nearest, missing = 0, None, list(required)
     for line, content in enumerate(islice(text, _MAX_TITLE_LINES), 1):
@@ -210,7 +228,7 @@ def _find_header(
             header = [column_name(cell) for cell in cells]
             absent = [name for name in required if name not in header]
             if not absent:
-                return line, delimiter, header, content.startswith("#")
+                return line, delimiter, header, _MARK.match(cells[0]) is not None
             if len(absent) < len(missing):
                 nearest, missing = line, absent
     if not line:
