@@ -123,6 +123,12 @@ def test_riders_who_met_no_queue_outvote_an_expert_who_mostly_did(idle):
     assert lead and disputed
 
 
+@pytest.mark.parametrize(("riders", "is_disputed"), [(1, False), (3, True)])
+def test_luck_that_excuses_one_rider_does_not_excuse_three(riders, is_disputed):
+    box = replace(expert(135, 96), stops=Stops(0.627, 95, 7, 45, 0.05))
+    assert weigh([box, *[expert(45 + n, 6) for n in range(riders)]])[2] == is_disputed
+
+
 def test_an_expert_whose_every_trip_stopped_is_not_taken_to_have_seen_none():
     ann = commuted(trips(3, 10, 0.08) + trips(9, 50, 0.15))
     bob = commuted(trips(12, 50, 0.15))

@@ -8,7 +8,7 @@ import pytest
 
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
-from hivewise.model.context import describe_slot
+from hivewise.model.context import context_of, describe_slot
 from hivewise.model.plausibility import check_possible
 from hivewise.model.publishing import Model
 from tests.model.test_confidence import DAY, TODAY, daily, trips
@@ -107,10 +107,36 @@ def test_a_queue_at_walking_pace_is_not_taken_for_walks(cars, spread, jammed):
     assert said.seconds == pytest.approx(median(s for *_, s in samples), rel=0.15)
 
 
-def test_a_walk_there_and_back_is_no_queue():
-    walks = iter(trips(40, 380, 0.06))
-    samples = [(0, DAY - ago + way / 60, next(walks)) for ago in range(20) for way in (0, 1)]
+@pytest.mark.parametrize("days", [20, 70, 200])
+def test_a_walk_there_and_back_is_no_queue(days):
+    walks = iter(trips(2 * days, 380, 0.06))
+    samples = [(0, DAY - ago + way / 60, next(walks)) for ago in range(days) for way in (0, 1)]
     assert not Model.from_history(samples, TODAY, roads=ROAD).estimates
+
+
+@pytest.mark.parametrize(("days", "share"), [(70, 1), (120, 0.8), (60, 0.7)])
+def test_a_queue_is_known_though_few_of_each_days_cars_are_kept(days, share):
+    random = Random(days)
+    samples = [
+        (0, DAY - ago + car / 100, seconds * random.lognormvariate(0, 0.1))
+        for ago in range(days)
+        for car in range(30)
+        for seconds in [300 if random.random() < share else 45]
+    ]
+    assert Model.from_history(samples, TODAY, roads=ROAD).estimates[0].seconds > 250
+
+
+def test_the_shortest_of_many_uneven_waits_are_not_walks():
+    random = Random(1)
+    assert all(published([45 + random.uniform(300, 1800) for _ in range(40)]) for _ in range(100))
+
+
+@pytest.mark.parametrize(("ahead", "misdated"), [(2, set()), (14, {0}), (28, {0}), (56, {0})])
+def test_trips_from_a_clock_that_was_weeks_ahead_are_misdated(ahead, misdated):
+    days = [*range(DAY - 50, DAY - 8), *range(DAY + ahead - 8, DAY + ahead)]
+    model = Model.from_history([(0, day, 60.0) for day in days], TODAY.fromordinal(DAY + ahead))
+    model.apply(model.review(TODAY, 2))
+    assert model.misdated() == misdated
 
 
 def test_a_clock_that_is_behind_does_not_make_real_trips_misdated():
@@ -161,3 +187,10 @@ def test_two_timers_left_running_are_not_read_as_a_ferry():
 @pytest.mark.xfail(strict=True, reason="known issue: a rider who mostly walks gives the same trips")
 def test_a_queue_as_steady_as_one_walker_is_published():
     assert published(trips(12, 45) + trips(48, 300, 0.08)).seconds > 200
+
+
+def test_trips_on_a_road_that_is_off_the_map_make_no_step():
+    model = Model(TODAY, roads=ROAD, private=lambda segment: segment not in ROAD)
+    away = context_of(5, 0)
+    model.apply(model.learn([(away, DAY - n, s) for n, s in enumerate([300, 305, 110])], 1))
+    assert model.cells[away].waiting == 3

@@ -60,6 +60,8 @@ class _Opinion:
         self.long_wait: bool = estimate.long_wait
         stops = estimate.stops
         self.stops: Stops | None = stops if stops is not None and is_sound(stops) else None
+        self.alike: int = 1
+        """The riders of few trips who say much the same, itself included."""
         # The same three times, of the trips that met no stop.
         self.moving: float = time
         self.below: float = time - low
@@ -84,6 +86,9 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     first = opinions[0]
     # It was chosen as the most confident, so a wide interval does not excuse it.
     first.doubt = min(opinion.doubt for opinion in opinions)
+    few = [o for o in opinions if o.count < _ENOUGH_TRIPS and o.stops is None]
+    for one in few:
+        one.alike = sum([abs(one.time - other.time) < TWO_AGAINST[1] for other in few])
     voters = [opinion for opinion in opinions if not _outdated(opinion, opinions)]
     rivals = _agreed_against(first, voters)
     contradicted = bool(rivals) or _outvoted(first, voters)
@@ -132,7 +137,8 @@ def _may_be_luck(rider: _Opinion, one: _Opinion) -> bool:
         return False
     is_quick = _stopped_share(rider, one.stops) < 0.5
     share = 1 - one.stops.share if is_quick else one.stops.share
-    return bool(share**rider.count >= _LEAST_LUCK)
+    # For several riders to have had such luck, it must be far commoner.
+    return bool(share**rider.count >= _LEAST_LUCK * rider.alike**2)
 
 
 def _is_newer(other: _Opinion, one: _Opinion) -> bool:

@@ -21,6 +21,7 @@ _ALWAYS_FIT: Final = 24  # however they fall on days
 _DAY_SHIFT: Final = 42
 _DRAW_SHIFT: Final = 26
 _VALUE: Final = (1 << _DRAW_SHIFT) - 1
+_DRAW: Final = (1 << _DAY_SHIFT - _DRAW_SHIFT) - 1
 _UNIT: Final = 2**-21
 _MOST_COPIES: Final = 10_000  # that are told apart within one second of the day
 _LEAST: Final = -8  # under the logarithm of the shortest time
@@ -58,6 +59,18 @@ def extended(history: bytes, arrivals: Iterable[Arrival]) -> bytes:
 def trips_of(history: bytes) -> list[Trip]:
     """Oldest first, and within a day the quickest first."""
     return sorted(map(_trip, _keys(history)))
+
+
+def stands_for(history: bytes) -> float:
+    """About how many trips each kept one stands for: the more a day had, the lower its draws."""
+    days = [list(own) for _, own in groupby(_keys(history), _day)]
+    most = MOST_TRIPS // max(len(days), 1)
+    draws = [key >> _DRAW_SHIFT & _DRAW for own in days if len(own) == most for key in own]
+    if not draws:
+        return 1.0
+    # Of n draws between 0 and 1, the k lowest average (k + 1) / (2 n + 2).
+    a_day = (most + 1) * _DRAW * len(draws) / (2 * sum(draws) + 1) - 1
+    return 1 + max(a_day / most - 1, 0) * len(draws) / size_of(history)
 
 
 def size_of(history: bytes) -> int:

@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from hashlib import blake2b
+from itertools import pairwise
 from math import log
 from typing import Final, Self, TypeAlias, TypeVar
 
@@ -25,7 +26,7 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
-from hivewise.model.history import Arrival, Trip, extended, last_day, size_of, trips_of
+from hivewise.model.history import Arrival, Trip, extended, last_day, size_of, stands_for, trips_of
 from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
@@ -33,8 +34,8 @@ from hivewise.model.sifting import FEW_TRIPS, counted, has_long_wait
 from hivewise.model.walks import may_hold_walks, without_walks
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
-_GAP_DAYS: Final = 30
-"""Trips that are dated less far ahead weigh under 1.5 times too much, and only until then."""
+_GAP_DAYS: Final = (7, 30)
+"""Between two trips. A shorter gap never shows that the clock jumped, and a longer always does."""
 _T = TypeVar("_T")
 
 Timed: TypeAlias = tuple[Context, float, float]
@@ -167,15 +168,14 @@ class Model(Snapshot):
         """Those to learn again: trips from when the clock was ahead outweigh their real ones.
 
         It may instead be now that the clock is behind. So one is left alone if it has no trip up to
-        today, or if its trips go on from today with no long gap.
+        today, or if its trips go on through today with no unusual gap.
         """
         today, self._ahead = self.today.toordinal(), self._dated_ahead(self._ahead)
         return {
             context
             for context in self._ahead
             for cell in [self.cells[context]]
-            for days in [[day for day, _ in trips_of(cell.history + cell.waiting_history)]]
-            if min(days) <= today and not any(today < day <= today + _GAP_DAYS for day in days)
+            if _jumps([day for day, _ in trips_of(cell.history + cell.waiting_history)], today)
         }
 
     def review(
@@ -235,10 +235,14 @@ class Model(Snapshot):
         for context, day, seconds in samples:
             # A wrong date far ahead must not make every real trip look old.
             arrived[context].append((day if day < today + 1 else today + day % 1, log(seconds)))
-        return {
-            c: _after(self.cells.get(c, _EMPTY), trips, self.roads.get(split(c)[0]))
-            for c, trips in arrived.items()
-        }
+        return {context: self._cell_with(context, trips) for context, trips in arrived.items()}
+
+    def _cell_with(self, context: Context, arrivals: list[Arrival]) -> Cell:
+        """Trips wait while their road is off the map, which alone can tell if they are walks."""
+        cell, segment = self.cells.get(context, _EMPTY), split(context)[0]
+        road = self.roads.get(segment)
+        is_away = road is None and bool(self.roads) and self.private(segment)
+        return _still_waiting(cell, arrivals) if is_away else _after(cell, arrivals, road)
 
     def _dated_ahead(self, contexts: Iterable[Context]) -> list[Context]:
         today = self.today.toordinal()
@@ -258,7 +262,7 @@ class Model(Snapshot):
     def _shown(self, context: Context, cell: Cell) -> Evidence | None:
         evidence, road = cell.evidence, self.roads.get(split(context)[0])
         if road is not None and may_hold_walks(road, evidence):
-            drives = without_walks(road, counted(trips_of(cell.history)))
+            drives = without_walks(road, counted(trips_of(cell.history)), stands_for(cell.history))
             evidence = evidence_of(drives) if len(drives) >= STEP else NO_EVIDENCE
         return rounded(evidence) if evidence.count else None
 
@@ -268,17 +272,29 @@ _EMPTY: Final = Cell()
 
 def _after(cell: Cell, arrivals: list[Arrival], road: Segment | None) -> Cell:
     """These trips and those that wait make a step if they are enough. Otherwise all wait."""
-    waiting = cell.waiting + len(arrivals)
-    if waiting >= STEP:
+    if cell.waiting + len(arrivals) >= STEP:
         history = extended(cell.history + cell.waiting_history, arrivals)
         if len(trips := counted(trips_of(history))) >= STEP:
-            evidence = evidence_of(trips)
+            new = Cell(evidence_of(trips), history)
             before = counted(trips_of(cell.history)) if cell.history else []
-            before, after = _drives(road, cell.evidence, before), _drives(road, evidence, trips)
+            before, after = _drives(road, cell, before), _drives(road, new, trips)
             # To begin or to stop publishing shows no difference between two answers.
             if min(len(before), len(after)) < STEP or is_a_step(before, after):
-                return Cell(evidence, history)
+                return new
+    return _still_waiting(cell, arrivals)
+
+
+def _still_waiting(cell: Cell, arrivals: list[Arrival]) -> Cell:
+    waiting = cell.waiting + len(arrivals)
     return Cell(cell.evidence, cell.history, waiting, extended(cell.waiting_history, arrivals))
+
+
+def _jumps(days: list[int], today: int) -> bool:
+    """Whether sorted days leap over today, by twice as much as they ever did otherwise."""
+    gaps = {early: late - early for early, late in pairwise(days)}
+    leap = gaps.pop(max([day for day in days if day <= today], default=0), 0)
+    least, most = _GAP_DAYS
+    return leap > min(max([least, *[2 * gap for gap in gaps.values()]]), most)
 
 
 def _waited(cell: Cell) -> bool:
@@ -288,10 +304,10 @@ def _waited(cell: Cell) -> bool:
     return some_left_out and trips in FEW_TRIPS and has_long_wait(trips_of(cell.history))
 
 
-def _drives(road: Segment | None, evidence: Evidence, trips: list[Trip]) -> list[Trip]:
-    if road is None or not may_hold_walks(road, evidence):
+def _drives(road: Segment | None, cell: Cell, trips: list[Trip]) -> list[Trip]:
+    if road is None or not may_hold_walks(road, cell.evidence):
         return trips
-    return without_walks(road, trips)
+    return without_walks(road, trips, stands_for(cell.history))
 
 
 def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:

@@ -34,25 +34,27 @@ def may_hold_walks(road: Segment, evidence: Evidence) -> bool:
     return _is_slow(road, slow_s + (delay_s if delay_s > LONGEST_LIGHT_S else 0))
 
 
-def without_walks(road: Segment, trips: list[Trip]) -> list[Trip]:
-    """Of sorted trips that count, and that `may_hold_walks`."""
+def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
+    """Of sorted trips that count, and that `may_hold_walks`. Each `stands_for` so many."""
     ordered = sorted([value for _, value in trips])
     gaps = [n for n in range(len(trips) - 2) if ordered[n + 1] - ordered[n] >= _CLEAR_GAP]
     slowest = ordered[gaps[-1]] if gaps else slowest_moving(ordered)
     quick = [trip for trip in trips if trip[1] <= slowest]
     slow = [trip for trip in trips if trip[1] > slowest]
-    if _are_walks(road, quick, []):
-        return []
+    if _are_walks(road, quick, [], each):
+        # Among many uneven waits, the few shortest are as steady as a walker.
+        return trips if len(slow) > len(quick) and not _are_walks(road, slow, [], each) else []
     if not slow:
         return trips
     if _mean_s(slow) - _mean_s(quick) > LONGEST_LIGHT_S:
-        return quick if _are_walks(road, slow, quick) else trips
-    return [] if _are_walks(road, trips, []) else trips
+        return quick if _are_walks(road, slow, quick, each) else trips
+    return [] if _are_walks(road, trips, [], each) else trips
 
 
-def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip]) -> bool:
+def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip], each: float) -> bool:
     evidence = evidence_of(trips)
-    if not evidence.count or _are_traffic(trips, drives):
+    # The figures are of those that met no stop, which may be just the luckiest.
+    if 2 * evidence.count <= len(trips) or _are_traffic(trips, drives, each):
         return False
     most = _STEADY if evidence.count >= 2 * STEP else _STEADY_IF_FEW
     if STEP <= len(drives) < len(trips):
@@ -65,10 +67,10 @@ def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip]) -> bool:
     )
 
 
-def _are_traffic(slow: list[Trip], drives: list[Trip]) -> bool:
+def _are_traffic(slow: list[Trip], drives: list[Trip], each: float) -> bool:
     """Whether they are too many for one person, and are not just passers-by among the cars."""
     days = {day for day, _ in slow}
-    if len(days) < STEP or len(slow) < _TRIPS_A_DAY * len(days):
+    if len(days) < STEP or each * len(slow) < _TRIPS_A_DAY * len(days):
         return False
     jammed = days - {day for day, _ in drives}
     return len(slow) > len(drives) or 2 * len(jammed) > len(days)
