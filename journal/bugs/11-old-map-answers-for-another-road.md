@@ -17,8 +17,7 @@ while their junctions differ. While they differ only in lengths, agents pass on 
 each keeper's ask checks the road.
 
 **Cost.** The wire. Each ask is about 45 bytes longer. A link between two maps opens with about 1.5 KB each
-way. A change of junctions must go to all boxes at once, and labels for five minutes. Among over 128 hubs, an
-agent sees that hubs' lengths differ only through its own neighbours.
+way. A change of junctions must go to all boxes at once, and labels for five minutes.
 
 **What failed.** An expert that had not yet had its keeper's landmarks said that it had no answer, and the
 keeper held that for minutes; it now refuses. Leaving a rebuilt road's offers out at once lost labels while

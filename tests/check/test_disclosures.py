@@ -60,7 +60,7 @@ PLAIN = {
     "Working": "id",
     "Hello": "map layout revocations capacity address willing list_number member dating leading",
     "Dating": "zone weekend holidays",  # from the config
-    "Member": "seat term name version address capacity alias_key standbys",
+    "Member": "seat term name version address capacity alias_key standbys map",
     "Revoked": "items",
     "Summary": "incarnation version homes base shown roads coming",  # the last two are of offers
     "SummaryAck": "version zones rest_ms",

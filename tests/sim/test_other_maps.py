@@ -228,6 +228,47 @@ def test_an_offer_for_a_rebuilt_road_reaches_the_keepers_that_have_it_so(seed, n
     assert ROAD not in story.devices[agent].router.entries()
 
 
+def test_an_offer_for_a_rebuilt_road_reaches_a_keeper_that_has_no_link_to_its_agent(seed):
+    longer = CityMap(WITHOUT_THE_ROAD["longer"])
+    story = town(seed, boxes=4, van=longer)
+    agent = agent_of(story, "van")
+    keeper = next(name for name in named(story, "f") if name != agent)
+    story.sever(["van"], [name for name in named(story, "f") if name != agent])
+    story.remap(keeper, longer)
+    story.publish(keeper, {ROAD: 0.2})
+    story.run(REST_S + 2 * GRACE_S)
+    assert story.ask(keeper, ROAD).node == "van"
+    story.sever([keeper], [agent])
+    asked = story.load([keeper], [ROAD], 1, 45)
+    assert all(one.node == "van" or one.outcome.reason for one in asked)
+    assert asked[-1].node == "van"
+
+
+EARLIER = {
+    "other ids": RENUMBERED,
+    "other junctions": CityMap(renamed(ROADS)),
+}
+
+
+@pytest.mark.parametrize("earlier", EARLIER)
+@pytest.mark.parametrize("moved_m", [0, 60])
+def test_an_offer_for_a_rebuilt_road_is_passed_on_under_any_ids(seed, earlier, moved_m):
+    """Three boxes of four have the road's new length, and the van has an earlier map than any."""
+    rebuilt = {"length_m": 370.0, "y": ROADS[7].y + moved_m}
+    longer = CityMap(replace(r, **rebuilt) if r.segment == 7 else r for r in ROADS)
+    story = Story(Peer, seed=seed)
+    story.boxes(["f0", "f1", "f2"], city=longer)
+    story.fog("f3", {ROAD: 0.2})
+    known = OTHER if earlier == "other ids" else ROAD
+    story.phone("van", {known: 0.9}, dialable=False, relay=False, city=EARLIER[earlier])
+    story.sever(["van"], ["f3"])
+    story.settle()
+    story.run(GRACE_S)
+    assert all(one.node == "van" or one.outcome.reason for one in story.load(["f3"], [ROAD], 5, 2))
+    assert story.ask("f3", ROAD).node == "van"
+    assert replies(story, ["f0"], ROAD) == {(False, "unknown")}
+
+
 def test_a_hub_passes_a_query_about_a_rebuilt_road_to_one_with_the_asker_s_map(seed):
     story = town(seed, boxes=4)
     newer = next(name for name in named(story, "f") if name != agent_of(story, "van"))

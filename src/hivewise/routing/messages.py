@@ -122,6 +122,8 @@ class Member(Part, frozen=True):
     """Empty for a fog box, which goes by its name."""
     standbys: Annotated[tuple[tuple[Count, Dialable], ...], Meta(max_length=MAX_STANDBYS)] = ()
     """Its strongest phones that are willing to be hubs, each after its capacity."""
+    map: Count = 0
+    """Its map's digest, as a number."""
 
 
 class Epoch(Part, frozen=True):

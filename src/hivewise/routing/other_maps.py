@@ -18,7 +18,7 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import CityMap, Segment, junctions
+from hivewise.model.citymap import ZONE_M, CityMap, Segment, junctions
 from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of, point_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
@@ -31,7 +31,7 @@ from hivewise.routing.messages import (
     pack,
     unpack,
 )
-from hivewise.routing.packing import IN_DOUBT, marked
+from hivewise.routing.packing import IN_DOUBT, either, marked
 
 _FARTHEST_M: Final = 1e9
 """A peer may send any numbers, and larger ones could overflow."""
@@ -39,6 +39,7 @@ _ASKEW: Final = radians(20)
 """Two projections of one city turn it by less. A new numbering seems to turn it by 90 or more."""
 _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
+_ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
 _KEPT: Final = 8
 """Other maps. Each may come to hold an index of this one."""
@@ -187,38 +188,55 @@ class OtherMap:
         mutual = Place(place.geographic, own, place.slack_m).resembles(place.road)
         return own if mutual and junctions(own) == junctions(place.road) else None
 
-    def _may_be(self, road: Road) -> list[int]:
-        """The segments that a road which was not found could be."""
-        if (place := _place(road)) is None:
+    def _versions(self, road: Road, place: Place) -> list[Segment]:
+        """The segments that may be this road as another hub has it, at another place or length.
+
+        Hubs that vouch together have the same ids and junctions, and each road in the same zone.
+        """
+        city, change = self._city, self._change
+        if self.has_ends_of(road):
+            return [city.segments[road.segment]]
+        if place.geographic != city.geographic:
             return []
-        alike = [segment.segment for segment in self._change.alike(self._here(place))]
-        moved = self.has_ends_of(road) and as_long(self._city.segments[road.segment], place.road)
-        return [*alike, road.segment] if moved else alike
+        found = [] if change.renames_junctions else city.meeting().get(road.from_node, [])
+        found = [s for s in found if junctions(s) == junctions(place.road)]
+        named = city.segments.get(road.segment)
+        if named is not None and (change.keeps_ids or named in change.lying_at(place)):
+            street = [s for s in city.meeting()[named.to_node] if s.to_node == named.from_node]
+            found += [s for s in (named, *street) if self._runs_like(road, s) >= 0]
+        return [s for s in found if place.away_m(s) <= _ACROSS_A_ZONE_M]
+
+    def _may_be(self, road: Road) -> dict[int, bool]:
+        """The segments that a road which was not found could be, and whether each is in doubt."""
+        if (place := _place(road)) is None:
+            return {}
+        place = self._here(place)
+        versions = {s.segment: as_long(s, place.road) for s in self._versions(road, place)}
+        return versions | {s.segment: True for s in self._change.alike(place)}
 
     def translated(
         self, zones: list[ZoneOffers], roads: list[Road]
     ) -> tuple[list[ZoneOffers], set[int]]:
         """A peer's offers under this node's ids. The zones are still the peer's.
 
-        Also returns the ids of those that are for a rebuilt road. It has its id and junctions here,
-        but is not the same, though it may be on the map of a hub with this one's layout.
+        Also returns the ids of those that are for a rebuilt road. It has another length here, but
+        may have the peer's on the map of a hub with this one's layout.
         """
         found = {road.segment: own for road in roads if (own := self.find(road)) is not None}
-        lost, taken = [road for road in roads if road.segment not in found], set(found.values())
-        ids = {road.segment: [n for n in self._may_be(road) if n not in taken] for road in lost}
-        ids.update({theirs: [own] for theirs, own in found.items()})
-        taken.update(*ids.values())
-        rebuilt = {road.segment for road in lost if self.has_ends_of(road)} - taken
-        ids.update({segment: [*ids[segment], segment] for segment in rebuilt})
+        taken, ids = set(found.values()), {theirs: {own: False} for theirs, own in found.items()}
+        rebuilt: set[int] = set()
+        for road in [road for road in roads if road.segment not in found]:
+            ids[road.segment] = {n: d for n, d in self._may_be(road).items() if n not in taken}
+            rebuilt.update([n for n, in_doubt in ids[road.segment].items() if not in_doubt])
         result: list[ZoneOffers] = []
         for zone, stamp, offers in zones:
-            best: dict[int, int] = {}  # several roads in doubt may be filed under one
-            for context, value in unpack(offers).items():
-                for own in ids.get(context >> 8, ()):
+            filed: dict[int, int] = {}  # several roads may be filed under one
+            for context, offer in unpack(offers).items():
+                for own, in_doubt in ids.get(context >> 8, {}).items():
                     here = own << 8 | context & 255
-                    known = context >> 8 in found or (own == context >> 8 and own in rebuilt)
-                    best[here] = max(value if known else marked(value, IN_DOUBT), best.get(here, 0))
-            result.append((zone, stamp, pack(best.items())))
+                    new = marked(offer, IN_DOUBT) if in_doubt else offer
+                    filed[here] = either(filed.get(here, new), new)
+            result.append((zone, stamp, pack(filed.items())))
         return result, rebuilt
 
     def has_ends_of(self, road: Road) -> bool:

@@ -60,6 +60,12 @@ def marked(confidence: int, mark: int) -> int:
     return mark << 10 | confidence & CONFIDENCE
 
 
+def either(one: int, other: int) -> int:
+    """The more confident of two offers for a context. If their marks differ, it is in doubt."""
+    mark = one >> 10 if one >> 10 == other >> 10 else IN_DOUBT
+    return marked(max(one & CONFIDENCE, other & CONFIDENCE), mark)
+
+
 def misfit(offer: int, mark: int) -> int:
     """How far the length of an offer's road is from this one. -1 if its road is in doubt."""
     own = offer >> 10

@@ -24,6 +24,7 @@ from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
+from hivewise.routing.other_maps import number_of
 from hivewise.routing.params import ENOUGH_HUBS, ROSTER_S
 from hivewise.routing.phone.asking import Asking
 from hivewise.routing.phone.homes import Homes
@@ -124,6 +125,7 @@ class Peer:
         term = max([one.term + 1 for one in before], default=0) if seat < FIRST_LISTED else 0
         key = b"" if settings.kind == "fog" else settings.alias_key or settings.name.encode()[:32]
         own = m.Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)
+        own = replace(own, map=number_of(host.city))
         hub = Hub(
             host, links, self.summary, self.answering, own, memory, strangers, self._step_down
         )

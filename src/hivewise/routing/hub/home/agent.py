@@ -15,6 +15,7 @@ from hivewise.routing.hub.home.checks import Checks
 from hivewise.routing.hub.home.courier import Courier
 from hivewise.routing.hub.home.recalls import Recalls
 from hivewise.routing.hub.home.registration import UNKNOWN, Registration, ZoneCutOffs
+from hivewise.routing.hub.membership.maps import maps_differ
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
@@ -68,7 +69,7 @@ class Agent:
         self._in_zone: dict[int, dict[Registration, None]] = {}
         self._gathering = False
         self._mixed = False
-        """Whether a neighbouring hub has another map, as while a new one goes out in batches."""
+        """Whether any hub has another map, as while a new one goes out in batches."""
         self._phase = host.random.random()
         self._swept = self._sweep_due()
         self._sweeping: deque[tuple[Registration, int]] = deque()
@@ -353,7 +354,7 @@ class Agent:
         return hubs
 
     def _follow_maps(self) -> None:
-        was, self._mixed = self._mixed, any(link.other_map for link in self._mesh.peers)
+        was, self._mixed = self._mixed, maps_differ(self._mesh)
         for r in self.registrations.values() if self._mixed != was else ():
             self._place_again(r)
 

@@ -7,7 +7,7 @@ from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
 from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.packing import Ranks, above, unpack_slots
+from hivewise.routing.packing import RESURVEY, Ranks, above, mark_of, misfit, unpack_slots
 from hivewise.routing.params import LOST_MEMORY_S, OFFER_MEMORY_S
 
 UNKNOWN: Final = b"\0"
@@ -56,7 +56,7 @@ class Registration:
         self.as_sent: dict[int, Offers] | None = None
         """By the phone's own zones but this hub's ids, if it has another map."""
         self.rebuilt: set[int] = set()
-        """The segments among those that are another road on this hub's map."""
+        """The segments among those that have had an offer for another length than this hub's."""
         self.cut_offs: dict[int, ZoneCutOffs] = {}
         """Those that its offers were last held to."""
         self.shown: dict[int, Offers] = {}
@@ -80,7 +80,7 @@ class Registration:
         """Sorts the changes of a phone with another map into the hubs' zones.
 
         While the hubs' maps are `mixed`, a keeper may have a rebuilt road as the phone does. Its
-        offers are then passed on, and any other keeper's ask shows that they are not for its road.
+        offers are then passed on, and any other keeper leaves them out.
         """
         as_sent = self.as_sent = self.as_sent or {}
         stamp, touched = 0, dict[int, list[tuple[int, int]]]()
@@ -91,9 +91,13 @@ class Registration:
             as_sent[theirs], stamp = offers, max(stamp, their_stamp)
         for offer in unpack(b"".join(as_sent.values())).items() if touched else ():
             found = touched.get(city.zone_of.get(offer[0] >> 8, -1))
-            if found is not None and (mixed or offer[0] >> 8 not in self.rebuilt):
+            if found is not None and (mixed or not self._is_rebuilt(*offer, city)):
                 found.append(offer)
         return [(zone, stamp, pack(offers)) for zone, offers in touched.items()]
+
+    def _is_rebuilt(self, context: int, offer: int, city: CityMap) -> bool:
+        road = city.segments[context >> 8]
+        return road.segment in self.rebuilt and misfit(offer, mark_of(road.length_m)) > RESURVEY
 
     def above_cut_offs(self, zone: int) -> Offers:
         offers, cut_offs = self.offers[zone], self.cut_offs.get(zone)
