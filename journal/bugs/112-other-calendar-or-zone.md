@@ -9,15 +9,15 @@
 **Cause.** A question crosses the network as an hour and a kind of day, and each node sorts its trips into those by its own config. Peers compared only
 their maps.
 
-**Fix.** Hubs tell each other their three settings, and pass on to their phones those that most boxes have. A node that differs warns. It refuses a question
-for a date whose clock or kind differs, and withdraws an answer that would be another without the trips of such dates. Nothing else is lost, so two names of one
+**Fix.** Hubs tell each other their three settings, and pass on to their phones those that most boxes have. A node that differs warns. It dates its questions
+by the boxes' settings, and withdraws an answer that would be another without the trips of dates whose clock or kind differs. Nothing else is lost, so two names of one
 zone, a holiday to come, and one ordinary trip among many cost nothing.
 
 **Cost.** A hub's `Hello` has its zone's name and five bytes for each holiday, and goes to all its phones again when the leading settings change. Two boxes that
-differ both refuse, since nothing shows which is right. On a holiday, a phone that lacks it is refused. A withdrawal shows a phone's hubs that the context had
+differ both refuse the dates in dispute, since nothing shows which is right. A question on such a date that was sent before its node had heard any hub is refused too. A holiday that only a phone has is not used. A withdrawal shows a phone's hubs that the context had
 trips on a disputed date. A phone with another zone is withdrawn even if its app gave it local times, which the store cannot tell. A trip's legs are dated from
 its earliest departure, so a leg that blends in the last hour of the day before is not checked for that day.
 
-**What failed.** Nothing.
+**What failed.** At first every question for a disputed date was refused, which cost a phone that lacked a holiday the whole day.
 
 **Test.** `tests/client/test_other_calendars.py`, on real nodes.

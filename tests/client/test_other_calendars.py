@@ -83,16 +83,29 @@ async def test_offers_follow_the_calendar_of_the_boxes_that_come(town):
 
 
 @pytest.mark.parametrize("setting", OTHERS)
-async def test_a_question_for_a_date_that_the_hubs_read_otherwise_is_refused(town, setting):
+async def test_a_question_is_dated_as_the_boxes_date_it(town, setting):
+    """Segment 2 is known on weekdays only, and the rider's own settings make Friday none."""
     _, join = await boxes(town, 1)
-    _, rider = await town.start("rider", **join, **OTHERS[setting])
+    _, rider = await town.start("rider", **join, **OTHERS[setting], today=FRIDAY)
     await warned(rider, setting)
-    reply = await ask(rider, 2, FRIDAY)
-    assert (reply.outcome, reply.reason, reply.nearby) == ("refusal", "no_route", None)
-    trip = await rider.trip([2], "08:10", "rain", date=FRIDAY)
-    assert trip.legs[0].source == "free_flow"
+    await answered(rider, 2)
+    assert (await ask(rider, 2, FRIDAY)).node == "box"
+    assert (await ask(rider, 2, SUNDAY)).outcome == "refusal"
+    trip = await rider.trip([2], "08:30", "rain", date=FRIDAY)
+    assert trip.legs[0].reply.node == "box"
+
+
+@pytest.mark.parametrize("setting", OTHERS)
+async def test_a_date_on_which_two_boxes_differ_is_refused(town, setting):
+    box, join = await boxes(town, 1)
+    _, other = await town.start("other", **join, **OTHERS[setting], kind="fog")
+    await warned(other, setting)
+    await warned(box, setting)
+    reply = await ask(other, 2, FRIDAY)
+    assert (reply.outcome, reply.nearby) == ("refusal", None)
     if setting != "time_zone":
-        assert (await answered(rider, 2)).node == "box"
+        assert (await answered(other, 2)).node == "box"
+        assert (await ask(other, 2, FRIDAY)).reason == "no_route"
 
 
 @pytest.mark.parametrize(

@@ -43,6 +43,10 @@ class Calendar(msgspec.Struct, frozen=True):
             days.add(DAY_NAMES.index(name.lower()))
         return cls(frozenset(days), frozenset(date(d.year, d.month, d.day) for d in holidays))
 
+    @classmethod
+    def by(cls, dating: Dating) -> Self:
+        return cls(frozenset(dating.weekend), frozenset(map(date.fromordinal, dating.holidays)))
+
     def dating(self, zone: str) -> Dating:
         holidays = sorted(day.toordinal() for day in self.holidays)
         return Dating(zone, tuple(sorted(self.weekend)), tuple(holidays))

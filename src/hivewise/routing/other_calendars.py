@@ -1,8 +1,8 @@
 """A slot means one hour and kind of day only among nodes that date trips alike.
 
 The city's way of dating them is the one that most boxes have, and hubs tell it to their phones. A
-node that differs offers no answer which that would change, and gets none for a date that it would
-class otherwise. Where boxes are evenly split, each of their ways counts.
+node that differs dates its questions that way, and offers no answer which it would change. Where
+boxes are evenly split, each of their ways counts, and a date on which they differ is refused.
 """
 
 from collections import Counter

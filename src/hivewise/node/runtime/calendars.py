@@ -7,7 +7,7 @@ from functools import lru_cache, partial
 from typing import Final
 from zoneinfo import ZoneInfo
 
-from hivewise.model.calendar import DAY_NAMES, Dating
+from hivewise.model.calendar import DAY_NAMES, Calendar, Dating
 from hivewise.model.context import Context
 from hivewise.model.other_days import rests_on
 from hivewise.node.config import Config
@@ -24,23 +24,40 @@ class Calendars:
         self.own = config.calendar.dating(config.time_zone)
         self.history_of: Callable[[Context], bytes] = lambda context: b""
         self.others: list[Dating] = []
-        self._today = config.city_today
+        self.calendar, self.zone = config.calendar, ZoneInfo(config.time_zone)
+        """The city's, by which questions are dated."""
+        self._config, self._leading = config, [self.own]
         self.disputes: Callable[[int], bool] = partial(_disputed, self.own, [])
         """Whether any of the others has another clock or kind of day on a date, by its ordinal."""
 
     def follow(self, leading: tuple[Dating, ...]) -> None:
         self.others = [other for other in leading if other != self.own]
         self.disputes = lru_cache(_KEPT_DAYS)(partial(_disputed, self.own, self.others))
+        self._leading = [*leading] or [self.own]
+        first = self.own if self.own in self._leading else self._leading[0]
+        self.calendar = Calendar.by(first)
+        self.zone = _zone(first.zone) or ZoneInfo(self.own.zone)
         for warning in self.warnings():
             _log.warning("%s", warning)
+
+    def today(self) -> date:
+        if self.zone.key == self.own.zone:
+            return self._config.city_today()
+        return self._config.today or datetime.now(self.zone).date()
+
+    def doubts(self, day: date, asked_by: Calendar) -> bool:
+        """Whether the leaders differ on a date, or came only after a question was dated."""
+        first, *rest = self._leading
+        outdated = asked_by.days_of(day) != self.calendar.days_of(day)
+        return outdated or _disputed(first, rest, day.toordinal())
 
     def misleads(self, context: Context) -> bool:
         return bool(self.others) and rests_on(self.history_of(context), self.disputes)
 
     def warnings(self) -> list[str]:
-        today = self._today().toordinal()
+        today = self.today().toordinal()
         found = [text for other in self.others for text in _differences(self.own, other, today)]
-        cost = "so this node neither gives nor gets answers that this would change"
+        cost = "so this node withholds the answers that this would change"
         return [f"{text}, {cost}" for text in dict.fromkeys(found)]
 
 
@@ -69,10 +86,14 @@ def _clocks_differ(own: Dating, other: Dating, day: int) -> bool:
     return own.zone != other.zone and _offsets(own.zone, day) != _offsets(other.zone, day)
 
 
-def _offsets(name: str, day: int) -> list[timedelta | None]:
-    """At the day's two ends. There are none in a zone that this machine does not know."""
+def _zone(name: str) -> ZoneInfo | None:
     try:
-        zone, when = ZoneInfo(name), date.fromordinal(day)
+        return ZoneInfo(name)
     except (KeyError, ValueError, OSError):
-        return []
+        return None
+
+
+def _offsets(name: str, day: int) -> list[timedelta | None]:
+    """At the day's two ends. They are None in a zone that this machine does not know."""
+    zone, when = _zone(name), date.fromordinal(day)
     return [datetime.combine(when, clock, zone).utcoffset() for clock in (time.min, time.max)]

@@ -13,6 +13,7 @@ from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
+from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
 from hivewise.node.config import Config
@@ -52,15 +53,16 @@ class _Asked:
         """From trips that are withheld from everyone but the rider who asks."""
         self.date: dt.date | None = None
         """None for today."""
-        self._desk = desk
+        self._desk, self._calendar = desk, desk.calendars.calendar
         self._query_id = query_id
         self._done: Callable[[Reply], None] | None = done
 
     def __call__(self, outcome: Outcome) -> None:
         done, self._done = self._done, None
         if done is not None:
-            if self._desk.calendars.others:
-                outcome = self._desk.for_its_date(outcome, self.date)
+            calendars = self._desk.calendars
+            if calendars.others or calendars.calendar is not self._calendar:
+                outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
             reply = reply_to(self._query_id, outcome)
@@ -99,8 +101,9 @@ class Desk:
         self.waited_s = 0.0
         self.name = name
         self.config = config
-        self._calendar = config.calendar
         self.calendars = Calendars(config)
+        self._calendar = self.calendars.calendar
+        """By which today's slots were worked out."""
         self.workload = Workload()
         self._observer = observer
         self._random = Random()
@@ -120,7 +123,7 @@ class Desk:
 
     @property
     def today(self) -> dt.date:
-        return self.config.city_today()
+        return self.calendars.today()
 
     @property
     def replies(self) -> Counter[tuple[bool, Reason | None]]:
@@ -135,17 +138,19 @@ class Desk:
     def context(self, segment: int, hour: int, weather: Weather, date: dt.date | None) -> Context:
         if segment not in self._on_map:
             raise self.off_map(segment)
+        calendar = self.calendars.calendar
         if date is not None:
-            return segment << 8 | _SLOTS[self._calendar.days_of(date)][weather][hour]
+            return segment << 8 | _SLOTS[calendar.days_of(date)][weather][hour]
         minute = int(_wall_clock()) // 60  # of the wall clock, which sleep and steps move too
-        if minute != self._minute:
-            self._minute, self._todays_slots = minute, _SLOTS[self._calendar.days_of(self.today)]
+        if minute != self._minute or calendar is not self._calendar:
+            self._minute, self._todays_slots = minute, _SLOTS[calendar.days_of(self.today)]
+            self._calendar = calendar
         return segment << 8 | self._todays_slots[weather][hour]
 
-    def for_its_date(self, outcome: Outcome, date: dt.date | None) -> Outcome:
-        """Where the hubs date it otherwise, the network has answered another question."""
+    def for_its_date(self, outcome: Outcome, date: dt.date | None, asked_by: Calendar) -> Outcome:
+        """Where its date is in doubt, the network may have answered another question."""
         bare = outcome.answer is None and outcome.nearby is None and outcome.reason != "unknown"
-        if bare or not self.calendars.disputes((date or self.today).toordinal()):
+        if bare or not self.calendars.doubts(date or self.today, asked_by):
             return outcome
         own = outcome.answer is not None and outcome.answer.node == self.name
         kept = Outcome(outcome.path, outcome.answer if own else None, "no_route")
@@ -173,7 +178,7 @@ class Desk:
         router = self.router
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
         asked.date = date
-        if by_rider and hop_limit and router is not None:
+        if by_rider and hop_limit and router is not None and not self.calendars.misleads(context):
             asked.own = self.withheld(context)
         refusal: RoutingReason
         if router is None:

@@ -4,7 +4,6 @@ import datetime as dt
 from collections.abc import Sequence
 from functools import partial
 from typing import Any, Final
-from zoneinfo import ZoneInfo
 
 import msgspec
 from msgspec.structs import replace
@@ -45,7 +44,7 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
         dt.datetime.combine(date, time_of_day(text)) for text in (route.time, *route.also_at)
     )
     off_map = [number for number in route.segments if number not in desk.city.segments]
-    calendar, zone = desk.config.calendar, ZoneInfo(desk.config.time_zone)
+    calendar, zone = desk.calendars.calendar, desk.calendars.zone
     ends = arrived + inside(route.deadline_ms, SENDING_S)
     async with desk.workload.admit(len(segments), 1 + len(also_at), ends) as job:
         ask_all = partial(_ask_all, desk, job, route, arrived, by_rider, min([departs, *also_at]))
