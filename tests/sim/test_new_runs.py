@@ -4,10 +4,11 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
+from hivewise.routing.hub.new_runs import ECHO
 from hivewise.routing.messages import NewRuns
 from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
-from tests.sim.town import agent_of, any_seed, keepers, listen, named, revoke
+from tests.sim.town import agent_of, any_seed, keepers, larger_city, listen, named, revoke
 
 pytestmark = any_seed
 ROAD = Story.context(7)
@@ -32,12 +33,12 @@ def test_experts_that_come_back_with_less_hide_no_offer_that_they_held_back(seed
     assert poor and not {one.outcome.reason for one in poor} & {None, "unknown"}
 
 
-def with_a_dissenter(seed, kind="phone"):
+def with_a_dissenter(seed, kind="phone", city=None):
     """Returns the story, and a keeper that holds the opinion of `bob` but is not its agent."""
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(8))
     story.phone("ann", {ROAD: 0.9}, dialable=False)
-    story.add("bob", kind, {ROAD: 0.8}, seconds=180, dialable=kind == "fog")
+    story.add("bob", kind, {ROAD: 0.8}, seconds=180, dialable=kind == "fog", city=city)
     story.settle()
     story.run(ACTIVE_S + GRACE_S)
     agent = "bob" if kind == "fog" else agent_of(story, "bob")
@@ -84,8 +85,44 @@ def test_a_phone_that_restarts_with_less_at_another_home_stops_voting(seed, how)
     story.wipe("bob") if how == "wiped" else story.start("bob")
     story.run_until(lambda: set(story.status("bob").neighbours) & {*named(story, "f")}, GRACE_S)
     assert_bob_is_forgotten(story, keeper)
-    told = {one.to for _, _, one in said if isinstance(getattr(one, "body", None), NewRuns)}
+    runs = [one for _, _, one in said if isinstance(getattr(one, "body", None), NewRuns)]
+    told = {one.to for one in runs if not any(mark & ECHO for mark in one.body.phones)}
     assert len(told) == (7 if how == "wiped" else 1)
+
+
+def test_a_wiped_phone_stops_voting_though_its_agent_misses_the_first_word(seed):
+    story, keeper, agent = with_a_dissenter(seed)
+    story.ask("bob", ROAD)
+    story.run(1)
+    story.sever(["bob"], [agent])
+    story.network.at(story.now + 1.5, story.partition(agent))
+    story.wipe("bob")
+    assert_bob_is_forgotten(story, keeper)
+
+
+def test_a_notice_is_not_repeated_once_it_is_echoed(seed):
+    story, _, agent = with_a_dissenter(seed)
+    said = listen(story)
+    story.start(agent)
+    for expected in True, False:
+        story.run(GRACE_S / 2)
+        assert any(isinstance(getattr(one, "body", None), NewRuns) for *_, one in said) == expected
+        said.clear()
+
+
+def test_a_phone_that_leaves_stops_voting_though_its_agent_misses_the_goodbye(seed):
+    story, keeper, agent = with_a_dissenter(seed)
+    story.ask("bob", ROAD)
+    story.sever(["bob"], [agent])
+    story.leave("bob")
+    assert_bob_is_forgotten(story, keeper)
+
+
+def test_a_phone_with_another_map_that_erases_at_a_new_agent_stops_voting(seed):
+    story, keeper, agent = with_a_dissenter(seed, city=larger_city())
+    story.sever(["bob"], [agent])
+    story.publish("bob", {ROAD: 0})
+    assert_bob_is_forgotten(story, keeper)
 
 
 def test_an_idle_expert_drops_its_links_to_homes_that_crashed_and_are_back(seed):

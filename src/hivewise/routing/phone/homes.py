@@ -128,6 +128,11 @@ class Homes:
             self._due, self._timer = when, self._agenda.at(when, self._tick)
 
     def stop(self) -> None:
+        """An agent that misses the goodbye would go on reporting this phone, so others tell it."""
+        agents = [home.link.name for home in self.all if home.is_agent][: m.MAX_HOMES]
+        for home in self.all if agents and not self._stopped() else ():
+            if agents != [home.link.name] and home.link.member is not None:
+                home.link.send(m.Restarted(agents))
         cancel(self._timer)
         self._timer = None
         self._resting.stop()

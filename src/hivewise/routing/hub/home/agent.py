@@ -110,6 +110,10 @@ class Agent:
             changed = stamp != r.stamps.get(zone) or offers != r.offers.get(zone)
             if zone in self._city.place_of and (changed or not summary.base):
                 self._take_zone(r, zone, stamp, offers, _RECENT_S)
+        if r.as_sent is not None and not summary.coming:
+            # A zone that is empty on another map does not say which of these it was.
+            for zone in [zone for zone in r.shown if zone not in r.offers]:
+                self._take_zone(r, zone, max(r.stamps.values(), default=0), b"", _RECENT_S)
         if summary.homes != r.homes or not summary.zones:
             # Keepers can do without a new home, and see for themselves that an old one has died.
             left = [home for home in r.homes if home not in summary.homes]
