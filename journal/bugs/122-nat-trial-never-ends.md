@@ -1,6 +1,6 @@
 # 122. An expert with one home does not learn its NAT while it is asked often
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of a cluster under load, second pass
 
@@ -9,13 +9,13 @@
 **Cause.** Any packet to the trial's home voids the trial, so the phone goes on with periods that it has not
 tried.
 
-**Fix.** None yet.
+**Fix.** A phone that has passed no trial ends one that other packets have spoilt. It then uses the shortest period, and tries again
+only once a home has been quiet for a whole one. A home now heeds the latest request for a call, and not the first. With asks 17 to
+23 s apart, behind NATs of 15 s, 27 to 29 of 420 were missed, against 79 to 83. Trials that fail still cost some.
 
-**Cost.** None.
+**Cost.** Such a phone sends every 13 s until it has had the quiet for a trial.
 
-**What failed.** Nothing was built. A phone that is sending has no silence in which to try its NAT. It could
-use the shortest period until a trial has passed, and try longer ones from there, at a cost in battery that
-was not measured.
+**What failed.** Nothing.
 
-**Test.** `tests/routing/test_real_phones.py::test_an_expert_that_is_asked_often_learns_its_nat_too`, which is
-expected to fail. Its script was not run again.
+**Test.** In `tests/routing/test_real_phones.py`: `test_an_expert_that_is_asked_often_learns_its_nat_too` and
+`test_an_expert_misses_few_asks_as_they_grow_rarer_and_then_learns_its_nat`. It was not tried again on real processes.

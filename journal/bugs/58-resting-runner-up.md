@@ -1,6 +1,6 @@
 # 58. When a road's six experts leave, resting phones cannot be recalled
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of a cluster under load
 
@@ -10,15 +10,23 @@ s. They were labelled.
 **Cause.** A phone whose offers are all held back drops its links for up to 130 s, and no hub can call a
 phone.
 
-**Fix.** None yet.
+**Fix.** When a keeper says that a cut-off has fallen, each agent sends a *nudge* to its best resting phone for that context, and to one
+more every 1.5 s until one calls. The phone ends its rest. In the stories the runner-up answers within 3 s. So that the nudge gets
+through its NAT, a resting phone with an offer of 0.5 or more sends its agent one in every keep-alive period. Nothing is refused.
 
-**Cost.** None.
+Two cases stay open.
 
-**What failed.** Nothing was built. On paper: more experts only move the fault to a larger group that leaves
-together. Keeping every held-back phone in reach needs a keep-alive from each about twice a minute, which is
-what cut-offs exist to save. A refusal would help no rider. A resting phone that is linked anyway, because its
-app is asking, could offer again; that was not tried.
+- *The best that is left is under 0.5,* and its NAT has forgotten it. That is the usual rider: of 1,000 in `bench.network.dense`, 409 were
+  held back, and 3 of those had an offer of 0.5. Setting `_RUNNER_UP` to 0 covers them, but breaks `test_idle.py`, which holds a
+  held-back phone's radio to silences of two minutes. No design can do both. A NAT lets nothing in to a phone that has been silent
+  for so long, and a silent phone cannot know that the experts have left.
+- *The agent has died or restarted too,* and so has forgotten the phone.
 
-**Test.**
-`tests/sim/test_lost_experts.py::test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left`,
-which is expected to fail. `load/resting_runner_up_is_missed` still fails.
+**Cost.** A new packet of 12 bytes. A resting runner-up wakes its radio every 18 s, or at the period that it has tried, and not every
+two minutes. It also checks in after `network_changed`.
+
+**What failed.** Nothing that was built. On paper, more experts only move the fault to a larger group that leaves together.
+
+**Test.** `tests/sim/test_recalls.py`, whose last two are expected to fail, and
+`tests/sim/test_lost_experts.py::test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left`.
+`load/resting_runner_up_is_missed` passes on an installed build.

@@ -1,6 +1,6 @@
 # 82. Findings that nobody had traced
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** earlier runs and audits
 
@@ -17,13 +17,21 @@
 | 2,819 late offers | Nine equal trips with their own ids, on 12 real nodes | No warning. Equal trips that count once, which the audit blamed, were not tried, so this says little. |
 | Older missing labels | None | Their records are lost, and there was no time to play those runs again. |
 
-**Cause.** Of the second visit, by reading: a node keeps the queries that it has seen only in memory, and the [guard](../restarts.md#a-second-visit) assumes that no
-copy is on its way for a second longer than another.
+**Cause.** In each of seven traces, a copy of an ask was held up on its way to a home, which passed it to the expert's next run. A node
+keeps the queries that it has seen only in memory, and the [guard](../restarts.md#a-second-visit) assumed that no copy is on its way for a second longer than another.
 
-**Fix.** None was tried.
+The unheard expert waits its turn among the callers. A hub learns who is calling only from the handshake that it has no time for.
 
-**Cost.** None.
+**Fix.** The second visit to an expert is fixed. A query's ask names the expert's incarnation, and any other run refuses it, however late it
+comes. A hub that only carries an ask still has just the old guard. A copy reaches its next run only by way of a third hub, as among over 128.
+No test shows that.
+
+The unheard expert stays open, and no fix was built. With 200 new phones and two boxes at 0.01 of a core, it was first heard 19 to 31 s after
+it was ready, on four seeds. Every poorer answer was labelled. Callers could claim to be experts and go first, but after an outage most are.
+
+**Cost.** Up to 9 bytes in an ask. An expert that has restarted is asked as part of a query only once its new offers have arrived.
 
 **What failed.** The attempts above that showed nothing.
 
-**Test.** `tests/known/test_second_visits.py` is expected to fail, and passes with no restarts. The unheard expert has no test.
+**Test.** `tests/sim/test_second_visits.py`. In `tests/known/test_coming_back.py`, expected to fail:
+`test_an_expert_that_is_ready_is_heard_though_a_crowd_calls_its_slow_boxes`.

@@ -1,6 +1,6 @@
 # 83. Refusals outlast a flood, and labels outlast a few quick restarts
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test under load, and `bench.rollout`
 
@@ -15,12 +15,15 @@ A hub that is back from a short absence, while one that left with it is not, is 
 and the missing one may hold an offer. If that lasts 7 s, `HubTrust.judge` counts a break on every hub, which labels for 130 s. The hubs cannot
 tell two restarts from a cut that healed in part.
 
-**Fix.** None was tried. The second is the price of a clause without which the model check finds a missing label. A hub that said that it had
-restarted might be cleared, but the asker that was with it has not forgotten, so that needs a proof first.
+**Fix.** The refusals are fixed. The throttle now allows a rate, twice what was lately served, and no longer a share of what was
+asked. No constant changed. The labels stay.
 
-**Cost.** None.
+**Cost.** None was seen. A phone in a flood is allowed the same rate as before.
 
-**What failed.** Nothing. Not traced: the refusals at 120,000 questions a second, and the labels after the city lost machines.
+**What failed.** Taking the clauses on suspects out mends the story of the two boxes, but the model `Piles` then finds a missing label at
+each of the three sizes that were tried, with two cuts. Clearing only a hub that says that it has restarted would not do either. The
+hub that returns in those counterexamples can restart just before it does, and the asker that was with it is no wiser. That is an
+argument: the model has no such event. Not traced: the refusals at 120,000 questions a second, and the labels after the city lost machines.
 
-**Test.** In `tests/known/test_coming_back.py`, expected to fail: `test_no_question_is_refused_as_busy_once_the_boxes_have_room_again` and
-`test_two_boxes_of_twenty_restart_and_most_answers_are_soon_unlabelled`.
+**Test.** `tests/sim/test_coming_back.py::test_no_question_is_refused_as_busy_once_the_boxes_have_room_again`. In
+`tests/known/test_coming_back.py`, expected to fail: `test_two_boxes_of_twenty_restart_and_most_answers_are_soon_unlabelled`.

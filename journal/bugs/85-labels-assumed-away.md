@@ -1,6 +1,6 @@
 # 85. Labels go missing in the cases that the model check assumes away
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** reading `spec/README.md` against the promise
 
@@ -17,13 +17,39 @@
 | An asker's disk image is rolled back to before a cut | a story | 40 of 40 |
 
 **Cause.** In each, those who vouch see just what they would see if a packet had been lost, or a phone or a box switched off, with no
-better offer anywhere. The beacon case needs no other cut beneath it, though `spec/README.md` says so.
+better offer anywhere. The beacon case needs no other cut beneath it.
 
-**Fix.** None was tried in this round. [Earlier work](../labels.md) found that labelling these means two minutes of labels for every death and
-every lost packet. That is an argument, and no proof that nothing narrower exists.
+**Fix.** The hub of 403 is fixed. A hub that leaves for the second time within 5 s of its return is now a break in a network of any size, as it
+already was up to 100 hubs. `python -m spec` now plays such moments at 403 hubs too. The rest stay open.
 
-**Cost.** None.
+**Cost.** One such box, among thousands, labels the whole city's answers for 130 s. No less will do: it may hold the best offer for any road.
 
-**What failed.** Killing an expert's homes in turn, four or six of 20, showed no missing label: with six the answers were labelled. It takes blocks.
+**What failed.**
 
-**Test.** `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.
+| Case | Attempt | Result |
+| --- | --- | --- |
+| Cuts of 3 s | A hub is absent after 2 s, and not 3 | `Piles` passes with cuts of 3 s, and fails with cuts of 2 s. Phones lose their homes in a short pause, and two tests fail. Not kept. |
+| One box of 102 | Phones always ping every missing hub in their rosters | The story passes. But a roster has 100 hubs, so in a city of 4,000 it would find one such box in 40. Each phone would have to ping every dead box. Not kept. |
+| A disk image is rolled back | Every start of a phone is a break | The story passes. After an ordinary restart 400 of 400 good answers are then labelled, against none. A node that starts with its app would label nearly all. Not kept. |
+
+The contract excuses the last two. No narrower rule catches a rollback. The phone has the same disk, clock and packets as one that was switched off
+when the image was taken, and the hubs heard nothing from either.
+
+**Why no rule can close the others.** Take a run Q with no fault, in which the expert learns nothing and is idle for some 10 s. It sends
+nothing in that time, and the answers that follow are good. Build a run R that is the same, except that the expert learns a better answer as those
+10 s begin, and no packet of its own arrives before the next reply. Every other node has the same inputs in both, and so gives the same reply. R needs a
+label, so Q gets one. Every good answer in a sound network is some Q's. So a correct rule must label them all, or have every phone that may learn
+something be heard every 10 s, and label the city for two minutes whenever one of two million is not. It remains to show that each case allows such an R.
+
+- *Heavy loss.* It can take every packet that the expert sends. More resends make that rarer, but at no rate impossible.
+- *Cuts between beacons.* The asker and the expert are cut off together, and the cut heals for just the moments in which the packets of Q cross it. The expert
+  is in the asker's reach throughout. For its packets to share those moments it must send without pause.
+- *Short cuts in a row.* That same run is one. A rule that sends more often sees cuts of 3 s, but not those between its own packets.
+- *Blocked from each home.* Each hub is blocked as the expert first sends to it, and one that it has not tried keeps it in reach. To leave none, it must send
+  to every hub in the city within the grace, and it knows 100. For a list of under 100 this is no proof: the phone could give its summary to all of them at once.
+  That was not built.
+
+Killing an expert's homes in turn, four or six of 20, showed no missing label: with six the answers were labelled. It takes blocks.
+
+**Test.** `tests/routing/test_label_margins.py::test_a_large_city_overlooks_a_hub_that_comes_and_goes_only_if_it_can_deliver`, and the clause "a fleeting
+return is a break in any city". For the rest, `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.

@@ -68,3 +68,25 @@ def test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time(struck):
     story.run(READY_WITHIN_S)
     late = [name for name in crowd if not story.status(name).ready]
     should(not late, f"{len(late)} of {len(crowd)} are not ready")
+
+
+@pytest.mark.long
+@unless_spared("an expert with no ticket waits its turn behind a crowd of new phones")
+def test_an_expert_that_is_ready_is_heard_though_a_crowd_calls_its_slow_boxes(struck):
+    story = town(1, boxes=2)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(5)
+    story.set_speed("f0", "f1", speed=0.01)
+    story.kill("ann")
+    story.run(200)
+    story.devices["ann"].wire_disk.tickets.clear()
+    for n in range(200 * struck):
+        story.phone(f"n{n}", dialable=False)
+    story.run(0.03)
+    story.start("ann")
+    story.run_until(lambda: story.status("ann").ready, READY_WITHIN_S)
+    story.run(GRACE_S)
+    assert all(
+        one.degraded for one in ask_for(story, "f0", STABLE_S - GRACE_S) if one.node == "low"
+    )
+    should_be_answered_by("ann", ask_for(story, "f0", 10))
