@@ -46,7 +46,7 @@ def test_a_hub_that_comes_and_goes_is_trouble_for_the_others(absences, steady):
     assert is_steady_after(*([0b0111] * 4 + [0b1111] * 2) * absences) == steady
 
 
-@pytest.mark.parametrize(("back_s", "steady"), [(3, False), (6, True)])
+@pytest.mark.parametrize(("back_s", "steady"), [(3, False), (6, True), (8, True)])
 def test_a_large_city_overlooks_a_hub_that_comes_and_goes_only_if_it_can_deliver(back_s, steady):
     away, back = [0b0111] * 4, [0b1111] * 2 * back_s
     assert is_steady_after(*away, *back, *away, listed=400) == steady

@@ -73,7 +73,7 @@ class Inbox:
 class Node:
     def __init__(self, network, credentials, address, **options):
         self.network, self.address = network, address
-        self.sessions, self.inboxes, self.failed = [], [], []
+        self.sessions, self.inboxes, self.failed, self.nudges = [], [], [], []
         self.greeting = None
         self.unix_s = time.time()
         self.wire = SecureWire(
@@ -93,6 +93,9 @@ class Node:
 
     def dial_failed(self, address):
         self.failed.append(address)
+
+    def nudged(self, address):
+        self.nudges.append(address)
 
 
 class Network:

@@ -35,6 +35,12 @@ def test_both_ends_learn_the_others_name_in_two_round_trips(network, phone, fog)
     assert len(network.sent) == 4
 
 
+def test_a_nudge_needs_no_session_and_draws_no_reply(network, phone, fog):
+    fog.wire.nudge(phone.address)
+    network.run(1)
+    assert phone.nudges == [fog.address] and len(network.sent) == 1
+
+
 def test_the_longest_names_and_payloads_fit_a_packet_and_are_hidden(network, authority):
     names, payload = ["é" * 32, "<b>/,=+\\" * 8], b"secret!!" * (MAX_PAYLOAD // 8)
     one, other = (network.add(Device(authority, name).credentials()) for name in names)
