@@ -1,6 +1,6 @@
 # 64. Labels lacked `best_confidence`, and disputed answers ignored `lease_ms`
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of a cluster under load, and of routing
 
@@ -11,14 +11,17 @@ disputed answers were up to 968 ms old.
 default lease.
 
 **Fix.** Every reply of a keeper has the best offer, and the asker adds its own answer's. A dissenter's answer
-has the same lease as any other. One thing is as it was: a query that joins an ask under way gets that ask's
-answer, whose `age_ms` may pass a short lease by the ask's round trip.
+has the same lease as any other. A query joins an ask under way only if the lease should outlast that ask, and
+otherwise makes its own.
 
-**Cost.** Three bytes a reply.
+**Cost.** Three bytes a reply. A lease under an ask's round trip no longer shields a busy expert. In
+simulation, with `lease_ms = 0` and 1,000 questions a second for one phone's road, 66% were refused as `busy`,
+where all had been answered, up to 128 ms old. With 100 ms all were answered, with 190 asks in place of 43.
+With 200 ms and with the default nothing changed.
 
 **What failed.** Nothing.
 
 **Test.** `tests/sim/test_lost_experts.py::test_an_answer_that_its_asker_labels_has_the_best_confidence` and
 `test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease`. Both `label_without_best_confidence`
 scripts and `load/short_lease_is_not_kept` pass on an installed build.
-`test_a_lease_under_an_ask_s_round_trip_is_kept` is expected to fail.
+`tests/routing/test_leases.py::test_a_lease_under_an_ask_s_round_trip_is_kept` shows the last part.

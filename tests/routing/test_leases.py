@@ -159,6 +159,18 @@ def test_with_no_lease_every_question_reaches_the_expert():
     assert all("ann" in story.ask("asker", ROAD).visits for _ in range(3))
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("lease_ms", [0, 1, 80])
+def test_a_lease_under_an_ask_s_round_trip_is_kept(seed, lease_ms):
+    story = Story(Peer, seed=seed, links="city")
+    story.boxes(["f0"], lease_s=lease_ms / 1000)
+    story.phone("ann", {ROAD: 0.9}, dialable=False, capacity=1000)
+    story.settle()
+    asked = story.load(["f0"], [ROAD], 200, 2)
+    assert all(one.vouched for one in asked)
+    assert max(one.outcome.age_ms for one in asked) <= lease_ms
+
+
 def test_a_hop_limit_of_0_repeats_nobody_else_s_answer():
     story = one_keeper()
     assert story.ask("bob", ROAD).node == "ann"

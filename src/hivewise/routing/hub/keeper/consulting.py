@@ -213,8 +213,15 @@ class Consulting:
         return self._is_leased(holding, query)
 
     def _is_leased(self, holding: Holding, query: Consultation) -> bool:
-        waited = holding.answered_at >= query.began_at
-        return self._agenda.now - holding.asked_at < (LEASE_S if waited else self._lease_s)
+        own = self._was_asked(holding, query)
+        return self._agenda.now - holding.asked_at < (LEASE_S if own else self._lease_s)
+
+    def _was_asked(self, holding: Holding, query: Consultation) -> bool:
+        """Whether this very query has been to the expert, and is back."""
+        if holding.asked_at < query.began_at or len(query.visited) <= query.handed:
+            return False
+        name = public_name(holding.expert.name, holding.expert.alias_key, query.zone)
+        return name in query.visited[query.handed :] and name not in (query.silent or ())
 
     def _shuns(self, expert: Expert) -> bool:
         """Whether it has just missed an ask, and has not been heard since."""
@@ -486,8 +493,4 @@ class Consulting:
         due = due and leases.pending(holding, query.target) is None
         if due and not self._reaching.fellow_is_nearer(expert, query.zone):
             leases.fetch(holding, query.target, query.zone, None)
-        if holding.asked_at >= query.began_at and len(query.visited) > query.handed:
-            name = public_name(expert.name, expert.alias_key, query.zone)
-            if name in query.visited[query.handed :] and name not in (query.silent or ()):
-                return 0  # it was asked this very query
-        return max(int(age_s * 1000), 1)
+        return 0 if self._was_asked(holding, query) else max(int(age_s * 1000), 1)

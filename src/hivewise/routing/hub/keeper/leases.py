@@ -26,6 +26,7 @@ from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.messages import Ask, AskReply, Loan, in_ms
 from hivewise.routing.neighbour import public_name
 from hivewise.routing.other_maps import describe, number_of
+from hivewise.routing.params import LEASE_S
 from hivewise.routing.recent import Recent
 
 HELD_FOR_CAPACITY: Final = 40
@@ -81,7 +82,7 @@ class Fetch:
 class Leases:
     def __init__(self, host: Host, reaching: Reaching, table: OfferTable) -> None:
         self._agenda, self._random = host.agenda, host.random
-        self._reaching, self._table = reaching, table
+        self._reaching, self._table, self._lease_s = reaching, table, host.settings.lease_s
         self._city, self._zone_of, self._map = host.city, host.city.zone_of, number_of(host.city)
         host.city.meeting()  # now, and not while the first ask waits
         self.resume: Callable[[Call, Reason | None], None] = lambda call, failure: None
@@ -99,10 +100,14 @@ class Leases:
     def pending(self, holding: Holding, context: Context, call: Call | None = None) -> Fetch | None:
         """An ask under way that will settle this context: any will, if its answer is held.
 
-        An opinion that the `call` wanted cannot become its answer, since it was no hop.
+        An opinion that the `call` wanted cannot become its answer, since it was no hop. Nor can
+        another's ask, if a short lease will have run out by the time that it is answered.
         """
         for fetch in self._by_expert.get(holding.expert, ()):
             if call is not None and fetch.opinion and fetch.starter is call:
+                continue
+            outlasts = self._lease_s < min(fetch.due_at - fetch.sent_at, LEASE_S)
+            if call is not None and outlasts and fetch.starter is not call:
                 continue
             if fetch.holding is holding and (
                 fetch.context == context or context in holding.answers
