@@ -1,6 +1,6 @@
-# 210. One device counts twice in a consensus
+# 210. One device counted twice in a consensus
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** `lab check`, once it pooled the recorded offers itself
 
@@ -10,11 +10,11 @@ traced, one device's answer was pooled twice. So `experts` is one too high, and 
 **Cause.** A keeper knows the answer that came with a query by its alias. It takes the same device for a second expert where
 the alias differs: a volunteer whose offers from before a wipe are still held, or an asker whose map has other zones.
 
-**Fix.** None yet.
+**Fix.** An answer is left out if the panel has one with the same version and figures, from the same alias or from the query. A version is a keyed
+hash, so no other device gives the same.
 
 **Cost.** None.
 
 **What failed.** Nothing.
 
-**Test.** `tests/known/test_pooled_twice.py` is expected to fail. For another map, `python -m bench.schedules 20187 --keep runs`
-lists the reply under `unchecked` in its report.
+**Test.** `tests/sim/test_pooled_once.py`. For another map, `python -m bench.schedules 20187 --keep runs` now lists nothing under `unchecked`.

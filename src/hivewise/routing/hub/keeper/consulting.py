@@ -50,6 +50,17 @@ def _has_restarted(holding: Holding, minus: int, row: Row) -> bool:
     return False
 
 
+def _is_among(held: Answer, answers: list[Answer], known: Answer | None) -> bool:
+    """A device may be held under an earlier run's alias too, and an asker with another map has
+    another. Its version is a keyed hash of the figures, which no other device would give.
+    """
+    return any(
+        (one.version, one.estimate) == (held.version, held.estimate)
+        and (one.node == held.node or one is known or held is known)
+        for one in answers
+    )
+
+
 class Consultation(Call):
     began_at: float
     target: Context
@@ -392,7 +403,8 @@ class Consulting:
         awaited = self._opinions(query, row, answering, answers, sources, wanted=EXPERTS - 1)
         known = query.known if query.target == query.context else None
         for other in known, self._answering.own(query.target):
-            if other is not None and all(one.node != other.node for one in answers):
+            new = other is not None and all(one.node != other.node for one in answers)
+            if other is not None and new and not _is_among(other, answers, known):
                 answers.append(other)
                 sources.append(None)
         return awaited
@@ -437,6 +449,8 @@ class Consulting:
                 if fetch.tries <= 2 and not fetch.paged and fetch.due_at < query.deadline:
                     awaited.append(fetch)
             else:
+                continue
+            if held is not None and _is_among(held, answers, query.known):
                 continue
             if held is not None:
                 answers.append(held)
