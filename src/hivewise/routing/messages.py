@@ -650,7 +650,7 @@ class Handover(Message, tag=19):
 
 
 class NewRuns(Message, tag=51):
-    """These devices have restarted. Sent twice, and not answered."""
+    """These devices have restarted. Repeated until it is echoed."""
 
     phones: list[Count]
     """Each as a checksum of its name."""
