@@ -46,6 +46,13 @@ def test_those_who_left_a_road_before_it_changed_are_disputed(seed, left, daily)
     assert replies(seed, (left, 60, 3), (daily, 150, 0)) == {("disputed", 150)}
 
 
+@pytest.mark.parametrize(("own_s", "reason"), [(150, "disputed"), (75, None)])
+def test_a_keeper_does_not_vouch_against_its_own_answer_that_is_just_weeks_newer(
+    seed, own_s, reason
+):
+    assert {said for said, _ in replies(seed, (6, 60, 1), (0, own_s, 0))} == {reason}
+
+
 def test_those_who_left_a_road_that_has_not_changed_are_vouched_for(seed):
     assert replies(seed, (4, 60, 3), (3, 62, 0)) == {(None, 60)}
 

@@ -10,7 +10,7 @@ from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
 from hivewise.routing.hub.keeper.offers import EXPERTS, Entry, Expert, Holding, OfferTable, Row
-from hivewise.routing.hub.keeper.panels import challengers, is_in_doubt
+from hivewise.routing.hub.keeper.panels import challengers, is_belied, is_in_doubt
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Answer, Host, Reason
@@ -350,7 +350,7 @@ class Consulting:
             row.weighed, row.verdict = answers, weigh([one.estimate for one in answers])
             row.in_doubt = not row.verdict[2] and is_in_doubt(answers, row.verdict[0])
         verdict = row.verdict
-        if row.in_doubt:
+        if row.in_doubt or self._knows_better(query, answers, verdict):
             heard, whose = [answer], [source]
             awaited = self._hear_all(query, row, expert, heard, whose)
             if not last and self._waits(query, awaited):
@@ -395,14 +395,28 @@ class Consulting:
             fetch.waiters.append(query)
         return True
 
+    def _in_hand(self, query: Consultation) -> tuple[Answer | None, Answer | None]:
+        """The asker's answer and this hub's own."""
+        known = query.known if query.target == query.context else None
+        return known, self._answering.own(query.target)
+
+    def _knows_better(
+        self, query: Consultation, panel: list[Answer], verdict: tuple[Consensus, int, bool]
+    ) -> bool:
+        """Whether an answer in hand is newer than a panel that agrees, and contradicts it."""
+        for other in self._in_hand(query):
+            if other is not None and not verdict[2] and is_belied(panel, verdict[0], other):
+                return True
+        return False
+
     def _hear_all(
         self, query: Consultation, row: Row, answering: Expert | None, answers: list[Answer],
         sources: list[Holding | None],
     ) -> list[Fetch]:  # fmt: skip
         """Every expert, and the answers in hand of nodes whose offers are too low to be here."""
         awaited = self._opinions(query, row, answering, answers, sources, wanted=EXPERTS - 1)
-        known = query.known if query.target == query.context else None
-        for other in known, self._answering.own(query.target):
+        known, own = self._in_hand(query)
+        for other in known, own:
             new = other is not None and all(one.node != other.node for one in answers)
             if other is not None and new and not _is_among(other, answers, known):
                 answers.append(other)
