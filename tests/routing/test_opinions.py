@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
-from hivewise.routing.messages import Summary
+from hivewise.routing.messages import Ask, Summary
 from tests.sim.town import any_seed, keepers, named, tell, town
 
 ROAD = Story.context(7)
@@ -63,6 +63,12 @@ def test_a_liar_cannot_hold_its_rivals_back_by_posing_as_several_runs_of_itself(
     story.settle()
     zones = [(zone, 1, offers) for zone, offers in liar.router.summary.offers.items()]
     liar.router.homes.stop()  # so that it keeps every link
+
+    def answer_for_any_run(by, to, message):
+        if to == "liar" and isinstance(message, Ask):
+            message.run = liar.router.summary.incarnation
+
+    story.on_sent = answer_for_any_run
     for hub in named(story, "f"):
         address = story.devices[hub].address
         if hub not in liar.router.links.all:
