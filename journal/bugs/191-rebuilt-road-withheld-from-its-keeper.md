@@ -19,3 +19,4 @@ phones awake, until it is updated or retired.
 **What failed.** Nothing. The case of over 128 hubs was not run.
 
 **Test.** `tests/sim/test_other_maps.py::test_an_offer_for_a_rebuilt_road_reaches_a_keeper_that_has_no_link_to_its_agent`.
+Its script passes on an installed build.

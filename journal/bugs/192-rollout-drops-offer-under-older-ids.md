@@ -17,3 +17,4 @@ or with its id and direction. An offer is withheld by its own length, and no lon
 **What failed.** Nothing.
 
 **Test.** `tests/sim/test_other_maps.py::test_an_offer_for_a_rebuilt_road_is_passed_on_under_any_ids`.
+Its script passes on an installed build.

@@ -5,9 +5,9 @@ from bisect import bisect_right
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask
+from hivewise.routing.messages import Ask, AskReply
 from hivewise.routing.peer import Peer
-from tests.sim.town import any_seed, keepers, listen, named, town
+from tests.sim.town import any_seed, keepers, listen, named, tell, town
 
 ROAD = Story.context(7)
 ROADS = [Story.context(7, hour) for hour in range(8, 24)]
@@ -169,6 +169,31 @@ def test_a_lease_under_an_ask_s_round_trip_is_kept(seed, lease_ms):
     asked = story.load(["f0"], [ROAD], 200, 2)
     assert all(one.vouched for one in asked)
     assert max(one.outcome.age_ms for one in asked) <= lease_ms
+
+
+def test_a_reply_that_a_newer_one_has_overtaken_is_not_held():
+    story, other = one_keeper(), Story.context(7, hour=20)
+    story.publish("bob", {other: 0.4})
+    story.run(1)
+    said, held_up = listen(story), []
+
+    def drops(*_):
+        replies = [one for by, _, one in said if by == "bob" and isinstance(one, AskReply)]
+        said.clear()
+        held_up.extend(replies[:1] * (not held_up))
+        return any(reply.nonce == held_up[0].nonce for reply in replies)
+
+    story.network.drops = drops
+    story.send("keeper", ROAD)  # bob is asked for his opinion
+    story.run_until(lambda: held_up, 1, step_s=0.001)
+    story.models["bob"].seconds = 65.0
+    story.publish("bob", {ROAD: 0.4})
+    story.send("keeper", other)
+    story.run(0.05)
+    story.network.drops = None
+    tell(story, "bob", "keeper", held_up[0])
+    story.run(20)
+    assert story.ask("keeper", ROAD).outcome.consensus.seconds > 60.01
 
 
 def test_a_hop_limit_of_0_repeats_nobody_else_s_answer():

@@ -282,6 +282,8 @@ class Leases:
 
     def _hold(self, fetch: Fetch, reply: AskReply) -> None:
         holding, answer = fetch.holding, reply.answer
+        if reply.stamp < holding.stamp and fetch.sent_at <= holding.answered_at:
+            return  # a later reply has overtaken it, and no report would now show that it is old
         name = public_name(fetch.expert.name, fetch.expert.alias_key, fetch.zone)
         self._confirm(holding, reply.stamp, fetch.sent_at)
         starter = fetch.starter
