@@ -15,7 +15,7 @@ from hivewise.routing.hub.home.checks import Checks
 from hivewise.routing.hub.home.courier import Courier
 from hivewise.routing.hub.home.recalls import Recalls
 from hivewise.routing.hub.home.registration import UNKNOWN, Registration, ZoneCutOffs
-from hivewise.routing.hub.membership.maps import maps_differ
+from hivewise.routing.hub.membership.maps import HubMaps
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
@@ -68,6 +68,7 @@ class Agent:
         """Since when the rest of a summary has been on its way, and its zones."""
         self._in_zone: dict[int, dict[Registration, None]] = {}
         self._gathering = False
+        self._maps = HubMaps(mesh)
         self._mixed = False
         """Whether any hub has another map, as while a new one goes out in batches."""
         self._phase = host.random.random()
@@ -358,7 +359,7 @@ class Agent:
         return hubs
 
     def _follow_maps(self) -> None:
-        was, self._mixed = self._mixed, maps_differ(self._mesh)
+        was, self._mixed = self._mixed, self._maps.differ()
         for r in self.registrations.values() if self._mixed != was else ():
             self._place_again(r)
 
