@@ -9,12 +9,16 @@
 **Cause.** A last line with no line break was always taken to be whole.
 
 **Fix.** It is named and left out if its last cell is shorter than in each of the up to 20 rows above, and by
-more than chance: there are 20, or it is under a fifth of their values, or they are ids of one length.
+more than chance: there are 20, or it is under a fifth of their values, or they are ids of one length. So is one
+that ends exactly with a block of 4,096 bytes, as a writer's buffer, a full disk and a power cut leave it.
 
-**Cost.** A finished file whose last cell is like that needs a line break at its end.
+**Cost.** A finished file whose last cell is like that needs a line break at its end. So does one in 4,096 of
+the others that have none.
 
-**What failed.** A cut cell that looks like the others is the same bytes as a finished file with no last line
-break, so it is still stored.
+**What failed.** A cut elsewhere, in a cell that looks like the others, is still stored. It is the same bytes as
+a finished file with no last line break, as many editors save it, and that must be read whole.
 
-**Test.** `tests/files/test_observation_files.py::test_a_last_line_is_left_out_only_if_it_looks_half_written`.
-It has that case as an expected failure. Its script passes on an installed build.
+**Test.** `tests/files/test_observation_files.py::test_a_last_line_is_left_out_only_if_it_looks_half_written`,
+which has that case as an expected failure, and
+`tests/files/test_sound_logs.py::test_a_last_line_that_ends_with_a_block_of_the_disk_is_named`. Its script
+passes on an installed build.

@@ -8,16 +8,16 @@
 
 **Cause.** Any row that reached the last required column was padded.
 
-**Fix.** A log's row may lack its last cells only if they hold text in the rows above, or, with none to go by,
-are named `id`, `note` or the like.
+**Fix.** A log's row may not lack a last cell if most rows above have a number there, or if some have and the
+rest keep the delimiter of the empty cell. A first row is judged by the rows below it, and by the column's name.
 
 **Cost.** Rows that leave out an unused column of numbers are now refused. Maps are read as before.
 
 **What failed.** Nothing.
 
-**Test.** `tests/files/test_observation_files.py::test_a_short_row_is_read_only_if_what_it_lacks_is_text`. Its
-script passes on an installed build.
+**What is left.** Where the writer leaves out empty last cells, a row that lacks its seconds and has that last
+number is the same bytes as its sound rows, and is misread. Refusing them all refused sound logs (bug 150).
 
-**What is left.** Refusing every such row refused sound logs (bug 150). So a row that lacks an earlier cell is still
-misread if the last column is seldom filled, or if no whole row has yet shown that it holds numbers.
-`tests/files/test_sound_logs.py::test_a_row_that_lacks_its_seconds_does_not_take_a_seldom_filled_column_s` is expected to fail.
+**Test.** `tests/files/test_observation_files.py::test_a_short_row_is_read_only_if_what_it_lacks_is_text`, and
+the two tests of a row that lacks its seconds in `tests/files/test_sound_logs.py`. The rest is an expected
+failure in `tests/known/test_model_limits.py`. Its script passes on an installed build.

@@ -9,16 +9,18 @@
 **Cause.** Any steady group at walking pace was dropped, however many trips a day it had and however large its
 share.
 
-**Fix.** `model/walks.py` judges trips, not rounded figures. Slow trips are traffic if there are too many a
-day for one person. With one trip a day, a slow majority is dropped only if it is as steady as one walker: a
-spread under about 0.12.
+**Fix.** `model/walks.py` judges trips, not rounded figures. Slow trips are traffic if there are too many a day
+for one person. With one trip a day, a slow majority is dropped only if it is as steady as one walker: a spread
+under about 0.12.
 
-**Cost.** A rider who mostly walks a road at an uneven pace, and sometimes drives it, now publishes the walks
-as stops.
+**Cost.** A rider who mostly walks a road at an uneven pace, and sometimes drives it, now publishes the walks as
+stops.
 
-**What failed.** With one trip a day, a queue that is steadier than 0.12 gives the very trips that a walker
-gives, so it is still dropped. The other legs of the same trips might tell them apart, but a trip never moves
-another context.
+**What failed.** With one trip a day, a queue that is steadier than 0.12 is still dropped, and no rule for one
+context can mend that. An observation is a road, a time and a duration. A rider who walks on four days in five
+and drives on the fifth gives the very observations of a driver who queues on those four. The first must publish
+the drives and the second the queue. The other legs of the same trips might tell them apart, but a trip may
+never move another context, and an app need send no other legs.
 
 **Test.** `tests/model/test_inputs.py::test_a_queue_at_walking_pace_is_not_taken_for_walks`, and the expected
 failure `test_a_queue_as_steady_as_one_walker_is_published`. Its scripts pass on an installed build.

@@ -18,8 +18,8 @@ it is the wait that fades, not the share. `held_between` then keeps each median 
 
 **What failed.** Letting any expert's stops excuse a rider with few trips made routes up to 21% too long with
 four riders of six trips. Only an expert with 12 trips or more does so. Fading the wait toward every hour with
-no stops raised the error of two-leg routes in Aarhus from 15.11 to 15.15%. Routes of 2, 5 and 10 legs there
-now err by 15.10, 12.25 and 11.81%, against 15.11, 12.28 and 11.73%. Pooling there cuts the error by 6.3%,
+no stops raised the error of two-leg routes in Aarhus from 15.11 to 15.15%. Bug 186 has the figures for
+routes there. Pooling there cuts the error by 6.3%,
 against 5.5%.
 
 **Test.** `tests/model/test_consensus.py::test_a_pooled_time_lies_between_the_experts_times` and the tests

@@ -10,16 +10,25 @@ three cyclists beat ten cars, both unlabelled.
 **Cause.** The keeper weighed four opinions, and confidence rewards steadiness and fades slowly.
 
 **Fix.** If one of the four is outvoted, or all are about a month old, the keeper hears all six experts, the
-asker and itself. Newer answers that contradict the first make it `disputed`, and so does half of all who were
-heard. An answer that one opinion backs now gives the others one try. Still open: four steady cyclists fill
-every place and agree. A device knows only times, and 14 km/h is also a car's pace in a jam, so nothing tells
-them from traffic. Six riders who have left also hold back newer, less confident offers.
+asker and itself. It does so too if its own or the asker's answer is newer than all four, by any idle period,
+and lies outside their interval. Newer answers that contradict the first make it `disputed`, and so does half of
+all who were heard. An answer that one opinion backs now gives the others one try.
 
-**Cost.** A road's first question waits for the slowest of three opinions, for one round trip at most. Roads
-in doubt wake two more phones.
+**Cost.** A road's first question waits for the slowest of three opinions, for one round trip at most. Roads in
+doubt wake two more phones.
 
 **What failed.** With the wider hearing alone, the first question was still vouched for, since one cyclist
 backed another before any car was heard.
 
-**Test.** `tests/sim/test_panels.py`, where `test_four_cyclists_are_disputed_by_ten_cars` is expected to fail.
-`model/four_who_left_silence_the_rest` and `model/three_cyclists` pass on an installed build.
+**What is left.** Four steady cyclists fill every place and agree. No rule can tell which group is the traffic.
+Four cyclists at 130 s and ten cars at 60 s give the same observations as four cars in a steady queue and ten
+motorcycles that pass it, or ten cars that come earlier in the hour. To label the answer, the keeper would have
+to hear less confident devices on every road, as the four show no sign of it.
+
+Six riders who have left still hold back newer, less confident offers, where the keeper and the asker have no
+answer. An offer carries only a confidence, so a keeper cannot pick out the newer ones, and hearing any fixed
+number more is beaten by as many more who left. Giving offers an age was not tried.
+
+**Test.** `tests/sim/test_panels.py`, where `test_four_cyclists_are_disputed_by_ten_cars` is expected to fail,
+as the six are in `tests/known/test_model_limits.py`. `model/four_who_left_silence_the_rest` and
+`model/three_cyclists` pass on an installed build.

@@ -43,7 +43,8 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     slow = [trip for trip in trips if trip[1] > slowest]
     if _are_walks(road, quick, [], each):
         # Among many uneven waits, the few shortest are as steady as a walker.
-        return trips if len(slow) > len(quick) and not _are_walks(road, slow, [], each) else []
+        are_most = 2 * evidence_of(quick).count >= len(trips)
+        return [] if are_most or _are_walks(road, slow, [], each) else trips
     if not slow:
         return trips
     if _mean_s(slow) - _mean_s(quick) > LONGEST_LIGHT_S:

@@ -1,0 +1,32 @@
+# 186. Routes of ten legs in Aarhus erred more than in 0.5.0
+
+**Status:** partly fixed
+
+**Found by:** the project's own benchmark
+
+**How it showed.** With the last week held out, their error rose from 11.728 to 11.805%. It rose with each other
+week held out too, by 0.05 points on average.
+
+**Cause.** The model is the same, and two changes to routes share it. Bug 19's fix faded toward an hour of
+stopped trips in seconds, where other hours blend by ratios: a quarter of the way from 1,840 to 100 s it gave 1,563.
+It also took out a dip that had been hiding a surplus, since a wide leg got an allowance for rare delays that
+its interval already showed. And bug 26's fix keeps a long wait out of the median, which is right, but on two
+routes the real trip met it. Three of the 781 routes made the whole difference.
+
+**Fix.** The fade goes by ratios. Delays lift an answered leg's mean at most 10% above its median, which is what
+`rush-hour` shows at any width (seeds 701 and 702).
+
+Routes of 2, 5 and 10 legs now err by 15.103, 12.232 and 11.752%, against 15.107, 12.282 and 11.728%. Over all
+four weeks they differ from 0.5.0's by -0.017, -0.033 and -0.007 points, with standard errors of 0.009, 0.016
+and 0.028.
+
+**Cost.** Routes in `rush-hour` are up to 0.2% quicker, with the same error.
+
+**What failed.** Ten legs in the last week are still 0.024 points worse. Dropping the allowance for rare delays
+gives 11.42%, but `rush-hour` needs it, also for sole experts (seeds 705 to 710), so that would be fitting to
+Aarhus. Making the fade's median exact gave 11.748%, and 15.115% for two legs. Giving each leg its own unseen
+stops changed nothing. Asking three long waits of a ferry gave 11.728%, at the price that bug 81 gives.
+
+**Test.** `tests/model/test_routes.py`: `test_a_leg_moves_by_ratios_toward_an_hour_whose_trips_all_stopped` and
+`test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again`. The data is not in the repository, so
+no test shows the rest: `python -m bench.model.trip coverage` does.

@@ -1,0 +1,35 @@
+"""What a device's trips, or a file's bytes, cannot settle."""
+
+from math import log
+from random import Random
+
+from hivewise.model.confidence import TOLERANCE
+from hivewise.model.publishing import Model
+from tests.files.test_sound_logs import HEAD, ROWS, read
+from tests.known.issues import known_issue, should
+from tests.model.test_confidence import DAY, TODAY
+from tests.sim.test_panels import replies
+
+
+@known_issue("a few steady trips may be luck, until the device knows its other roads")
+def test_confidence_on_a_first_day_is_not_too_low_where_all_roads_are_steady():
+    random, model = Random(1), Model(TODAY)
+    times = [(n, DAY - ago, random.lognormvariate(4, 0.06)) for n in range(300) for ago in range(3)]
+    model.apply(model.learn(times, 1))
+    said = model.estimates.values()
+    claimed = sum(one.confidence for one in said) / len(said)
+    right = sum(abs(log(one.seconds) - 4) < TOLERANCE for one in said) / len(said)
+    should(claimed > right - 0.2, f"it claims {claimed:.2f}, and {right:.2f} are right")
+
+
+@known_issue("their offers hold back the newer ones, and the keeper has no answer of its own")
+def test_six_who_left_a_road_are_disputed_by_three_who_drive_it():
+    said = replies(1, (6, 60, 3), (3, 150, 0))
+    should(said == {("disputed", 150)}, f"the replies are {said}")
+
+
+@known_issue("where rows leave out an empty last cell, a sound row has the same bytes")
+def test_a_row_that_lacks_its_seconds_is_named_among_rows_of_either_length(tmp_path):
+    rows = [text + ",20" * (n % 3 == 2) for n, text in enumerate(ROWS)]
+    found, _ = read(tmp_path, [f"{HEAD},delay", *rows, "2,2027-01-04T08:10:00,clear,12"])
+    should(len(found) == len(rows), "its delay was stored as its time")
