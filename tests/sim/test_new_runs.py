@@ -100,6 +100,17 @@ def test_a_wiped_phone_stops_voting_though_its_agent_misses_the_first_word(seed)
     assert_bob_is_forgotten(story, keeper)
 
 
+def test_a_wiped_phone_stops_voting_though_its_agent_stalls_while_it_probes(seed):
+    story, keeper, agent = with_a_dissenter(seed)
+    story.ask("bob", ROAD)
+    story.run(1)
+    story.sever(["bob"], [agent])
+    story.wipe("bob")
+    story.network.at(story.now + 2, lambda: story.pause(agent))
+    story.network.at(story.now + 4, lambda: story.resume(agent))
+    assert_bob_is_forgotten(story, keeper)
+
+
 def test_a_notice_is_not_repeated_once_it_is_echoed(seed):
     story, _, agent = with_a_dissenter(seed)
     said = listen(story)

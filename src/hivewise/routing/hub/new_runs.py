@@ -23,7 +23,7 @@ from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.params import KEEP_ALIVE_S, PROBE_S, RETRY_S
+from hivewise.routing.params import KEEP_ALIVE_S, PROBE_S, RETRY_S, SOONEST_S
 from hivewise.routing.pressure import Backoff
 from hivewise.routing.ring import seats_in
 
@@ -130,13 +130,18 @@ class NewRuns:
 
     def _try_links(self) -> None:
         """Only a phone that has not restarted can answer on its old link."""
-        now, doubted, self._doubted = self._agenda.now, self._doubted, set()
+        doubted, self._doubted = self._doubted, set()
         for name, r in self._registrations.items():
-            if (link := r.link) is not None and _mark_of(name) in doubted:
-                link.probe()
-                self._agenda.at(now + PROBE_S, partial(self._judge, link, now))
+            if r.link is not None and _mark_of(name) in doubted:
+                self._try(r.link, self._agenda.now)
 
-    def _judge(self, link: Neighbour, asked_at: float) -> None:
-        if link.open and link.heard_at < asked_at and self._agenda.stalled_at < asked_at:
+    def _try(self, link: Neighbour, since: float) -> None:
+        """After a stall of this hub's, which may have dropped the answer, the wait begins again."""
+        if not link.open or link.heard_at > since:
+            return
+        if (left_s := PROBE_S - self._agenda.listened_s(since)) > SOONEST_S:
+            link.probe()
+            self._agenda.at(self._agenda.now + left_s, partial(self._try, link, since))
+        else:
             link.leaving = True  # so that its agent waits for no new call
             self._links.close(link)
