@@ -67,7 +67,7 @@ What these changes cost in needless labels was not measured apart.
 `spec/README.md` states the assumptions. `Piles` shows where the last one is needed. With cuts of 3 s,
 or with 3.5 s for an expert to find a home and deliver, it has counterexamples. So it has among 403
 hubs when a cut heals for half a second. Closing the first two means forgiving nothing. Closing the
-third means that one flapping box of thousands labels the city, which [it now does](bugs/85-labels-assumed-away.md).
+third means that one flapping box of thousands labels the city.
 
 A phone that joins is held to a roster of a quorum, and not to a complete one. With that, no phone
 would be ready while over a quarter of the listed boxes had yet to be installed.

@@ -32,7 +32,6 @@ def step(model: type, name: str, size: Size | None = None) -> Clause:
 _QUORUM = "> one.bit_count() for one in lists)"
 _SUPERMAJORITY = "<= one.bit_count() for one in lists)"
 _LARGE = {"groups": hubs(1, 400), "spells_s": (5.5,)}
-_LARGE_GAPS = {**_LARGE, "spells_s": (3.5, 4.5), "gaps": True}
 _HALVES = {"groups": hubs(3, 3), "spells_s": (5.5,)}
 _GAPS = {
     "groups": hubs(1, 5),
@@ -128,9 +127,7 @@ CLAUSES: dict[str, Clause] = {
     "wary after a short silence": text(Piles, "now >= self.wary_until or", "True or"),
     "short silences add up": text(Troubles, "earlier_s + silence_s", "silence_s"),
     "an asker's outages add up": text(Outages, "self._alone_at + SEARCH_S", "self._alone_at"),
-    "a hub that flaps is a break": text(
-        Flaps, "flapping = lost & self._lost_since(-inf)", "flapping = 0"
-    ),
+    "a hub that flaps is a break": text(Flaps, "return flapping | uncleared", "return uncleared"),
     "wary after a short absence": text(
         Piles, "broken | short if now <", "broken if now <", _HALVES
     ),
@@ -141,10 +138,7 @@ CLAUSES: dict[str, Clause] = {
         _GAPS,
     ),
     "a loss just after a return counts": text(
-        Piles, "until = at + _FLEETING_S", "until = at", _LARGE
-    ),
-    "a fleeting return is a break in any city": text(
-        Piles, "if self.contacts.lost_at_once(now):", "if False:", _LARGE_GAPS
+        Piles, "until = at + 2 * EPOCH_S + PRESENT_S", "until = at", _LARGE
     ),
     "a supermajority must last": text(GivingUp, "self._supermajority_since <= since", "True"),
     "a keeper is not given up early": text(

@@ -1,6 +1,6 @@
 # 85. Labels go missing in the cases that the model check assumes away
 
-**Status:** partly fixed
+**Status:** open
 
 **Found by:** reading `spec/README.md` against the promise
 
@@ -19,16 +19,16 @@
 **Cause.** In each, those who vouch see just what they would see if a packet had been lost, or a phone or a box switched off, with no
 better offer anywhere. The beacon case needs no other cut beneath it.
 
-**Fix.** The hub of 403 is fixed. A hub that leaves for the second time within 5 s of its return is now a break in a network of any size, as it
-already was up to 100 hubs. `python -m spec` now plays such moments at 403 hubs too. The rest stay open.
+**Fix.** None. Four were built, and none was kept.
 
-**Cost.** One such box, among thousands, labels the whole city's answers for 130 s. No less will do: it may hold the best offer for any road.
+**Cost.** None.
 
 **What failed.**
 
 | Case | Attempt | Result |
 | --- | --- | --- |
 | Cuts of 3 s | A hub is absent after 2 s, and not 3 | `Piles` passes with cuts of 3 s, and fails with cuts of 2 s. Phones lose their homes in a short pause, and two tests fail. Not kept. |
+| One hub of 403 | A hub that leaves again within 5 s of its return is a break for all | `python -m spec` passes, with such moments at 403 hubs. But among 104 boxes, one in a crash loop (up for 3 s, down for 5) had 20 of 20 good answers labelled, against none. It would label a city for as long as it looped. Only its notice of a restart tells the two apart, and that takes 16 s to reach 4,000 hubs. Undone. |
 | One box of 102 | Phones always ping every missing hub in their rosters | The story passes. But a roster has 100 hubs, so in a city of 4,000 it would find one such box in 40. Each phone would have to ping every dead box. Not kept. |
 | A disk image is rolled back | Every start of a phone is a break | The story passes. After an ordinary restart 400 of 400 good answers are then labelled, against none. A node that starts with its app would label nearly all. Not kept. |
 
@@ -51,5 +51,4 @@ something be heard every 10 s, and label the city for two minutes whenever one o
 
 Killing an expert's homes in turn, four or six of 20, showed no missing label: with six the answers were labelled. It takes blocks.
 
-**Test.** `tests/routing/test_label_margins.py::test_a_large_city_overlooks_a_hub_that_comes_and_goes_only_if_it_can_deliver`, and the clause "a fleeting
-return is a break in any city". For the rest, `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.
+**Test.** `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.

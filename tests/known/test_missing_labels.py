@@ -109,6 +109,13 @@ def test_no_order_of_cuts_of_three_seconds_hides_an_offer():
     should(found is None, found)
 
 
+@known_issue("among over 100 hubs, one whose cuts heal only for moments is tolerated")
+def test_no_flapping_hub_of_a_large_city_hides_an_offer():
+    size = {"groups": hubs(1, 400), "spells_s": (3.5, 4.5), "gaps": True}
+    found = check(Piles, size).counterexample
+    should(found is None, found)
+
+
 @unless_spared("a node cannot tell that its whole disk image was rolled back")
 def test_an_asker_is_rolled_back_to_an_image_from_before_a_cut(struck):
     story = town(1, boxes=5)

@@ -32,25 +32,18 @@ def test_short_silences_in_a_row_add_up_to_a_break(between_s, broken):
     assert contact.unbroken(now, PRESENT_S, NEVER) != broken
 
 
-def is_steady_after(*turns, listed=4):
+def is_steady_after(*turns):
     """Each turn is the hubs that are heard for half an epoch. The last then goes on for 20 s."""
     trust, now = HubTrust(0.0), 0.0
     for present in [0b1111] * 300 + [*turns] + [turns[-1]] * 40:
         now += EPOCH_S / 2
-        trust.judge(now, present, now, now, troubled=False, listed=listed)
+        trust.judge(now, present, now, now, troubled=False, listed=4)
     return trust.steady
 
 
 @pytest.mark.parametrize(("absences", "steady"), [(1, True), (2, False)])
 def test_a_hub_that_comes_and_goes_is_trouble_for_the_others(absences, steady):
     assert is_steady_after(*([0b0111] * 4 + [0b1111] * 2) * absences) == steady
-
-
-@pytest.mark.parametrize(("back_s", "steady"), [(3, False), (6, True), (8, True)])
-def test_a_large_city_overlooks_a_hub_that_comes_and_goes_only_if_it_can_deliver(back_s, steady):
-    away, back = [0b0111] * 4, [0b1111] * 2 * back_s
-    assert is_steady_after(*away, *back, *away, listed=400) == steady
-    assert not is_steady_after(*away, *back, *away)
 
 
 @pytest.mark.parametrize(("back", "steady"), [(0b1111, True), (0b0111, False)])

@@ -138,8 +138,6 @@ class Contact:
 
 _WARY_S: Final = GRACE_S - PRESENT_S
 """After a hub's short absence, its news may still be on the way."""
-_FLEETING_S: Final = 2 * EPOCH_S + PRESENT_S
-"""A hub that was present for longer has had the time to deliver."""
 
 
 class Contacts:
@@ -179,21 +177,12 @@ class Contacts:
             self.replaced(uncleared, now)
         return flapping | uncleared
 
-    def lost_at_once(self, now: float) -> int:
-        """The hubs that have just left for the second time, too soon to have delivered."""
-        hubs, lost = 0, self._flapped & self._lost_since(now) if self._flapped else 0
-        for at, short, broken in reversed(self._returns) if lost else ():
-            if at < now - _FLEETING_S:
-                break
-            hubs |= short | broken
-        return hubs & lost
-
     def _suspects_at(self, now: float) -> int:
         hubs = 0
         for at, short, _ in reversed(self._returns):
             if now >= at + _WARY_S:
                 break
-            until = at + _FLEETING_S
+            until = at + 2 * EPOCH_S + PRESENT_S  # one that stayed longer has had time to deliver
             if short and self._lost_since(at - GRACE_S, until) & ~self.present:
                 hubs |= short
         return hubs
@@ -256,8 +245,6 @@ class HubTrust:
         if present & ~self.contacts.present and not whole:
             self.rejoined_at = now
         if may_hide_offers(self.contacts.see(present, now).bit_count(), listed):
-            self.prompt.mended_at = now
-        if self.contacts.lost_at_once(now):  # its phones had no cause to leave, in any city
             self.prompt.mended_at = now
         troubled = troubled or may_hide_offers(self.contacts.suspects.bit_count(), listed)
         self.quorum.hear(quorum_at, PRESENT_S)
