@@ -14,6 +14,9 @@ docs/model.md has the rule and the figures. A lone wait of over 10 minutes among
 `long_wait`, with no length, and widens a route by a ferry. Short stops that half of the experts show stay in
 the consensus: one expert's were dropped, and its narrow moving interval pooled as if it were of all trips.
 
+On seeds 911 and 912, 287 of the benchmark's 288 cases cover 70% or more, and those with four trips 82% or more.
+The other, one leg known from a sole rider's 12 trips, covers 69.7%.
+
 **Cost.** Thin routes over stops cover up to 100%, and their time is no better than before. One short leg with
 no light has a `high_s` 44 s above its time. `long_wait` is a new field of estimates and replies, and tells that
 one of a rider's trips was held up for over 10 minutes, though not which or for how long. One timer left running
