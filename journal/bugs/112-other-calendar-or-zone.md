@@ -16,7 +16,7 @@ zone, a holiday to come, and one ordinary trip among many cost nothing.
 **Cost.** A hub's `Hello` has its zone's name and five bytes for each holiday, and goes to all its phones again when the leading settings change. Two boxes that
 differ both refuse the dates in dispute, since nothing shows which is right. A question on such a date that was sent before its node had heard any hub is refused too. A holiday that only a phone has is not used. A withdrawal shows a phone's hubs that the context had
 trips on a disputed date. A phone with another zone is withdrawn even if its app gave it local times, which the store cannot tell. A trip's legs are dated from
-its earliest departure, so a leg that blends in the last hour of the day before is not checked for that day.
+its earliest departure, so while boxes are evenly split, a leg on another day may be checked for the wrong one.
 
 **What failed.** At first every question for a disputed date was refused, which cost a phone that lacked a holiday the whole day.
 

@@ -7,6 +7,9 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from hivewise import Observation
+from hivewise.node.config import load_config
+from hivewise.node.runtime.assembly import serve
+from hivewise.routing import other_calendars
 from tests.client.town import MONDAY, answered, eventually, trips
 
 FRIDAY = MONDAY - dt.timedelta(3)
@@ -106,6 +109,38 @@ async def test_a_date_on_which_two_boxes_differ_is_refused(town, setting):
     if setting != "time_zone":
         assert (await answered(other, 2)).node == "box"
         assert (await ask(other, 2, FRIDAY)).reason == "no_route"
+
+
+async def test_a_box_that_is_away_still_breaks_a_tie(town):
+    box, join = await boxes(town, 1)
+    _, wrong = await town.start("wrong", **join, kind="fog", time_zone="UTC")
+    await warned(box, "time_zone")
+
+    async def outvoted():
+        return not (await box.status()).warnings
+
+    async def listed():
+        return (await box.status()).gauges["hubs"] == 3
+
+    async def gone():
+        return "away" not in (await box.status()).neighbours
+
+    async with serve(load_config(town.configure("away", **join, kind="fog"))):
+        await eventually(listed)
+        await eventually(outvoted)
+    await eventually(gone)
+    assert await outvoted() and (await wrong.status()).warnings
+    assert (await answered(box, 2)).node == "box"
+
+
+async def test_no_answer_waits_for_a_large_model_to_be_gone_over(town, monkeypatch):
+    monkeypatch.setattr(other_calendars, "_A_TURN", 0)  # so that it never gets there
+    _, expert = await town.start("expert", time_zone="UTC")
+    await expert.observe(rush(FRIDAY, 9))
+    await answered(expert)
+    await town.start("box", seeds=((await expert.status()).advertised,), kind="fog")
+    await warned(expert, "time_zone")
+    assert (await ask(expert, 1, MONDAY, hop_limit=0)).outcome == "refusal"
 
 
 @pytest.mark.parametrize(

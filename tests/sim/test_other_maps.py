@@ -1,10 +1,12 @@
 """Between nodes with different maps no reply is for another road, and none is lost needlessly."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.model.citymap import ZONE_M, CityMap
+from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.model.context import SLOTS, context_of
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 from hivewise.routing.peer import Peer
@@ -134,6 +136,58 @@ def test_under_new_junction_ids_a_road_s_id_alone_is_not_believed(seed, change):
     story.phone("rider", relay=False, city=old)
     story.settle()
     assert story.ask("f0", ROAD).node == "f0" and story.ask("rider", ROAD).node is None
+
+
+def test_one_road_that_meets_another_by_chance_puts_no_new_origin_in_doubt(seed):
+    stray = replace(ROADS[40], segment=256, from_node=900, to_node=901, x=ROADS[40].x + 200)
+    story = Story(Peer, seed=seed, city=CityMap([*ROADS[:100], stray]))
+    story.fog("f0")
+    moved = CityMap(replace(r, x=r.x + 200) for r in ROADS[:100])
+    story.phone("van", {ROAD: 0.8}, relay=False, city=moved)
+    story.settle()
+    assert replies(story, ["f0"], ROAD) == {(True, None)}
+
+
+def test_an_unchanged_crossing_keeps_its_direction_when_the_roads_at_its_ends_are_split(seed):
+    """It is 20 m long, and joins the two sides of a dual carriageway."""
+    crossing = [Segment(300, 500, 501, 0, 10, 20, 2), Segment(301, 501, 500, 0, 10, 20, 2)]
+    south, north = Segment(302, 502, 500, -100, 0, 200, 9), Segment(303, 501, 503, 100, 20, 200, 9)
+    others = [Segment(304, 500, 504, 100, 0, 200, 9), Segment(305, 505, 501, -100, 20, 200, 9)]
+    split = [replace(r, x=r.x / 4, length_m=50) for r in (south, north)]
+    story = Story(Peer, seed=seed, city=CityMap([*ROADS, *crossing, *split, *others]))
+    story.fog("f0", {Story.context(300): 0.8})
+    story.phone("rider", relay=False, city=CityMap([*ROADS, *crossing, south, north, *others]))
+    story.settle()
+    assert replies(story, ["rider"], Story.context(300)) == {(True, None)}
+    assert replies(story, ["rider"], Story.context(301)) == {(False, "unknown")}
+
+
+def test_a_two_way_street_is_followed_though_only_some_junctions_have_new_ids(seed):
+    back = [replace(r, segment=r.segment + 256, from_node=r.to_node, to_node=r.from_node)
+            for r in ROADS]  # fmt: skip
+    old = [*ROADS, *back]
+    new = [replace(r, from_node=r.from_node + (r.from_node > 180),
+                   to_node=r.to_node + (r.to_node > 180)) for r in old]  # fmt: skip
+    story = Story(Peer, seed=seed, city=CityMap(new))
+    story.fog("f0")
+    story.phone("van", {Story.context(200): 0.8}, relay=False, city=CityMap(old))
+    story.settle()
+    assert replies(story, ["f0"], Story.context(200)) == {(True, None)}
+    assert replies(story, ["f0"], Story.context(200 + 256)) == {(False, "unknown")}
+
+
+def test_ids_that_shift_by_a_block_on_a_grid_that_is_surveyed_again_are_not_believed(seed):
+    def surveyed(draw, shift_m):
+        error = Random(draw).uniform
+        return CityMap(
+            replace(r, x=r.x + shift_m + error(-3, 3), length_m=250 + error(-5, 5)) for r in ROADS
+        )
+
+    story = Story(Peer, seed=seed, city=surveyed(1, 0))
+    story.fog("f0")
+    story.phone("van", {ROAD: 0.8}, relay=False, city=surveyed(2, 250))
+    story.settle()
+    assert story.ask("f0", ROAD).node is None
 
 
 AFRESH = {

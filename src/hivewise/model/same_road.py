@@ -75,6 +75,17 @@ class MapChange:
             lengths = {round(road.length_m) for road in city.segments.values()}
         self.is_redrawn = self._carry is not None and len(lengths) >= _LEAST_LENGTHS
         """Whether it is certain that the coordinates changed, and not the roads or their ids."""
+        if self.is_redrawn and self._ids_may_have_shifted(moved):
+            self.is_redrawn = False
+
+    def _ids_may_have_shifted(self, moved: list[tuple[Place, Segment]]) -> bool:
+        """On a grid, a new survey's errors vary the lengths, and the next street is alike."""
+        left = [
+            mark
+            for mark, now in moved
+            if now.length_m != mark.road.length_m and not self._is_at(mark, now)
+        ]
+        return 2 * sum(map(self.has_alike, left)) > len(moved)
 
     def carried(self, place: Place) -> Place:
         """A place on the last map, in the coordinates that this one most likely has."""

@@ -7,6 +7,7 @@ from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import MAX_DEADLINE_S, NO_QUERY, Answer, Host
 from hivewise.routing.messages import MAX_BESIDE, Ask, AskReply, unpack
 from hivewise.routing.neighbour import Neighbour, public_name
+from hivewise.routing.other_calendars import OtherCalendars
 from hivewise.routing.other_maps import OtherMap, number_of
 from hivewise.routing.pressure import ASK, OPINION, Load
 from hivewise.routing.recent import Recent
@@ -21,12 +22,12 @@ _IN_FLIGHT_S: Final = 1.0
 
 class Answering:
     __slots__ = (
-        "_carried", "_estimates", "_host", "_map", "_name", "_started_at", "_summary", "_turn_at",
-        "_unknown_map", "_visited", "alias_key", "load",
+        "_calendars", "_carried", "_estimates", "_host", "_map", "_name", "_started_at", "_summary",
+        "_turn_at", "_unknown_map", "_visited", "alias_key", "load",
     )  # fmt: skip
 
-    def __init__(self, host: Host, summary: OwnSummary) -> None:
-        self._host, self._summary = host, summary
+    def __init__(self, host: Host, summary: OwnSummary, calendars: OtherCalendars) -> None:
+        self._host, self._summary, self._calendars = host, summary, calendars
         settings = host.settings
         self._name, self._estimates = settings.name, host.model.estimates
         self._visited = None if host.observer is None else host.observer.visited
@@ -45,7 +46,7 @@ class Answering:
         host = self._host
         if context not in self._estimates or (zone := host.city.zone_of.get(context >> 8)) is None:
             return None
-        if context in self._summary.withheld:
+        if self._calendars.withholds(context):
             return None
         return Answer(self.public(zone), host.model.version_of(context), self._estimates[context])
 
@@ -110,5 +111,5 @@ class Answering:
         return [
             (c >> 8, c & 255, model.version_of(c), self._estimates[c])
             for c in others[:MAX_BESIDE]
-            if c in self._estimates
+            if c in self._estimates and not self._calendars.withholds(c)
         ]

@@ -25,6 +25,9 @@ class OtherCalendars:
         self._agenda, self._model, self._dates = host.agenda, host.model, host.dates
         self._is_box = host.settings.kind == "fog"
         self._hubs: dict[Neighbour, Hello] = {}
+        self._boxes: dict[str, Dating] = {}
+        """As each was last heard. Those that are away only break a tie."""
+        self._list = host.hubs
         self.own = None if host.dates is None else host.dates.own
         self.leading: tuple[Dating, ...] = ()
         """Empty if this node's own leads alone."""
@@ -41,6 +44,8 @@ class OtherCalendars:
         self._hubs.pop(link, None)
         if link.open and link.member is not None and link.hello and link.hello.dating:
             self._hubs[link] = link.hello
+            if link.session.role == "fog":
+                self._boxes[link.name] = link.hello.dating
         leading = self._leading(self._dates.own, is_hub)
         if leading == self.leading:
             return False
@@ -58,12 +63,21 @@ class OtherCalendars:
         hellos = boxes if boxes or (votes and self._is_box) else list(self._hubs.values())
         if votes:
             counts = Counter([own, *[hello.dating or own for hello in hellos]])
-            found = {dating for dating, count in counts.items() if count == max(counts.values())}
+            absent = self._list.current.seat_of.keys() - {link.name for link in self._hubs}
+            away = Counter([one for name, one in self._boxes.items() if name in absent])
+            scores = {dating: (count, away[dating]) for dating, count in counts.items()}
+            found = {dating for dating, score in scores.items() if score == max(scores.values())}
         elif hellos:
             found = {one for hello in hellos for one in hello.leading or [hello.dating or own]}
         else:
             return self.leading
         return () if found == {own} else tuple(sorted(found)[:MAX_LEADING])
+
+    def withholds(self, context: Context) -> bool:
+        """A large model takes seconds to go over, and no answer may wait for that."""
+        if self._unreviewed and self._dates is not None:
+            return self._dates.misleads(context)
+        return context in self.withheld
 
     def review(self, contexts: Iterable[Context]) -> list[Context]:
         """Returns those that are now withheld and were not, or the other way round."""

@@ -41,6 +41,8 @@ _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
 _ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
+_BY_CHANCE: Final = 2
+"""Of so many roads, so many may meet another by chance: the two directions of one street."""
 _KEPT: Final = 8
 """Other maps. Each may come to hold an index of this one."""
 
@@ -108,13 +110,12 @@ class OtherMap:
         return 4 * sum([abs(turn) > _ASKEW for turn in turns]) <= len(turns)
 
     def _overlaps_itself(self) -> bool:
-        """Whether the move puts some road just where another was, as whole blocks of a grid do."""
-        change, roads = self._change, list(self._city.segments.values())
+        """Whether the move puts roads just where others were, as whole blocks of a grid do."""
+        change, roads, met = self._change, list(self._city.segments.values()), 0
         for road in Random(0).sample(roads, min(len(roads), _SAMPLED)):
             place = change.carried(Place(self._city.geographic, road))
-            if any(s is not road and place.is_copied_by(s) for s in change.alike(place)):
-                return True
-        return False
+            met += any(s is not road and place.is_copied_by(s) for s in change.alike(place))
+        return met > _BY_CHANCE
 
     def _kinds_follow_ids(self, marks: list[Place]) -> bool:
         """Whether lengths and times vary, and have stayed with the ids and not with the places."""
@@ -143,6 +144,8 @@ class OtherMap:
         found = change.find(place) or self._named(road, place)
         if found is None:
             return None
+        if junctions(found) == junctions(place.road) and not change.renames_junctions:
+            return found.segment
         runs = self._runs_like(road, found)
         if runs < 0:
             ends = found.to_node, found.from_node
@@ -156,10 +159,12 @@ class OtherMap:
         """1 if the roads at its ends show the same direction, -1 if the other, and else 0."""
         adjoining, votes = [self._city.adjoining(own, end) for end in junctions(own)], [0]
         ways = [[point_of(s) - point_of(own) for s in roads] for roads in adjoining]
+        # Like roads at its two ends, as of a dual carriageway, lie its own length apart.
+        reach_m = min(_ADJOINS_M, max(own.length_m / 3, 2))
         for offset, ends in (road.before, ways), (road.after, ways[::-1]):
             way = 0 if offset is None else self._turned(road, complex(*offset))
             same, other = (min([abs(way - one) for one in end], default=inf) for end in ends)
-            if min(same, other) < min(abs(way) / 2, _ADJOINS_M, max(same, other) / 2):
+            if min(same, other) < min(abs(way) / 2, reach_m, max(same, other) / 2):
                 votes.append(1 if same < other else -1)
         return min(votes) or max(votes)
 
@@ -183,7 +188,8 @@ class OtherMap:
             beside = [s for s in change.alike(place) if s is not own and junctions(s) != back]
             nearer = [s for s in beside if place.away_m(s) <= place.away_m(own)]
             rivalled = any(self._runs_like(road, s) >= 0 for s in nearer)
-            return own if change.renames_junctions and change.keeps_ids and not rivalled else None
+            renamed = change.renames_junctions or self._runs_like(road, own) > 0
+            return own if renamed and change.keeps_ids and not rivalled else None
         # The tolerance is a share of the length, and the peer goes by this map's.
         mutual = Place(place.geographic, own, place.slack_m).resembles(place.road)
         return own if mutual and junctions(own) == junctions(place.road) else None

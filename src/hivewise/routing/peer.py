@@ -75,7 +75,7 @@ class Peer:
         self.summary = OwnSummary(host, self.links.calendars.withheld)
         self.links.calendars.on_change = self._withhold
         self._salts = Random(self.summary.incarnation)
-        self.answering = Answering(host, self.summary)
+        self.answering = Answering(host, self.summary, self.links.calendars)
         self.hub: Hub | None = None
         self.deputy: Deputy | None = None
         self._be_phone(_recall(host))

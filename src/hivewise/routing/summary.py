@@ -24,13 +24,24 @@ _DETOUR_WEIGHT: Final = 5000
 
 class OwnSummary:
     __slots__ = (
-        "_city", "_model", "detours", "expert_in", "homes", "incarnation", "moved_at", "offers",
-        "rest_until", "stamp", "stamps", "version", "withheld",
+        "_city",
+        "_model",
+        "_withheld",
+        "detours",
+        "expert_in",
+        "homes",
+        "incarnation",
+        "moved_at",
+        "offers",
+        "rest_until",
+        "stamp",
+        "stamps",
+        "version",
     )  # fmt: skip
 
     def __init__(self, host: Host, withheld: set[Context]) -> None:
         self._city, self._model = host.city, host.model
-        self.withheld = withheld
+        self._withheld = withheld
         """Published, but not offered, since the city would date their trips otherwise."""
         self.incarnation = self.stamp = host.random.getrandbits(47)
         self.stamps: dict[int, int] = {}
@@ -57,7 +68,7 @@ class OwnSummary:
             if (zone := zone_of.get(context >> 8)) is not None:
                 if zone not in changed:
                     changed[zone] = unpack(self.offers.get(zone, b""))
-                estimate = None if context in self.withheld else estimates.get(context)
+                estimate = None if context in self._withheld else estimates.get(context)
                 confidence = round(estimate.confidence * 1000) if estimate else 0
                 mark = mark_of(self._city.segments[context >> 8].length_m)
                 changed[zone][context] = marked(confidence, mark)
