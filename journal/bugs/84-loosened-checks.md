@@ -40,7 +40,7 @@ The checker changed as follows:
 | The console's cut of 10 s | Replaced. A short cut is healed first, and the console must then say when labels end or that there are none. |
 | Replay tests passed any late reply after any stall of 15 ms | Each late reply needs a stall of its own app that covers its lateness. Those are printed as a warning. |
 
-The 1,274 cheapest of CI's 1,600 schedules were played and judged by these rules, and none failed. 12 had a poor period among phones with nobody to dial, and 4 while hubs had different
+1,274 of CI's 1,600 schedules, the cheaper ones, were played and judged by these rules, and none failed. 12 had a poor period among phones with nobody to dial, and 4 while hubs had different
 maps. 49 had a late start with no seed in reach, and 75 one in a stall. Pooling the offers again uncovered [bug 210](210-one-device-pooled-twice.md).
 
 **Cost.** A run with such a breach is scored up to five more times. A run's records also have its nearby answers, and each offer's stops.
