@@ -73,13 +73,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [55](55-restored-authority-unseen.md) | A restored authority was not seen as a copy | fixed |
 | [56](56-recover-retires-rekeyed-box.md) | `ca recover` retired a running box that had got a new key | fixed |
 | [57](57-killed-ca-calls-itself-a-copy.md) | A killed `ca` command made the authority call itself a copy | fixed |
-| [58](58-resting-runner-up.md) | When a road's six experts leave, resting phones cannot be recalled | open |
+| [58](58-resting-runner-up.md) | When a road's six experts leave, resting phones cannot be recalled | partly fixed |
 | [59](59-full-expert-gives-way-to-poor-answers.md) | One van that was the expert in many zones left most answers poor | fixed |
 | [60](60-volunteers-behind-the-box.md) | Volunteers that reached only the box could not be asked | fixed |
 | [61](61-lost-experts-refuse-the-road.md) | Lost experts had a road refused, and hid `nearby` | fixed |
 | [62](62-false-answer-at-a-box-s-address.md) | Whatever answered pings at a missing box's address made phones label without end | fixed |
 | [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | partly fixed |
-| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | partly fixed |
+| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | fixed |
 | [65](65-summary-too-large-to-deliver.md) | A box with 760,000 contexts never delivered them | fixed |
 | [66](66-uplink-fails-over.md) | A node with two uplinks was cut off for good when one went down | fixed |
 | [67](67-dead-lan-mutes-the-box.md) | A LAN that lost its link muted the whole box | fixed |
@@ -94,16 +94,16 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [76](76-check-passes-false-replies.md) | `lab check` passed false replies | fixed |
 | [77](77-check-fails-sound-runs.md) | `lab check` called sound runs broken | fixed |
 | [78](78-console-misleads.md) | The console misled | fixed |
-| [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | open |
+| [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | partly fixed |
 | [80](80-erased-trips-in-the-spread.md) | Erased trips stayed in the usual spread until midnight | fixed |
 | [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | partly fixed |
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | partly fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
-| [82](82-untraced-findings.md) | Findings that nobody had traced | open |
-| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | open |
+| [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
+| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | partly fixed |
 | [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
 | [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | open |
-| [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | open |
+| [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | partly fixed |
 | [87](87-late-in-a-stall.md) | A process that gets no processor time replies late | open |
 | [88](88-what-a-reader-works-out.md) | A reader can name homes, join aliases, and time a trip from two answers | open |
 | [89](89-documents-disagree.md) | The documents disagreed with each other and with the product | partly fixed |
@@ -139,10 +139,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [119](119-range-as-offset.md) | A range of over two hours was read as an offset from UTC | fixed |
 | [120](120-slow-summary-vouched-past.md) | Hubs vouched past a large summary that was still on a phone's link | fixed |
 | [121](121-idle-expert-keeps-dead-links.md) | An idle expert kept its links to homes that had crashed and were back | fixed |
-| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | open |
+| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | fixed |
 | [123](123-runner-up-passed-over.md) | A runner-up that had once missed an ask was passed over when the best expert died | fixed |
 | [124](124-full-expert-called-timeout.md) | Questions beyond an expert's capacity were refused as `timeout` | fixed |
-| [125](125-nat-of-16-s.md) | A NAT that remembers for 16 s passed the trial of an 18 s period | partly fixed |
+| [125](125-nat-of-16-s.md) | A NAT that remembers for 16 s passed the trial of an 18 s period | fixed |
 | [126](126-false-breaks.md) | With a third of the boxes missing, a phone's labels outlasted its restart by minutes | fixed |
 | [127](127-list-falls-back-at-last-step.md) | Labels never ended if the old authority signed a list while it was being replaced | fixed |
 | [128](128-reload-skips-the-map.md) | `reload` skipped a good map if the credentials were unusable | fixed |
@@ -195,7 +195,28 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [176](176-erase-with-no-stamp.md) | With a new folder and new credentials, an old store undid an erase | fixed |
 | [177](177-upgrade-with-a-new-map.md) | An upgrade that came with a new map set every trip aside | partly fixed |
 | [178](178-two-maps-on-a-full-disk.md) | Two maps on a full disk, and then a restart, set every trip aside | open |
+| [180](180-queue-in-a-long-history.md) | A queue was taken for walks once a device had 65 days of trips | fixed |
+| [181](181-clock-weeks-ahead.md) | Trips from a clock that was weeks ahead hid a change | fixed |
+| [182](182-three-riders-excused-by-luck.md) | Three riders were each excused by the same luck | fixed |
+| [183](183-uneven-waits-taken-for-walks.md) | A crossing with very uneven waits was dropped as walks | fixed |
+| [184](184-walks-off-the-map.md) | Walks made up a step while their road was off the map | fixed |
+| [185](185-commented-header-again.md) | Rows were still read by a header that was commented out | fixed |
+| [186](186-long-routes-in-aarhus.md) | Routes of ten legs in Aarhus erred more than in 0.5.0 | partly fixed |
 | [190](190-moved-road-hidden-in-rollout.md) | While a map that moves a road rolls out, its old experts can hide a new one | open |
+| [191](191-rebuilt-road-withheld-from-its-keeper.md) | While new lengths rolled out, an agent withdrew an offer from a keeper that it had no link to | fixed |
+| [192](192-rollout-drops-offer-under-older-ids.md) | While new lengths rolled out, offers under older ids were dropped | fixed |
+| [193](193-overtaken-reply-stands.md) | An expert's reply that a newer one had overtaken stood as its opinion | fixed |
+| [194](194-neighbours-turn-an-unchanged-road.md) | An unchanged road got the other direction's answer when roads beside it were split | fixed |
+| [195](195-one-dead-box-ties-the-calendar.md) | With one box of three in another time zone, the death of another refused every question | fixed |
+| [196](196-shifted-ids-on-a-resurveyed-grid.md) | On a nearly even grid, shifted ids and a new survey gave the next street's answer | fixed |
+| [197](197-some-junctions-renumbered.md) | If under half of the junctions had new ids, their two-way streets were refused | fixed |
+| [198](198-calendar-checked-late.md) | A box in another time zone answered for another hour for seconds after each start | fixed |
+| [199](199-one-road-doubts-a-new-origin.md) | One road that met another by chance put a new origin in doubt | fixed |
+| [200](200-erase-on-another-map.md) | A new agent did not withdraw what a phone with another map had erased | fixed |
+| [201](201-goodbye-missed-by-agent.md) | A suspended phone shaped replies for 40 s if its agent missed the goodbye | fixed |
+| [202](202-notice-of-restart-lost.md) | Word of a wipe was lost in a blip of the old agent's | fixed |
+| [203](203-probe-void-after-a-stall.md) | A wiped phone shaped replies for 17 s if its old agent stalled | fixed |
+| [210](210-one-device-pooled-twice.md) | One device counted twice in a consensus | fixed |
 | [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
 | [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |
 | [222](222-retirement-from-the-retired-box.md) | A retirement did not spread from the retired box, if that started with it | fixed |

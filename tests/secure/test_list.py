@@ -229,6 +229,20 @@ def test_boxes_that_are_installed_a_month_late_still_need_the_box_that_phones_kn
             assert hub.served_digest == held.served_digest
 
 
+def test_hubs_that_remember_no_past_count_the_list_that_one_of_them_began_with(authority):
+    (first,) = boxes(authority, "a")
+    Device(authority, "phone", role="phone")
+    days = 32
+    clock = lambda: time.time() + days * DAY_S  # noqa: E731
+    wiped = KnownHubs(first.credentials(revoked=authority.revocations()), clock=clock)
+    boxes(authority, "b c d")
+    wiped.accept(authority.hubs().signed)
+    for days, needed in ((32, True), (61, True), (63, False)):  # noqa: B007
+        wiped.note_unknown_past()
+        wiped.age()
+        assert is_quorum(0b1110, wiped.current.in_use) != needed
+
+
 def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, monkeypatch):
     monkeypatch.chdir(authority.folder.parent)
     (first,) = boxes(authority, "a")

@@ -10,6 +10,7 @@ from hivewise.lab.world import Event
 from hivewise.lab.world.generate import generate
 from hivewise.pki.seating import LISTED_RELAYS
 from hivewise.routing.interface import Status
+from hivewise.routing.peer import Peer
 
 
 class Idle:
@@ -120,3 +121,22 @@ def test_a_world_s_absent_box_is_enrolled_when_it_first_starts():
     assert list(city.devices[first].hubs.current.seat_of) == [first, last]
     assert list(city.devices[late].hubs.current.seat_of) == [first, last, late]
     assert city.network.authority.current.number == 2
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("init", [False, True])
+def test_a_hub_says_when_it_vouches_for_phones_and_when_nobody_remembers_init(init):
+    story, noted = Story(Peer), set()
+    story.fog("a")
+    hubs = story.devices["a"].router.hub._host.hubs
+    hubs.note_use = lambda: noted.add("use")
+    hubs.note_unknown_past = lambda: noted.add("past")
+    story.phone("p", relay=False)
+    story.run(5)
+    assert not noted
+    if init:
+        story.init()
+    story.run_until(lambda: noted and story.status("a").gauges["steady"], 400)
+    story.ask("p", Story.context(1))
+    story.run(1)
+    assert noted == ({"use"} if init else {"use", "past"})

@@ -151,5 +151,9 @@ class KnownList:
     def note_use(self) -> None:
         """This hub vouches by the current list, for phones. Only a calendar makes that matter."""
 
+    def note_unknown_past(self) -> None:
+        """No hub remembers the network's past, so the list that this one began with may have been
+        in use until now."""
+
     def hear(self, served: Served) -> None:
         """What another hub knows."""

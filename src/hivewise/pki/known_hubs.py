@@ -25,7 +25,9 @@ class KnownHubs(KnownList):
         """The last day on which it served phones, if that was by the present list."""
         self.accept(saved)
         self.hear(msgspec.msgpack.decode(use, type=Served) if use else ())
+        began_with = self.current.number
         self.reload(credentials)
+        self._began_with = began_with or self.current.number
 
     def reload(self, credentials: Credentials) -> None:
         self._credentials = credentials
@@ -50,6 +52,11 @@ class KnownHubs(KnownList):
         if (today := (int(self._clock() // DAY_S), self.current.number)) not in self._own:
             self._own = (today,)
             self.on_unsaved()
+
+    def note_unknown_past(self) -> None:
+        if number := self._began_with:
+            self._began_with = 0
+            self.hear(((int(self._clock() // DAY_S), number),))
 
     def hear(self, served: Served) -> None:
         before = self.served

@@ -303,6 +303,8 @@ class Hub:
         self._catching_up.tick()
         if self.riders.all and mesh.trust.steady:  # a wiped box has an old list, but is not steady
             self._host.hubs.note_use()
+        if mesh.trust.steady and not mesh.age.initialised:
+            self._host.hubs.note_unknown_past()
         if self._retire_at == inf and self._volunteers.tick(self.riders.willing):
             self.retire()
         if now >= self._turn_at:
