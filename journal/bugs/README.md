@@ -222,3 +222,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [222](222-retirement-from-the-retired-box.md) | A retirement did not spread from the retired box, if that started with it | fixed |
 | [223](223-wipe-during-replacement.md) | During a replacement, a wiped box could not join after the guide's revocation | fixed |
 | [224](224-list-falls-below-what-phones-heed.md) | After a replacement's last step, phones labelled every answer without end | fixed |
+| [225](225-only-box-wiped-before-late-boxes.md) | A wipe of the only box undid the fix for boxes that are installed late | fixed |
