@@ -91,7 +91,8 @@ class Oracle:
         return Outcome([], reason="unknown", nearby=(near, answer), nearby_disputed=disputed)
 
 
-async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -> None:
+async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -> float:
+    """Prints a row, and returns its error."""
     trips = [await ask_trip(route, when, weather, oracle.ask_all) for route, when, _ in driven]
     both = [(trip, seconds) for trip, (*_, seconds) in zip(trips, driven, strict=True)]
     filled = fmean((t.from_nearby + t.from_free_flow) / len(t.legs) for t in trips)
@@ -103,6 +104,7 @@ async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -
         f"{name:<56}{len(trips):6}{filled:8.1%}{covered:8.1%}{off:+8.1%}{plain:+8.1%}{error:8.1%}",
         flush=True,
     )
+    return error
 
 
 async def generated(seed: int) -> None:
@@ -158,7 +160,8 @@ async def with_stops(seed: int) -> None:
         )
 
 
-async def real(observations: Path, map_path: Path) -> None:
+async def real(observations: Path, map_path: Path) -> dict[int, float]:
+    """Returns the error for each number of legs."""
     city = read_map(map_path)
     rows = list(read_observations(observations, city, dt.UTC))
     today = max(o.time for o in rows).date() - dt.timedelta(6)
@@ -169,10 +172,12 @@ async def real(observations: Path, map_path: Path) -> None:
             half_hour = o.time.replace(minute=o.time.minute // 30 * 30 + 15, second=0)
             held_out[half_hour][city.segments[o.segment]] = o.seconds
     oracle = Oracle({context: [estimate] for context, estimate in model.estimates.items()})
+    errors = {}
     for legs in (2, 5, 10):
         driven = list(chains(held_out, legs, Random(1)))
-        await score(f"real, {legs} legs", oracle, "clear", driven)
+        errors[legs] = await score(f"real, {legs} legs", oracle, "clear", driven)
     await score("real, 10 legs, nothing known", Oracle({}), "clear", driven)
+    return errors
 
 
 def chains(

@@ -28,5 +28,5 @@ Aarhus. Making the fade's median exact gave 11.748%, and 15.115% for two legs. G
 stops changed nothing. Asking three long waits of a ferry gave 11.728%, at the price that bug 81 gives.
 
 **Test.** `tests/model/test_routes.py`: `test_a_leg_moves_by_ratios_toward_an_hour_whose_trips_all_stopped` and
-`test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again`. The data is not in the repository, so
-no test shows the rest: `python -m bench.model.trip coverage` does.
+`test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again`. The rest is expected to fail in
+`tests/known/test_model_limits.py`. The data is not in the repository, so that runs only if `HIVEWISE_AARHUS` names its folder.

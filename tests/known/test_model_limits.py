@@ -1,8 +1,13 @@
 """What a device's trips, or a file's bytes, cannot settle."""
 
+import os
 from math import log
+from pathlib import Path
 from random import Random
 
+import pytest
+
+from bench.model.trip import real
 from hivewise.model.confidence import TOLERANCE
 from hivewise.model.publishing import Model
 from tests.files.test_sound_logs import HEAD, ROWS, read
@@ -33,3 +38,13 @@ def test_a_row_that_lacks_its_seconds_is_named_among_rows_of_either_length(tmp_p
     rows = [text + ",20" * (n % 3 == 2) for n, text in enumerate(ROWS)]
     found, _ = read(tmp_path, [f"{HEAD},delay", *rows, "2,2027-01-04T08:10:00,clear,12"])
     should(len(found) == len(rows), "its delay was stored as its time")
+
+
+@pytest.mark.long
+@pytest.mark.skipif("HIVEWISE_AARHUS" not in os.environ, reason="needs the data's folder")
+@known_issue("two routes met a long wait that their median rightly leaves out")
+async def test_routes_of_ten_legs_in_aarhus_err_no_more_than_in_0_5_0():
+    folder = Path(os.environ["HIVEWISE_AARHUS"])
+    errors = await real(folder / "observations.csv.gz", folder / "segments.csv")
+    assert errors[2] < 0.15108 and errors[5] < 0.12283
+    should(errors[10] < 0.11729, errors)
