@@ -329,13 +329,20 @@ def test_trips_from_a_clock_that_was_ahead_give_way_to_real_ones(start):
     assert found.seconds == pytest.approx(60, rel=0.1) and found.count > 20
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: with a new map, no cell is kept as it was")
 def test_a_past_holiday_that_comes_with_a_new_map_moves_no_answer_by_one_trip(start, city):
     days = {0: 60, 3: 90, 4: 61, 5: 62}
     before = start().add([[trip(s, time=MORNING - timedelta(n)) for n, s in days.items()]])[1]
     smaller = CityMap(list(city.segments.values())[:-1])
     calendar = Calendar.of(holidays=[TODAY - timedelta(3)])
     assert shown(start(city=smaller, calendar=calendar)) == before.estimates
+
+
+def test_a_past_holiday_that_comes_with_new_ids_moves_no_answer_by_one_trip(start, city):
+    days = {0: 60, 3: 90, 4: 61, 5: 62}
+    before = start().add([[trip(s, time=MORNING - timedelta(n)) for n, s in days.items()]])[1]
+    renumbered = CityMap(replace(road, segment=n + 100) for n, road in city.segments.items())
+    store = start(city=renumbered, calendar=Calendar.of(holidays=[TODAY - timedelta(3)]))
+    assert [*shown(store).values()] == [*before.estimates.values()]
 
 
 @pytest.mark.parametrize("lasts", [False, True])

@@ -115,6 +115,10 @@ class StoredModel:
         if waiting is not None:  # the map is new as well, so the stored cells have other ids
             stored = {}
         waiting = self._were_waiting() if waiting is None else waiting
+        if not stored and state.calendar != calendar and state.zones == zones:
+            before = Model(today, private=private, roads=self.city.segments)
+            relearn(before, self._samples(self.table.scan(), self._held().keys()), waiting, {})
+            stored = before.cells  # what the old calendar gives on this map and release
         if state.zones != zones:
             for former in zones_named(state.zones[-1:]):
                 waiting = self._waiting_since(former, waiting)
