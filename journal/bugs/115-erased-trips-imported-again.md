@@ -13,12 +13,12 @@ receipt lists those. A corrected file may be imported after its whole day was er
 and exits with 1, unless `--if-erased` says `skip` or `restore`.
 
 **Cost.** After an erase, each batch of an import reads the file of fingerprints. Each row is longer on its way
-to the node. Neither was timed. For each million erased trips, about one new row in a million is taken for an
-erased one, and is counted as such.
+to the node. Neither was timed. Fingerprints alone took sound rows for erased ones (bug 230).
 
 **What failed.** Three erasures leave no fingerprint that a row would match, and their trips still come back:
 `--everything`, which is meant to leave nothing; one by id that spares an exactly equal trip; and one whose road
-has a new id in the later export, since the erase forgets the road. An app that sends a trip again also has it
+has a new id in the later export, since the erase forgets the road. So do rows that come with another id or
+source, and those that an earlier release erased. An app that sends a trip again also has it
 stored, unless it sets `if_erased`.
 
 **Test.** `tests/client/test_erased_rows.py`, and

@@ -230,3 +230,10 @@ def test_a_larger_copy_lacks_the_trips_since_the_loss(old_copy, start, stop, dat
     replace_store(data, old_copy)
     missing = since + 50 * (lost == "store")
     assert losses(start()) == losses(start()) == [str(missing)] * bool(missing)
+
+
+def test_trips_that_an_interrupted_erase_of_everything_took_are_no_loss(tmp_path):
+    for total in (0, 5):
+        tally.Tally(tmp_path).follow(emptied=0, total=total, line=1)
+    assert not tally.Tally(tmp_path).follow(emptied=1, total=0, line=2)
+    assert not tally.Tally(tmp_path).warnings

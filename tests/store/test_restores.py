@@ -9,6 +9,7 @@ import pytest
 
 from hivewise.api.device import AreaChanges, Switches
 from hivewise.model.areas import Area
+from hivewise.model.citymap import CityMap
 from hivewise.node.store import controls
 from hivewise.node.store.database import FILE_NAME, KEY_TABLES, stored_ids
 from hivewise.node.store.store import Store
@@ -323,3 +324,37 @@ def test_a_folder_moved_onto_a_full_disk_shares_after_an_erase_has_waited(phone,
         assert erase(phone.restore("monday", "data"), segments=[1]).pending
     for _ in range(2):
         assert list(shown(phone.start())) == [OTHER_ROAD]
+
+
+@pytest.mark.parametrize("filters", [{"segments": [3]}, {"area": Area(3000.0, 0, 10)}], ids=str)
+@pytest.mark.parametrize("new_map", [False, True])
+def test_a_waiting_erase_does_not_miss_a_road_that_only_a_returning_store_has(
+    phone, start, stop, data, city, tmp_path, monkeypatch, filters, new_map
+):
+    phone.back_up("monday")
+    add(phone.start(), 55, 60, 65, segment=3)
+    phone.back_up("tuesday")
+    store = phone.put_back_store("monday")
+    with refusing_commits(monkeypatch):
+        assert erase(store, **filters).pending
+    stop()
+    replace_store(data, (tmp_path / "tuesday/data" / FILE_NAME).read_bytes())
+    roads = [road for n, road in city.segments.items() if n < 9 or not new_map]
+    store = start(city=CityMap(roads), stamp=tmp_path / "keys/stamp")
+    if new_map:
+        assert store.wishes.lost and not shown(store)
+    else:
+        assert (store.count, set(shown(store))) == (6, {ROAD, OTHER_ROAD})
+
+
+def test_no_relay_holds_when_the_folder_returns(phone, stop, data, tmp_path):
+    phone.start().switch(Switches(relay=True))
+    stop()
+    data.rename(tmp_path / "away")
+    phone.start().switch(Switches(relay=False))
+    stop()
+    shutil.rmtree(data)
+    (tmp_path / "away").rename(data)
+    assert phone.start().wishes.relay is False
+    phone.start().switch(Switches(relay=True))
+    assert phone.start().wishes.relay

@@ -20,7 +20,7 @@ import msgspec
 from hivewise.node.originals import is_as_written
 from hivewise.node.store import journal
 from hivewise.node.store.locking import readers_kept_out
-from hivewise.node.store.scrub import scrub
+from hivewise.node.store.scrub import scrub, written_free_pages
 from hivewise.node.store.spare_journal import SpareJournal
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
@@ -310,7 +310,11 @@ class Database:
         with explained(self.path):
             page_bytes = self.open().execute("PRAGMA page_size").fetchone()[0]
             self.close()  # its cache holds the same bytes, and would write them back
-            scrub(self.path, page_bytes)
+            if free_pages := written_free_pages(self.path, page_bytes):
+                if self.open().execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
+                    raise StoreDamaged(self.path, "its pages do not add up")
+                self.close()
+            scrub(self.path, page_bytes, free_pages)
 
     def destroy(self) -> None:
         """Needs no room. The next use finds an empty store.

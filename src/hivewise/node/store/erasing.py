@@ -25,15 +25,19 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
     """An erasure that may have to wait, while the map or the store is exchanged for another."""
 
     roads: list[tuple[int, int, int]] | None = None
-    """In place of its segments and its area: each road's key, and its mark."""
+    """Its segments and its area on any other map: each road's key, and its mark."""
     map_digest: str = ""
-    """Of the map by which its segments and its area are meant, until it has `roads`."""
+    """Of the map by which its segments and its area are meant."""
     zone: str = ""
     """By whose clock its period is meant."""
 
     @property
     def needs_map(self) -> bool:
-        return self.segments is not None or self.area is not None
+        return self.roads is None and (self.segments is not None or self.area is not None)
+
+    def is_listed_for_another(self, city: CityMap) -> bool:
+        """It then knows only the roads of the store that was in place."""
+        return self.roads is not None and self.map_digest != city.digest
 
 
 def to_wait(
@@ -43,7 +47,7 @@ def to_wait(
     by_map = Pinned(**asdict(erasure), map_digest=city.digest, zone=str(zone))
     with suppress(StoreError):
         by_roads = pinned(by_map, city, roads)
-        listed = sum(len(one.roads or ()) for one in (*others, by_roads))
+        listed = sum(max(len(e.roads or ()), len(e.segments or ())) for e in (*others, by_roads))
         if listed <= _MOST_LISTED or not roads.is_saved():
             return by_roads
     return by_map
@@ -57,8 +61,12 @@ def at_start(erasure: Pinned, city: CityMap, roads: Roads, stored_map: str) -> P
 
 
 def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
-    """`city` is the map that `roads` are on, if that is still at hand."""
-    if not erasure.needs_map:
+    """`city` is the map that `roads` are on, if that is still at hand.
+
+    On its own map its list grows, as this copy of the store may have roads that the last lacked.
+    """
+    is_meant = erasure.roads is not None and city and not erasure.is_listed_for_another(city)
+    if not (erasure.needs_map or is_meant):
         return erasure
     keys = roads.in_use()
     if erasure.segments is not None:
@@ -75,8 +83,9 @@ def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
             k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
         }
     marks = _marks(keys, roads)
-    listed = [(*key, marks.get(key, 0)) for key in sorted(keys)]
-    return replace(erasure, segments=None, area=None, roads=listed, map_digest="")
+    listed = {(sent_as, generation): mark for sent_as, generation, mark in erasure.roads or ()}
+    listed |= {key: marks.get(key, 0) for key in keys}
+    return replace(erasure, roads=[(*key, listed[key]) for key in sorted(listed)])
 
 
 def _marks(keys: Iterable[RoadKey], roads: Roads) -> dict[RoadKey, int]:

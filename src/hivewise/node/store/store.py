@@ -140,14 +140,17 @@ class Store:
     def _keep_erasures_to_their_roads(self, city: CityMap, state: State) -> None:
         roads = Roads(self._database, city)
         found = [erasing.at_start(e, city, roads, state.map_digest) for e in self.wishes.pending]
-        if None in found and state.count:
+        may_miss = _serial_of(state) < self.wishes.gap_at and any(
+            erasure.is_listed_for_another(city) for erasure in self.wishes.pending
+        )
+        if (None in found or may_miss) and state.count:
             self._stop_sharing()
         if (pending := tuple(filter(None, found))) != self.wishes.pending:
             self._controls.change(replace(self.wishes, pending=pending))
 
     def _may_have_erased_trips(self, state: State) -> bool:
         """Whether the store may have some that doing the erasures again would miss."""
-        is_old = max(state.wishes.serial, state.wishes.gap_at) < self.wishes.trusted_from
+        is_old = _serial_of(state) < self.wishes.trusted_from
         is_own = state.wishes.secret in (b"", self.wishes.secret)
         will_be_emptied = is_own and state.emptied < self.wishes.emptied
         return is_old and state.count > 0 and not will_be_emptied
@@ -469,7 +472,8 @@ class Store:
                 names = (
                     t.numbered_content() if t.content() in stay else t.content() for t in trips
                 )
-                self._controls.keep_fingerprints(erased, names)
+                labels = map(table.label_of, trips)
+                self._controls.keep_fingerprints(erased, zip(names, labels, strict=True))
                 erased += len(trips)
             if self.erased_ids is not None:
                 ids.extend(trip.id for trip in trips if trip.id)
@@ -484,3 +488,7 @@ class Store:
 
     def _matching(self, erasure: erasing.Pinned) -> Iterator[list[Trip]]:
         return erasing.matching(self._pinned(erasure), self._stored.table)
+
+
+def _serial_of(state: State) -> int:
+    return max(state.wishes.serial, state.wishes.gap_at)

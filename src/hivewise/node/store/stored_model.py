@@ -327,11 +327,12 @@ class StoredModel:
                         latest[context].append(number)
                         del latest[context][: -self._waiting(context) - 1]
             state = replace(self.state, erased=record([]), held=held.trips)
+            state = replace(state, scrub_due=True)  # an upload that was undone leaves rows too
             contexts = set(latest)
             # There an erased trip may still count on the other kind of day.
             contexts |= self._contexts({split(c)[0] for c in latest} & set(state.by_old_calendar))
             if count:
-                state = replace(state, count=state.count - count, scrub_due=True)
+                state = replace(state, count=state.count - count)
                 state = replace(state, cut_loose=self._cut_loose(whole))
                 contexts |= self._contexts(self._take_ends(self._find_ends(state)))
                 self.roads.drop_unused()

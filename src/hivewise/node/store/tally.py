@@ -60,7 +60,7 @@ class Tally:
             return False
         gone = self._total - self._base if self._line not in (0, line) else 0
         if self._emptied not in (None, emptied):
-            self._total = self._missing = self._base = 0
+            gone = self._total = self._missing = self._base = 0
         if is_loss := (gone := max(gone, self._total - total)) > 0:
             self._missing = gone + (self._missing if self.warnings else 0)
             self._noticed_at = time.time()

@@ -42,8 +42,10 @@ _log = logging.getLogger(__name__)
 
 Numbered: TypeAlias = tuple[int, Observation]
 """A stored trip. Its `repeat` is `Trip.copy`."""
-ErasedAmong: TypeAlias = Callable[[Iterable[bytes]], set[bytes]]
-"""Picks the contents of trips that have been erased."""
+Labelled: TypeAlias = tuple[bytes, bytes]
+"""A trip's content, and what tells it from others with that content."""
+ErasedAmong: TypeAlias = Callable[[Iterable[Labelled]], set[Labelled]]
+"""Picks the trips that have been erased."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -145,7 +147,7 @@ class TripTable:
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
         admission = _Admission(self._with_keys(keys), self._as_sent_again, self.last_number())
         receipts = [
-            admission.add(batch, some, self._to_skip(batch, former, erased_among))
+            admission.add(batch, some, self._to_skip(batch, erased_among))
             for batch, some in zip(batches, trips, strict=True)
         ]
         generations = self.roads.generations(o.segment for _, o in admission.new)
@@ -156,19 +158,28 @@ class TripTable:
         self._database.put(KEY_TABLES[0], admission.plain_keys)
         return receipts, admission.new
 
-    def _to_skip(
-        self, batch: Sequence[Observation], former: dict[int, set[int]], erased_among: ErasedAmong
-    ) -> set[int]:
-        """The places of a log's rows that are not to bring an erased trip back."""
+    def _to_skip(self, batch: Sequence[Observation], erased_among: ErasedAmong) -> set[int]:
+        """The places of a log's rows that are surely erased trips. In doubt, a row is stored."""
 
-        def contents() -> Iterator[tuple[int, bytes]]:
+        def rows() -> Iterator[tuple[int, Labelled]]:
             for place, o in enumerate(batch):
                 if isinstance(o, LogRow) and o.if_erased == "skip":
-                    for form in self._forms(o, former.get(o.segment, ())):
-                        yield place, Trip.of(form).content()
+                    forms = self._forms(o, ())
+                    name = _name_among_equals(o.id, o.repeat or 1, forms)
+                    # With an offset or without, it is the same time on the city's clock.
+                    other = o.wall_time if o.time.tzinfo else o.time.replace(tzinfo=self.zone)
+                    for trip in map(Trip.of, (*forms, replace(o, time=other))):
+                        yield place, (trip.content(), _label(trip.clock, name))
 
-        erased = erased_among(content for _, content in contents())
-        return {place for place, content in contents() if content in erased} if erased else set()
+        erased = erased_among(trip for _, trip in rows())
+        return {place for place, trip in rows() if trip in erased} if erased else set()
+
+    def label_of(self, trip: Trip) -> bytes:
+        """By this and its content, a log's row is known for the trip once that is erased."""
+        if not trip.content():
+            return b""
+        forms = self._forms(trip.observation(), [trip.sent_as]) if trip.id else ()
+        return _label(trip.clock, _name_among_equals(trip.id, trip.repeat or trip.copy + 1, forms))
 
     def _forms(self, o: Observation, former_ids: Iterable[int]) -> list[Observation]:
         """As it is, and as it may have been stored under an earlier map or zone."""
@@ -411,6 +422,17 @@ def hashed_id(id: str) -> str:
 def _name(o: Observation) -> str:
     """The part of an id that an import with a source makes from a row that has none."""
     return f"/{row_name(row_text(o.segment, o.time, o.weather, o.seconds))}/"
+
+
+def _name_among_equals(id: str | None, repeat: int, forms: Iterable[Observation]) -> str | int:
+    """An id loses the part that is made from the row, which follows the map and the zone."""
+    for form in forms:
+        id = id and id.replace(_name(form), "//")
+    return id or repeat
+
+
+def _label(clock: int | None, name: str | int) -> bytes:
+    return msgspec.msgpack.encode((clock, name))
 
 
 def _unsourced(id: str) -> list[str]:

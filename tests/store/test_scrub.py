@@ -1,0 +1,47 @@
+"""An erase leaves nothing of its road in the pages that an undone commit wrote to."""
+
+import pytest
+
+from hivewise.node.store import database
+from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.scrub import written_free_pages
+from tests.store.commits import JOURNAL, PAGE, killed_in
+from tests.store.trips import add, erase, files_of, replace_store, trip
+
+
+@pytest.fixture
+def undone(start, stop, data):
+    def undone(acknowledged):
+        store, home = start(), [trip(50 + n / 100, 5, id=f"home-{n}") for n in range(500)]
+        add(store, *(50 + n / 100 for n in range(1000)), segment=9)
+        erase(store, segments=[9])
+        add(store, 55, 60, 65)
+        store.add([home[:acknowledged]])
+        _, beside, after = killed_in(lambda: store.add([home[acknowledged:]]), store, data)
+        stop()
+        replace_store(data, after)
+        (data / JOURNAL).write_bytes(beside[JOURNAL])
+        assert start().count == 3 + acknowledged
+        stop()
+        assert written_free_pages(data / FILE_NAME, PAGE)
+
+    return undone
+
+
+@pytest.mark.parametrize("acknowledged", [0, 20])
+def test_an_erase_blanks_what_an_undone_commit_left(undone, start, data, acknowledged):
+    undone(acknowledged)
+    erase(start(), segments=[5])
+    assert start().count == 3 and b"home-" not in files_of(data)
+
+
+def test_a_damaged_free_list_has_no_page_in_use_blanked(undone, start, data, monkeypatch):
+    monkeypatch.setattr(database, "_CHECKED_BYTES", 0)  # a large store is not checked at a start
+    undone(0)
+    content = bytearray((data / FILE_NAME).read_bytes())
+    last_leaf = (trunk := (int.from_bytes(content[32:36]) - 1) * PAGE) + 4
+    last_leaf += 4 * int.from_bytes(content[trunk + 4 : trunk + 8])
+    content[last_leaf : last_leaf + 4] = (content.index(b"trip-1-55") // PAGE + 1).to_bytes(4)
+    replace_store(data, content)
+    assert "damaged" in erase(start(), segments=[5]).pending
+    assert b"trip-1-55" in files_of(data)
