@@ -223,3 +223,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [223](223-wipe-during-replacement.md) | During a replacement, a wiped box could not join after the guide's revocation | fixed |
 | [224](224-list-falls-below-what-phones-heed.md) | After a replacement's last step, phones labelled every answer without end | fixed |
 | [225](225-only-box-wiped-before-late-boxes.md) | A wipe of the only box undid the fix for boxes that are installed late | fixed |
+| [230](230-sound-rows-taken-for-erased.md) | An import left out rows that were never erased | fixed |
+| [231](231-erased-trips-in-free-pages.md) | An erased road's trips stayed readable after a commit was undone | fixed |
+| [232](232-waiting-erase-misses-a-returning-store.md) | An erase that waited missed a store that came back | fixed |
+| [233](233-killed-erase-warns-of-a-loss.md) | A kill inside `erase --everything` drew a warning of lost trips | fixed |
+| [234](234-no-relay-undone.md) | `control --no-relay` was undone when the data folder returned | fixed |
