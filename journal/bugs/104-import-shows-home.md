@@ -11,10 +11,11 @@
 **Fix.** All of a command's files for a phone are merged by time before any row is sent. The receipt gives the
 places of the rows that were there already, so each file is still counted apart.
 
-**Cost.** The command holds all those files in memory.
+**Cost.** The command holds all those files in memory. The receipt of any call with both new rows and duplicates
+has a further field, `known`.
 
 **What failed.** Nothing.
 
 **Test.** `tests/files/test_importing.py::test_a_phone_gets_a_file_that_is_grouped_by_road_in_time_order`,
 `test_a_phone_gets_trips_whole_from_a_file_for_each_road`, and
-`tests/client/test_erased_rows.py::test_files_that_a_phone_gets_merged_are_counted_apart`.
+`tests/client/test_import_counts.py::test_files_that_a_phone_gets_merged_are_counted_apart`.

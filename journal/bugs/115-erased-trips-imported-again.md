@@ -1,26 +1,28 @@
 # 115. Erased trips come back with a longer export
 
-**Status:** partly fixed
+**Status:** open
 
 **Found by:** the independent test of the clients
 
 **How it showed.** Six erased trips were stored and published again by the next import of their log.
 
-**Cause.** New observations were not checked against the fingerprints of erased ones.
+**Cause.** New observations are not checked against the fingerprints of erased ones.
 
-**Fix.** `observe` marks its rows, and the store leaves out a marked row that is new and has a fingerprint. The
-receipt lists those. A corrected file may be imported after its whole day was erased, so the command counts them
-and exits with 1, unless `--if-erased` says `skip` or `restore`.
+**Fix.** None. The help and the guide say so, and that a private area keeps a place unpublished.
 
-**Cost.** After an erase, each batch of an import reads the file of fingerprints. Each row is longer on its way
-to the node. Neither was timed. Fingerprints alone took sound rows for erased ones (bug 230).
+**Cost.** None.
 
-**What failed.** Three erasures leave no fingerprint that a row would match, and their trips still come back:
-`--everything`, which is meant to leave nothing; one by id that spares an exactly equal trip; and one whose road
-has a new id in the later export, since the erase forgets the road. So do rows that come with another id or
-source, and those that an earlier release erased. An app that sends a trip again also has it
-stored, unless it sets `if_erased`.
+**What failed.** Two fixes were built, and both were undone.
 
-**Test.** `tests/client/test_erased_rows.py`, and
-`tests/store/test_rider_control.py::test_a_longer_export_does_not_bring_erased_trips_back`. The test after that
-one is expected to fail.
+1. `observe` left out each new row that had the fingerprint of an erased trip, unless an option said to store it. A
+   fingerprint records no clock and no id, so rows that were never erased were left out too: six of six in each of
+   three cases (bug 230). To lose sound rows is worse than this bug.
+2. Each erased trip also left a 32-bit hash of its offset and id, and a row had to match both. That stored the sound
+   rows. But the second hash could confirm a guess at the trip's id or source, and the promise is that only a 40-bit
+   keyed hash stays behind.
+
+Both also broke the way that 0.5.0 documents to correct a log: erase, then import the corrected file. Its unchanged
+rows were left out. And neither knew a trip after `erase --everything`, or one whose equal was spared.
+
+**Test.** `tests/store/test_rider_control.py::test_a_longer_export_does_not_bring_erased_trips_back`, expected
+to fail.

@@ -11,13 +11,12 @@ source.
 **Cause.** The fix of bug 115 tried every former zone and id of a row against fingerprints that record no clock and
 no id.
 
-**Fix.** Each fingerprint has a label, a hash of the trip's offset and of its id, or with no id of its place among
-equal rows. A row is left out only if both match. A road's former ids are not tried.
+**Fix.** The fix of bug 115 is undone. An import does not look at the fingerprints.
 
-**Cost.** Four more bytes for each erased trip, in `erased.labels`, by which a guess at an id can be confirmed. More
-erased rows come back, as they did in 0.5.0: those that come with another id or source, and those that an earlier
-release erased.
+**Cost.** Bug 115 is open again: erased rows are stored anew if they are imported, as in 0.5.0.
 
-**What failed.** Nothing.
+**What failed.** A second hash of each erased trip, of its offset and id, told the rows apart. It could also confirm a
+guess at the id, so it was undone too.
 
-**Test.** `tests/store/test_left_out.py`.
+**Test.** `tests/store/test_rows_like_erased_ones.py`, and
+`tests/client/test_import_counts.py::test_a_log_is_stored_whole_after_an_erase`.

@@ -132,7 +132,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [112](112-other-calendar-or-zone.md) | Nothing noticed a node with another `time_zone`, `weekend` or `holidays` | fixed |
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | partly fixed |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
-| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | partly fixed |
+| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
 | [116](116-short-row.md) | A row that lacked a cell took the next column's | partly fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |

@@ -82,7 +82,7 @@ def test_a_retry_is_harmless_and_each_batch_of_a_commit_has_its_own_receipt(star
     clash = [trip(80), trip(81, id=trip(55).id)]
     receipts, publication = store.add([[trip(55), trip(65), trip(65)], clash, [trip(65)], []])
     assert receipts == [
-        Receipt(1, 2),
+        Receipt(1, 2, known=[0, 2]),
         Receipt(0, 0, trip(55).id, [1]),
         Receipt(0, 1),
         Receipt(0, 0),
@@ -109,7 +109,8 @@ def test_one_trip_sent_three_ways_counts_once_and_keeps_its_id(start, ways):
 def test_equal_trips_count_as_often_as_any_one_way_tells_them_apart(start):
     rows = [replace(SENT, repeat=n) for n in (3, 1, 2)]  # batches of a file may overtake each other
     assert start().add([[row] for row in rows * 2])[0] == [Receipt(1, 0)] * 3 + [Receipt(0, 1)] * 3
-    assert start().add([[replace(SENT, id=id) for id in "abcde"]])[0] == [Receipt(2, 3)]
+    named = [replace(SENT, id=id) for id in "abcde"]
+    assert start().add([named])[0] == [Receipt(2, 3, known=[0, 1, 2])]
 
 
 def test_a_full_disk_refuses_and_then_recovers(start, tmp_path):
@@ -203,7 +204,7 @@ def test_housekeeping_loses_and_repeats_nothing(start, tmp_path, monkeypatch):
     monkeypatch.setattr(cell_log, "_CELLS_A_ROW", 2)
     store, trips = start(), [trip(50 + n, segment=1 + n % 5) for n in range(100)]
     for first in range(0, 100, 4):
-        assert store.add([trips[: first + 4]])[0] == [Receipt(4, first)]
+        assert store.add([trips[: first + 4]])[0] == [Receipt(4, first, known=[*range(first)])]
     before = store.snapshot().estimates
     assert start().snapshot().estimates == before and len(before) == 5
     assert stored_ids(tmp_path / "data") == {o.id for o in trips}

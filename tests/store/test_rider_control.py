@@ -12,12 +12,12 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec.structs import replace
 
-from hivewise.api.device import Erased, LogRow, Switches
+from hivewise.api.device import Erased, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, project
 from hivewise.model.context import split
 from hivewise.node.store.database import FILE_NAME
-from hivewise.node.store.store import Receipt, StoreUnwritable
+from hivewise.node.store.store import StoreUnwritable
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,
@@ -263,19 +263,12 @@ def test_a_trip_imported_again_after_its_erasure_stays(store, start):
     assert start().count == 6
 
 
+@pytest.mark.xfail(strict=True, reason="an import cannot yet be told from a wish to have them back")
 def test_a_longer_export_does_not_bring_erased_trips_back(store):
-    rows = [LogRow(3, MORNING, "rain", 50 + n, repeat=1, if_erased="skip") for n in range(4)]
+    rows = [replace(trip(50 + n, 3), id=None, repeat=1) for n in range(4)]
     store.add([rows[:3]])
     erase(store, segments=[3])
-    assert store.add([rows])[0] == [Receipt(1, 0, skipped=[0, 1, 2])]
-
-
-@pytest.mark.xfail(strict=True, reason="known issue: these erasures leave nothing to know them by")
-@pytest.mark.parametrize("filters", [{"everything": True}, {"ids": ["a"]}], ids=str)
-def test_nor_after_everything_or_one_of_two_equal_trips_was_erased(store, filters):
-    store.add([rows := [LogRow(3, MORNING, "rain", 50, id, if_erased="skip") for id in "ab"]])
-    erase(store, **filters)
-    assert store.add([rows])[0][0].stored == 0
+    assert store.add([rows])[0][0].stored == 1
 
 
 def test_controls_outlast_a_removed_store(store, start, stop, data):

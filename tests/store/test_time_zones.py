@@ -46,7 +46,7 @@ def test_a_log_is_stored_once_under_any_run_of_zones(start, observe, ids, source
     for runs, (zone, hour) in enumerate([(ZONE, 8), (THIRD, 13), (UTC, 7), (ZONE, 8)], 1):
         assert list(hours(store := start(zone=zone))) == [hour]
         assert observe(store, zone, rows=3 * runs + 3, ids=ids, source=source) == Receipt(
-            3, 3 * runs
+            3, 3 * runs, known=[*range(3 * runs)]
         )
 
 
@@ -104,7 +104,7 @@ def test_a_phone_hides_and_shares_as_if_its_zone_had_always_been_right(start):
 def test_a_sourced_log_with_no_ids_is_stored_once_after_its_road_has_a_new_id(start, observe, city):
     observe(start(), UTC, source="van")
     store = start(city=CityMap(replace(s, segment=s.segment + 20) for s in city.segments.values()))
-    assert observe(store, UTC, rows=4, segment=21, source="van") == Receipt(1, 3)
+    assert observe(store, UTC, rows=4, segment=21, source="van") == Receipt(1, 3, known=[0, 1, 2])
 
 
 @pytest.mark.xfail(strict=True, reason="known issue: equal rows are numbered by the city's clock")

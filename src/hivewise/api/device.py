@@ -1,18 +1,15 @@
 """What an app reads and sets on its own device, apart from questions."""
 
 import datetime as dt
-from typing import Annotated, Final, Literal, TypeAlias
+from typing import Annotated, Final, Literal
 
 import msgspec
 
 from hivewise.model.areas import Area
 from hivewise.model.context import Days, Weather
-from hivewise.model.observation import Observation
 from hivewise.routing.interface import Kind
 
 MAX_AREAS: Final = 100
-
-IfErased: TypeAlias = Literal["skip", "restore"]
 
 
 class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -78,23 +75,15 @@ class Withheld(msgspec.Struct, frozen=True):
     """How many it knows well enough to answer for its own rider."""
 
 
-class LogRow(Observation, frozen=True, kw_only=True):
-    """An observation from a log, which may still have trips that the rider has erased."""
-
-    if_erased: IfErased
-
-
 class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Every observation sent is on the disk, unless `skipped`. `duplicates` were there already."""
+    """Every observation sent is on the disk: `duplicates` of them were there already."""
 
     stored: int
     duplicates: int
     unknown_segments: list[int] = []
     """Those that this device's map lacks. Their trips count once a map has them."""
     known: list[int] = []
-    """The places in the call of the duplicates that have `if_erased`."""
-    skipped: list[int] = []
-    """The places of those that were left out, as they had been erased and `if_erased` is skip."""
+    """The places of the duplicates in the call. Empty if nothing was new."""
 
 
 class Erased(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -13,9 +13,8 @@ from typing import TYPE_CHECKING, Annotated, Final, NamedTuple
 from zoneinfo import ZoneInfo
 
 import typer
-from msgspec.structs import astuple
 
-from hivewise.api.device import IfErased, LogRow, Stored
+from hivewise.api.device import Stored
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
@@ -30,6 +29,7 @@ from hivewise.files.numbers import DecimalMark
 from hivewise.files.observations import Row, in_time_order, not_on_map, read_rows, toward_time_order
 from hivewise.files.table import FileError
 from hivewise.model.citymap import CityMap
+from hivewise.model.observation import Observation
 from hivewise.node.config import local_path, path_text
 
 if TYPE_CHECKING:
@@ -54,8 +54,6 @@ class Tally:
     file: str
     stored: int = 0
     duplicates: int = 0
-    erased: int = 0
-    """Rows that were left out, as the rider had erased them."""
     bad_rows: int = 0
     errors: list[str] = field(default_factory=list)
     """The first few bad rows."""
@@ -73,7 +71,7 @@ class Tally:
 class _Entry(NamedTuple):
     tally: Tally
     line: int
-    row: LogRow
+    row: Observation
 
     def reject(self, cause: str) -> None:
         self.tally.reject(FileError(Path(self.tally.file), self.line, cause))
@@ -86,13 +84,12 @@ class _Sent(NamedTuple):
     """Each row that the node would not take, with the cause."""
 
     def add_to_tallies(self) -> None:
-        known, skipped = set(self.receipt.known), set(self.receipt.skipped)
+        known = set(self.receipt.known if self.receipt.stored else range(len(self.taken)))
         unknown = set(self.receipt.unknown_segments)
         for place, (tally, _, row) in enumerate(self.taken):
             tally.duplicates += place in known
-            tally.erased += place in skipped
-            tally.stored += place not in known and place not in skipped
-            if row.segment in unknown and place not in skipped:
+            tally.stored += place not in known
+            if row.segment in unknown:
                 at = bisect_left(listed := tally.unknown_segments, row.segment)
                 listed[at : bisect_right(listed, row.segment)] = [row.segment]
         for entry, cause in self.refused:
@@ -107,10 +104,6 @@ def observe(
     source: Annotated[
         str | None,
         typer.Option(help="Names the log that these files come from. Sources share no trip or id."),
-    ] = None,
-    if_erased: Annotated[
-        IfErased | None,
-        typer.Option(help="For rows that were erased. Without it they are skipped, as an error."),
     ] = None,
     as_json: JsonOption = False,
     config: ConfigOption = None,
@@ -134,7 +127,7 @@ def observe(
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
             rows = read_rows(path, city, zone, tally.reject, decimal=decimal, source=source)
-            return _batches(_entries(ordered(rows), tally, if_erased or "skip"), city)
+            return _batches(_entries(ordered(rows), tally), city)
 
         each = list(map(batches_of, files, tallies))
         jobs = [(batches, [tally]) for batches, tally in zip(each, tallies, strict=True)]
@@ -144,17 +137,17 @@ def observe(
         for batches, counted in jobs:
             _import(client, batches, counted)
             for tally in counted * (not as_json):
-                _report(tally, source, if_erased)
+                _report(tally, source)
     if as_json:
         print_json(tallies)
-    if any(t.bad_rows or t.stopped or (t.erased and not if_erased) for t in tallies):
+    if any(tally.bad_rows or tally.stopped for tally in tallies):
         raise typer.Exit(1)
 
 
-def _entries(rows: Iterable[Row], tally: Tally, if_erased: IfErased) -> Iterator[_Entry]:
+def _entries(rows: Iterable[Row], tally: Tally) -> Iterator[_Entry]:
     try:
         for line, o in rows:
-            yield _Entry(tally, line, LogRow(*astuple(o), if_erased=if_erased))
+            yield _Entry(tally, line, o)
     except FileError as error:
         tally.stopped = str(error)
 
@@ -226,7 +219,7 @@ def _send(client: "BlockingClient", batch: list[_Entry]) -> _Sent:
         batch = [entry for position, entry in enumerate(batch) if position not in causes]
 
 
-def _report(tally: Tally, source: str | None, if_erased: IfErased | None) -> None:
+def _report(tally: Tally, source: str | None) -> None:
     for error in tally.errors:
         typer.echo(error, err=True)
     if tally.bad_rows > ERRORS_SHOWN:
@@ -238,12 +231,6 @@ def _report(tally: Tally, source: str | None, if_erased: IfErased | None) -> Non
         f"{tally.bad_rows:,} bad rows left out"
         f"{'; stopped early, and it is safe to import the file again' if tally.stopped else ''}"
     )
-    if tally.erased:
-        typer.echo(
-            f"{tally.file}: {tally.erased:,} rows left out, as they were erased"
-            + ("" if if_erased else "; say `--if-erased skip` if that is right, or `restore`"),
-            err=not if_erased,
-        )
     if unknown := tally.unknown_segments:
         typer.echo(
             f"{tally.file}: the map lacks {len(unknown):,} of its segments. Their trips are kept,"

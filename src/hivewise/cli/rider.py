@@ -136,7 +136,7 @@ def erase(
 ) -> None:
     """Erase the observations that match every filter, from the disk and the network.
 
-    It cannot be undone. `observe` leaves them out of later imports, but not after --everything.
+    It cannot be undone. A file that still has them would bring them back if it were imported.
     The exit status is 1 if some may still be on the disk.
     """
     with connect(config, api, token) as client:

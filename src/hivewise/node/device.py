@@ -182,8 +182,7 @@ class Device:
                 await self._change(partial(self._store.tend, today))
         receipt = await self.archive.add(observations, city)
         if receipt.conflict is None:
-            skipped = set(receipt.skipped)
-            self._hooks.acknowledged([o for n, o in enumerate(observations) if n not in skipped])
+            self._hooks.acknowledged(observations)
         if self._store.held_back:
             self._store_changed.set()
         return receipt

@@ -5,7 +5,7 @@ from datetime import tzinfo
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
-from msgspec.structs import asdict, astuple
+from msgspec.structs import asdict
 
 from hivewise.api.device import (
     MAX_AREAS,
@@ -13,7 +13,6 @@ from hivewise.api.device import (
     Controls,
     Erased,
     Erasure,
-    LogRow,
     Shared,
     Status,
     Stored,
@@ -93,9 +92,7 @@ async def observe(device: Device, upload: Upload) -> Stored:
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
-    return Stored(
-        receipt.stored, receipt.duplicates, upload.unknown, receipt.known, receipt.skipped
-    )
+    return Stored(receipt.stored, receipt.duplicates, upload.unknown, receipt.known)
 
 
 async def read_upload(body: AsyncIterator[bytes], device: Device) -> Upload:
@@ -107,13 +104,6 @@ async def read_upload(body: AsyncIterator[bytes], device: Device) -> Upload:
         raise kind(f"{error}; nothing was stored") from None
 
 
-def _observation(item: dict[str, Any], zone: tzinfo) -> Observation:
-    if (if_erased := item.pop("if_erased", None)) not in (None, "skip", "restore"):
-        raise ValueError("if_erased must be skip or restore")
-    o = parse_observation(item, zone)
-    return LogRow(*astuple(o), if_erased=if_erased) if if_erased else o
-
-
 async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tzinfo) -> Upload:
     observations: list[Observation] = []
     unknown, sent_as_numbers = set(), set()
@@ -122,7 +112,7 @@ async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tz
             raise ValueError(f"send at most {MAX_OBSERVATIONS:,} observations in one call")
         for item in items:
             try:
-                o = _observation(item, zone)
+                o = parse_observation(item, zone)
                 if (road := city.segments.get(o.segment)) is None:
                     unknown.add(o.segment)
                 else:

@@ -11,10 +11,9 @@ is a stamp, kept outside the data folder, that was not restored and shows that n
 import os
 import secrets
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import blake2b
-from itertools import islice
 from pathlib import Path
 from typing import BinaryIO, Final, TypeVar
 
@@ -32,12 +31,10 @@ from hivewise.node.originals import (
 )
 from hivewise.node.store.database import StoreError, explained, sealed, unsealed
 from hivewise.node.store.erasing import Pinned
-from hivewise.node.store.trip_table import Labelled
 from hivewise.pki.disk import sync_folder
 
 FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
-_LABEL_BYTES: Final = 4
 _PADDED_BYTES: Final = 32_768
 _Kept = TypeVar("_Kept")
 
@@ -96,8 +93,6 @@ class ControlFiles:
         self._no_share = folder / "controls.no-share"
         self._suspended = folder / "controls.suspended"
         self._fingerprints = folder / "erased"
-        self._labels = folder / "erased.labels"
-        """For each fingerprint, what tells its trip from an equal one. It may have holes."""
         self.wishes = Wishes()
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
@@ -197,19 +192,11 @@ class ControlFiles:
         key = self.wishes.secret
         return blake2b(content, key=key, digest_size=FINGERPRINT_BYTES, person=b"erased").digest()
 
-    def _hashes(self, trip: Labelled) -> tuple[bytes, bytes]:
-        """The second takes in only the first of the content, and so tells no more of it."""
-        fingerprint, key = self.fingerprint(trip[0]), self.wishes.secret
-        label = blake2b(fingerprint + trip[1], key=key, digest_size=_LABEL_BYTES, person=b"label")
-        return fingerprint, label.digest()
-
-    def keep_fingerprints(self, first: int, trips: Iterable[Labelled]) -> None:
-        columns = zip(*sorted(map(self._hashes, trips)), strict=True)
-        for path, hashes in zip((self._fingerprints, self._labels), columns, strict=True):
-            with explained(path), _overwrite(path) as file:
-                file.seek(first * len(hashes[0]))
-                file.write(b"".join(hashes))
-                _flush(file)
+    def keep_fingerprints(self, first: int, contents: Iterable[bytes]) -> None:
+        with explained(self._fingerprints), _overwrite(self._fingerprints) as file:
+            file.seek(first * FINGERPRINT_BYTES)
+            file.write(b"".join(sorted(map(self.fingerprint, contents))))
+            _flush(file)
 
     def fingerprints(self, first: int) -> set[bytes]:
         """Of the trips erased from that one on. Empty if some are missing."""
@@ -222,19 +209,9 @@ class ControlFiles:
                     return found
         return set()
 
-    def erased_among(self, trips: Iterable[Labelled]) -> set[Labelled]:
-        """Those that have left both their fingerprint and their label."""
-        if self.wishes.erased and (wanted := {self._hashes(trip): trip for trip in trips}):
-            with explained(self._fingerprints), suppress(FileNotFoundError):
-                fingerprints = _pieces(self._fingerprints, FINGERPRINT_BYTES)
-                kept = zip(fingerprints, _pieces(self._labels, _LABEL_BYTES), strict=False)
-                return set(filter(None, map(wanted.get, islice(kept, self.wishes.erased))))
-        return set()
-
     def drop_fingerprints(self) -> None:
-        for path in (self._labels, self._fingerprints):
-            with explained(path):
-                path.unlink(missing_ok=True)
+        with explained(self._fingerprints):
+            self._fingerprints.unlink(missing_ok=True)
 
     def _keep_stamp(self) -> None:
         if self._stamp:
@@ -314,11 +291,6 @@ def _with_past_of(in_store: Wishes, own: Wishes) -> Wishes:
 
 def _name(wishes: Wishes) -> bytes:
     return blake2b(wishes.secret, digest_size=8, person=b"folder").digest()
-
-
-def _pieces(path: Path, size: int) -> Iterator[bytes]:
-    content = path.read_bytes()
-    return (content[at : at + size] for at in range(0, len(content), size))
 
 
 def _read(path: Path, kind: type[_Kept]) -> _Kept | None:

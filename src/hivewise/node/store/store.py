@@ -275,7 +275,7 @@ class Store:
             # An erasure that was carried out later would take these with it.
             if error := (self.delay if self._erasure_waits() else self.unsaved):
                 raise error.with_traceback(None)
-        added = self._stored.add(batches, self._controls.erased_among)
+        added = self._stored.add(batches)
         self._follow_tally()
         if self._stored.model.misdated():
             with suppress(StoreError):  # the trips are stored, and `tend` tries again
@@ -472,8 +472,7 @@ class Store:
                 names = (
                     t.numbered_content() if t.content() in stay else t.content() for t in trips
                 )
-                labels = map(table.label_of, trips)
-                self._controls.keep_fingerprints(erased, zip(names, labels, strict=True))
+                self._controls.keep_fingerprints(erased, names)
                 erased += len(trips)
             if self.erased_ids is not None:
                 ids.extend(trip.id for trip in trips if trip.id)

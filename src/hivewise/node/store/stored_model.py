@@ -35,14 +35,7 @@ from hivewise.node.store.relearning import ahead_of, relearn, too_like
 from hivewise.node.store.roads import Followed
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip_ends import TripEnds
-from hivewise.node.store.trip_table import (
-    ErasedAmong,
-    Numbered,
-    Receipt,
-    Trip,
-    TripTable,
-    observations,
-)
+from hivewise.node.store.trip_table import Numbered, Receipt, Trip, TripTable, observations
 
 _COPY_WAIT_S: Final = 5.0
 """New trips wait this long for a reader, such as a backup. What the node retries waits less."""
@@ -174,15 +167,13 @@ class StoredModel:
             Publication(model.version, estimates, {}, model.today, model.prior, model.private)
         )
 
-    def add(
-        self, batches: Sequence[Sequence[Observation]], erased_among: ErasedAmong
-    ) -> tuple[list[Receipt], Publication]:
+    def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
         with suppress(StoreUnwritable):  # it needs far more room than the batches do
             self.table.tidy()
         held, ends = self._held(), self.ends
         try:
             with self._database.transaction(wait_s=_COPY_WAIT_S):
-                receipts, new = self.table.admit(batches, erased_among)
+                receipts, new = self.table.admit(batches)
                 if not new:
                     return receipts, self.model.learn((), self.model.version)
                 count, first = self.state.count + len(new), new[0][0]

@@ -20,7 +20,6 @@ from zlib import crc32
 import msgspec
 from msgspec.structs import astuple, replace
 
-from hivewise.api.device import LogRow
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation, row_name, row_text
@@ -42,10 +41,6 @@ _log = logging.getLogger(__name__)
 
 Numbered: TypeAlias = tuple[int, Observation]
 """A stored trip. Its `repeat` is `Trip.copy`."""
-Labelled: TypeAlias = tuple[bytes, bytes]
-"""A trip's content, and what tells it from others with that content."""
-ErasedAmong: TypeAlias = Callable[[Iterable[Labelled]], set[Labelled]]
-"""Picks the trips that have been erased."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -56,8 +51,7 @@ class Receipt(msgspec.Struct, frozen=True):
     conflicts: list[int] = []
     """The places in the batch of all such observations."""
     known: list[int] = []
-    skipped: list[int] = []
-    """The places of a log's rows that were there already, and of those left out as erased."""
+    """The places of the duplicates, if they are among new observations."""
 
 
 class Trip(msgspec.Struct, gc=False):
@@ -134,7 +128,7 @@ class TripTable:
         self.roads = Roads(database, city)
 
     def admit(
-        self, batches: Sequence[Sequence[Observation]], erased_among: ErasedAmong
+        self, batches: Sequence[Sequence[Observation]]
     ) -> tuple[list[Receipt], list[Numbered]]:
         """Stores each batch whole or not at all. Also returns the observations that were new."""
         trips = [[Trip.of(o) for o in batch] for batch in batches]
@@ -146,10 +140,7 @@ class TripTable:
                     keys.update(Trip.of(form).key() for form in forms)
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
         admission = _Admission(self._with_keys(keys), self._as_sent_again, self.last_number())
-        receipts = [
-            admission.add(batch, some, self._to_skip(batch, erased_among))
-            for batch, some in zip(batches, trips, strict=True)
-        ]
+        receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
         generations = self.roads.generations(o.segment for _, o in admission.new)
         for number, o in admission.new:
             admission.changed[number].generation = generations[o.segment]
@@ -157,29 +148,6 @@ class TripTable:
         put_trips(self._database, admission.changed.values(), KEY_TABLES[0])
         self._database.put(KEY_TABLES[0], admission.plain_keys)
         return receipts, admission.new
-
-    def _to_skip(self, batch: Sequence[Observation], erased_among: ErasedAmong) -> set[int]:
-        """The places of a log's rows that are surely erased trips. In doubt, a row is stored."""
-
-        def rows() -> Iterator[tuple[int, Labelled]]:
-            for place, o in enumerate(batch):
-                if isinstance(o, LogRow) and o.if_erased == "skip":
-                    forms = self._forms(o, ())
-                    name = _name_among_equals(o.id, o.repeat or 1, forms)
-                    # With an offset or without, it is the same time on the city's clock.
-                    other = o.wall_time if o.time.tzinfo else o.time.replace(tzinfo=self.zone)
-                    for trip in map(Trip.of, (*forms, replace(o, time=other))):
-                        yield place, (trip.content(), _label(trip.clock, name))
-
-        erased = erased_among(trip for _, trip in rows())
-        return {place for place, trip in rows() if trip in erased} if erased else set()
-
-    def label_of(self, trip: Trip) -> bytes:
-        """By this and its content, a log's row is known for the trip once that is erased."""
-        if not trip.content():
-            return b""
-        forms = self._forms(trip.observation(), [trip.sent_as]) if trip.id else ()
-        return _label(trip.clock, _name_among_equals(trip.id, trip.repeat or trip.copy + 1, forms))
 
     def _forms(self, o: Observation, former_ids: Iterable[int]) -> list[Observation]:
         """As it is, and as it may have been stored under an earlier map or zone."""
@@ -310,7 +278,7 @@ class _Admission:
                     for plain in _unsourced(id):
                         self._sourced.setdefault((content, plain), trip.number)
 
-    def add(self, batch: Sequence[Observation], trips: Sequence[Trip], erased: set[int]) -> Receipt:
+    def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
         contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
         named: dict[str, bytes] = {}
         conflicts = [
@@ -320,16 +288,17 @@ class _Admission:
         ]
         if conflicts:
             return Receipt(0, 0, batch[conflicts[0]].id, conflicts)
-        before, known, skipped = len(self.new), [], []
+        known = []
         for place, (o, trip, content) in enumerate(zip(batch, trips, contents, strict=True)):
-            if content in self._equal and self._match(o, content):
-                known += [place] * isinstance(o, LogRow)
-            elif place in erased:
-                skipped.append(place)
+            before = len(self.new)
+            if content in self._equal:
+                self._match(o, trip, content)
             else:
                 self._store(o, trip, content)
-        stored = len(self.new) - before
-        return Receipt(stored, len(batch) - stored - len(skipped), known=known, skipped=skipped)
+            if len(self.new) == before:
+                known.append(place)
+        stored = len(batch) - len(known)
+        return Receipt(stored, len(known), known=known if stored else [])
 
     def _store(self, o: Observation, trip: Trip, content: bytes) -> None:
         trip.number = number = next(self._numbers)
@@ -339,17 +308,17 @@ class _Admission:
         self.new.append((number, o if o.repeat == trip.copy else replace(o, repeat=trip.copy)))
         self._label(o, trip, content)
 
-    def _match(self, o: Observation, content: bytes) -> bool:
-        """Whether it is one of the equal trips, which then takes its label."""
+    def _match(self, o: Observation, trip: Trip, content: bytes) -> None:
         label = "id" if o.id else "repeat" if o.repeat else "sent"
         if o.id in self._named or (label == "repeat" and (content, o.repeat) in self._repeats):
-            return True
+            return
         if o.id and (number := self._sourced.get((content, o.id))):
             self.plain_keys.append((_id_key(o.id), number))
-            return True
+            return
         if same := (o.id and self._renamed(o.id, content)) or self._without(label, content):
             self._label(o, same, content)
-        return same is not None
+        else:
+            self._store(o, trip, content)
 
     def _renamed(self, id: str, content: bytes) -> Trip | None:
         """The stored trip that has this id with no source, or hashed. It takes the whole id."""
@@ -422,17 +391,6 @@ def hashed_id(id: str) -> str:
 def _name(o: Observation) -> str:
     """The part of an id that an import with a source makes from a row that has none."""
     return f"/{row_name(row_text(o.segment, o.time, o.weather, o.seconds))}/"
-
-
-def _name_among_equals(id: str | None, repeat: int, forms: Iterable[Observation]) -> str | int:
-    """An id loses the part that is made from the row, which follows the map and the zone."""
-    for form in forms:
-        id = id and id.replace(_name(form), "//")
-    return id or repeat
-
-
-def _label(clock: int | None, name: str | int) -> bytes:
-    return msgspec.msgpack.encode((clock, name))
 
 
 def _unsourced(id: str) -> list[str]:

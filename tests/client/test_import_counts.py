@@ -1,11 +1,10 @@
-"""`hivewise observe` on a running node: what it leaves out, and what it counts for each file."""
+"""`hivewise observe` on a running node: what it counts for each file."""
 
 import json
 
 import pytest
 
 from tests.client.test_commands import hivewise_command
-from tests.client.town import http
 
 
 @pytest.fixture
@@ -20,31 +19,23 @@ def observe(town):
         paths = " ".join(f"{town.folder}/{number}.csv" for number in range(len(files)))
         config = town.folder / node / "node.toml"
         done = await hivewise_command(f"observe {paths} {options} --json --config {config}")
-        counts = "stored", "duplicates", "erased", "bad_rows"
+        counts = "stored", "duplicates", "bad_rows"
         return done.exit_code, *([t[name] for name in counts] for t in json.loads(done.stdout))
 
     return observe
 
 
 @pytest.mark.parametrize("source", ["", "--source van"])
-async def test_erased_rows_come_back_only_on_request_and_never_go_unmentioned(box, observe, source):
+async def test_a_log_is_stored_whole_after_an_erase(box, observe, source):
     log = [(2, 0), (2, 0), (3, 1), (2, 2)]
     await observe("box", log[:3], options=source)
     assert await box[1].erase(segments=[2]) == 2
-    assert await observe("box", log, options=source) == (1, [1, 1, 2, 0])
-    assert await observe("box", log, options=f"{source} --if-erased skip") == (0, [0, 2, 2, 0])
-    assert await observe("box", log, options=f"{source} --if-erased restore") == (0, [2, 2, 0, 0])
-    assert await observe("box", log, options=source) == (0, [0, 4, 0, 0])
-
-
-async def test_an_unknown_wish_for_erased_rows_is_refused(box):
-    row = {"segment": 2, "time": "2026-12-01T08:00", "weather": "rain", "seconds": 60}
-    node, body = box[0], [row | {"if_erased": True}]
-    status, failure = await http(f"{node.api}/v1/observations", "POST", node.token, json=body)
-    assert (status, "skip or restore" in failure["error"]) == (400, True)
+    assert await observe("box", log, options=source) == (0, [3, 1, 0])
+    assert await observe("box", log, options=source) == (0, [0, 4, 0])
 
 
 async def test_files_that_a_phone_gets_merged_are_counted_apart(town, box, observe):
     await town.start("phone", seeds=(box[0].peer,))
     files = [(1, 0), (1, 3)], [(2, 1), (1, 3), (2, 4), (101, 5)], [(102, 2)]
-    assert await observe("phone", *files) == (1, [2, 0, 0, 0], [3, 1, 0, 0], [0, 0, 0, 1])
+    assert await observe("phone", *files) == (1, [2, 0, 0], [3, 1, 0], [0, 0, 1])
+    assert await observe("phone", *files) == (1, [0, 2, 0], [0, 4, 0], [0, 0, 1])

@@ -1,4 +1,4 @@
-"""An import leaves out the rows that were erased, and no row that only looks like one."""
+"""A row that only looks like an erased one is stored."""
 
 from datetime import timedelta
 from zoneinfo import ZoneInfo
@@ -6,19 +6,18 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec.structs import replace
 
-from hivewise.api.device import LogRow
 from hivewise.model.citymap import CityMap
-from hivewise.model.observation import row_name, row_text
+from hivewise.model.observation import Observation, row_name, row_text
 from hivewise.node.store.store import Receipt
 from tests.store.trips import MORNING, erase
 
 UTC, BERLIN = ZoneInfo("UTC"), ZoneInfo("Europe/Berlin")
-ONE_OF_TWO = [Receipt(1, 0, skipped=[0])]
+STORED = [Receipt(1, 0)]
 
 
 def row(segment=3, time=MORNING, source=None, repeat=1):
     id = source and f"{source}/{row_name(row_text(segment, time, 'rain', 40.0))}/{repeat}"
-    return LogRow(segment, time, "rain", 40.0, id, repeat, if_erased="skip")
+    return Observation(segment, time, "rain", 40.0, id, repeat)
 
 
 @pytest.mark.parametrize(
@@ -33,7 +32,7 @@ def row(segment=3, time=MORNING, source=None, repeat=1):
 def test_an_equal_row_is_another_trip(start, erased, other):
     start().add([[erased]])
     erase(start(), segments=[3])
-    assert start().add([[erased, other]])[0] == ONE_OF_TWO
+    assert start().add([[other]])[0] == STORED
 
 
 @pytest.mark.parametrize("source", [None, "van"])
@@ -43,8 +42,8 @@ def test_the_next_hour_is_another_trip_after_a_corrected_zone(start, source, sto
     start(zone=UTC).add([[row(1, MORNING.replace(tzinfo=UTC))]])
     start(zone=stored_by).add([[row(3, time.astimezone(stored_by), source)]])
     erase(store := start(zone=BERLIN), segments=[3])
-    rows = [row(3, time + timedelta(hours=hours), source) for hours in (0, 1, -1)]
-    assert store.add([rows])[0] == [Receipt(2, 0, skipped=[0])]
+    rows = [row(3, time + timedelta(hours=hours), source) for hours in (1, -1)]
+    assert store.add([rows])[0] == [Receipt(2, 0)]
 
 
 def test_a_road_that_once_had_the_id_is_another_road(start, city):
@@ -52,4 +51,4 @@ def test_a_road_that_once_had_the_id_is_another_road(start, city):
     store = start(city=CityMap(replace(road, segment=n + 1) for n, road in city.segments.items()))
     store.add([[row(3)]])
     erase(store, segments=[3])
-    assert store.add([[row(3), row(4)]])[0] == ONE_OF_TWO
+    assert store.add([[row(4)]])[0] == STORED
