@@ -74,9 +74,26 @@ def test_a_last_line_that_ends_with_a_block_of_the_disk_is_named(tmp_path, size,
         ([f"# {HEAD}", HEAD, "# seconds,time,weather,segment"], "a comment or a further header"),
         ([HEAD, "\t# seconds,time,weather,segment"], "a comment or a further header"),
         ([HEAD, "// seconds,time,weather,segment"], "or its //"),
+        ([HEAD, "' seconds,time,weather,segment"], "or its '"),
+        ([HEAD, "<!-- seconds,time,weather,segment -->"], "or its <!--"),
         (["# seconds,time,weather,segment", "road,time,weather,secs"], "no column named segment"),
     ],
 )
 def test_no_row_is_read_by_a_header_that_is_commented_out(tmp_path, lines, cause):
     with pytest.raises(FileError, match=cause):
         read(tmp_path, [*lines, "20,2027-01-04T08:10:00,clear,33"])
+
+
+@pytest.mark.parametrize("filled", [range(0, 90, 20), range(3), range(45, 75)])
+def test_rows_that_fill_a_seldom_filled_column_get_no_others_refused(tmp_path, filled):
+    rows = [text + ",12" * (n in filled) for n, text in enumerate(3 * ROWS)]
+    found, errors = read(tmp_path, [f"{HEAD},diversion", *rows])
+    assert (len(found), errors) == (90, [])
+
+
+@pytest.mark.parametrize("line", ["", "# a new day"])
+def test_a_line_that_is_no_row_does_not_excuse_a_short_one(tmp_path, line):
+    rows = [text + "," + "14" * (n % 4 == 1) for n, text in enumerate(ROWS)]
+    short = "2,2027-01-04T08:10:00,clear,12"
+    found, errors = read(tmp_path, [f"{HEAD},passengers", short, *rows[:9], line, *rows[9:]])
+    assert (len(found), [error.line for error in errors]) == (30, [2])

@@ -5,7 +5,7 @@ import gzip
 import os
 import re
 import zlib
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
@@ -23,8 +23,8 @@ _BLOCK: Final = 4096
 _TEXT_COLUMNS: Final = ("", "note", "notes", "comment", "comments", "remark", "remarks", "name")
 _MEASURE: Final = re.compile(r"speed|k[mp]_?h|mph|length|dist|count|^l(at|on)$|_(m|km|s|ms)$")
 """Names of columns of numbers, for a first row, when no cell has shown what they hold."""
-_MARK: Final = re.compile(r"\s*([#%;!*]|//|--|/\*)")
-"""With which people comment out a line."""
+_MARK: Final = re.compile(r'\s*([^\w\s"\ufeff]*)')
+"""Any punctuation at the start of a line may comment it out."""
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -91,7 +91,7 @@ def read_table(
     Such a log's rows may leave out their last cells only if those hold text.
     """
     with open_lines(path) as text:
-        above, delimiter, header, is_marked = _find_header(path, text, required)
+        above, delimiter, header, mark = _find_header(path, text, required)
         names = [*required, *optional]
         columns = _columns(path, above, header, names)
         needed = 1 + max(columns[: len(required)])
@@ -99,6 +99,7 @@ def read_table(
         in_doubt = decimal is not None or delimiter != ","
         unsettled = [i for i, n in enumerate(names) if in_doubt and n in (measures or names)]
         recent: deque[list[str]] = deque(maxlen=MANY_ROWS)
+        widths: Counter[int] = Counter()
 
         def is_comment(row: list[str]) -> bool:
             """Of a line that starts with #. An id, a note or #N/A may start so too."""
@@ -127,13 +128,19 @@ def read_table(
                 return True
             if not recent and _MEASURE.search(header[column]):
                 return False
-            others = recent or first_rows[1:]
+            if 2 * sum(n for width, n in widths.items() if width <= column) > widths.total():
+                return True
+            others = [*recent, *[row for line, row in first_rows.items() if line > rows.line]]
             return not holds_numbers([o[column] if column < len(o) else None for o in others])
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
         ahead = list(islice(text, MANY_ROWS)) if may_be_cut and needed < len(header) else []
-        first_rows = [next(csv.reader([one], delimiter=delimiter)) for one in ahead]
+        first_rows = {
+            line: row
+            for line, one in enumerate(ahead, above + 1)
+            if looks_whole(row := next(csv.reader([one], delimiter=delimiter)), columns[0], needed)
+        }
         rows = Rows(chain(ahead, text), delimiter, above, is_comment)
         for row in _checked(path, rows):
             line = rows.line
@@ -144,17 +151,16 @@ def read_table(
             # Nearly every row has a number there, and need not be looked at any closer.
             is_data = columns[0] < len(row) and row[columns[0]].isdigit()
             # It may give that one's units, unless that one may be a comment.
-            under = header if line == above + 1 and not is_marked else None
+            under = header if line == above + 1 and not mark else None
             if not is_data and (again := _header_again(path, line, row, required, under)):
-                if (mark := _MARK.match(row[0])) and not is_marked and again != header:
-                    cause = (
-                        f"this may be a comment or a further header; delete it, or its {mark[1]}"
-                    )
+                if (own := _mark_of(row)) not in ("", mark) and again != header:
+                    cause = f"this may be a comment or a further header; delete it, or its {own}"
                     raise FileError(path, line, cause)
-                is_marked = is_marked and mark is not None
+                mark = mark if own else ""
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
+                widths.clear()
                 first_rows.clear()
                 continue
             try:
@@ -174,7 +180,12 @@ def read_table(
                 on_error(FileError(path, line, str(error)))
             else:
                 recent.append(row)
+                widths[len(row)] += 1
                 yield line, cells
+
+
+def _mark_of(row: list[str]) -> str:
+    return str(_MARK.findall(row[0])[0][:10])
 
 
 def _ends_with_a_block(path: Path) -> bool:
@@ -216,10 +227,10 @@ def _header_again(
 
 def _find_header(
     path: Path, text: Iterator[str], required: Sequence[str]
-) -> tuple[int, str, list[str], bool]:
+) -> tuple[int, str, list[str], str]:
     """The first line that names every required column decides the delimiter.
 
-    Also returns whether it starts like a comment.
+    Also returns the mark with which it starts, if it looks like a comment.
     """
     line, nearest, missing = 0, None, list(required)
     for line, content in enumerate(islice(text, _MAX_TITLE_LINES), 1):
@@ -228,7 +239,7 @@ def _find_header(
             header = [column_name(cell) for cell in cells]
             absent = [name for name in required if name not in header]
             if not absent:
-                return line, delimiter, header, _MARK.match(cells[0]) is not None
+                return line, delimiter, header, _mark_of(cells)
             if len(absent) < len(missing):
                 nearest, missing = line, absent
     if not line:
