@@ -194,3 +194,17 @@ def test_trips_on_a_road_that_is_off_the_map_make_no_step():
     away = context_of(5, 0)
     model.apply(model.learn([(away, DAY - n, s) for n, s in enumerate([300, 305, 110])], 1))
     assert model.cells[away].waiting == 3
+
+
+@pytest.mark.parametrize("share", [0.2, 0.6, 0.7])
+def test_a_walker_who_waits_at_the_lights_is_not_published(share):
+    random = Random(1)
+    for _ in range(30):
+        waits = [random.uniform(40, 90) * (n < 20 * share) for n in range(20)]
+        random.shuffle(waits)
+        assert not published([58 * random.lognormvariate(0, 0.06) + s for s in waits], 80, 6)
+
+
+@pytest.mark.parametrize(("longest_s", "is_wait"), [(750, False), (1400, False), (1500, True)])
+def test_one_walk_is_no_long_wait(longest_s, is_wait):
+    assert published([78, 84, longest_s, 80, 76, 83], 1000, 72).long_wait == is_wait

@@ -16,7 +16,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from hashlib import blake2b
 from itertools import pairwise
-from math import log
+from math import exp, log
 from typing import Final, Self, TypeAlias, TypeVar
 
 import msgspec
@@ -31,7 +31,7 @@ from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
 from hivewise.model.sifting import FEW_TRIPS, counted, has_long_wait
-from hivewise.model.walks import may_hold_walks, without_walks
+from hivewise.model.walks import is_walking_pace, may_hold_walks, without_walks
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _GAP_DAYS: Final = (7, 30)
@@ -205,9 +205,8 @@ class Model(Snapshot):
             context: None for context in self.estimates if context not in shared
         }
         for context, (evidence, cell) in shared.items():
-            if (new := estimate(evidence, prior, day, _waited(cell))) != self.estimates.get(
-                context
-            ):
+            new = estimate(evidence, prior, day, self._waited(context, cell))
+            if new != self.estimates.get(context):
                 estimates[context] = new
         version = version if estimates else self.version
         return Publication(version, estimates, changed, today, prior, private)
@@ -257,7 +256,17 @@ class Model(Snapshot):
         evidence = self._shown(context, cell)
         if evidence is None:
             return None
-        return estimate(evidence, self.prior, self.today.toordinal(), _waited(cell))
+        return estimate(evidence, self.prior, self.today.toordinal(), self._waited(context, cell))
+
+    def _waited(self, context: Context, cell: Cell) -> bool:
+        """Among more trips a ferry shows as stops, so a lone long wait is a fault. Or a walk."""
+        evidence, count = cell.evidence, size_of(cell.history)
+        some_left_out = evidence.count + (evidence.waits.count if evidence.waits else 0) < count
+        if not some_left_out or count not in FEW_TRIPS:
+            return False
+        trips, road = trips_of(cell.history), self.roads.get(split(context)[0])
+        longest_s = exp(max([value for _, value in trips]))
+        return has_long_wait(trips) and not (road and is_walking_pace(road, longest_s))
 
     def _shown(self, context: Context, cell: Cell) -> Evidence | None:
         evidence, road = cell.evidence, self.roads.get(split(context)[0])
@@ -295,13 +304,6 @@ def _jumps(days: list[int], today: int) -> bool:
     leap = gaps.pop(max([day for day in days if day <= today], default=0), 0)
     least, most = _GAP_DAYS
     return leap > min(max([least, *[2 * gap for gap in gaps.values()]]), most)
-
-
-def _waited(cell: Cell) -> bool:
-    """Among more trips a ferry shows as stops, so a lone long wait is a fault."""
-    evidence, trips = cell.evidence, size_of(cell.history)
-    some_left_out = evidence.count + (evidence.waits.count if evidence.waits else 0) < trips
-    return some_left_out and trips in FEW_TRIPS and has_long_wait(trips_of(cell.history))
 
 
 def _drives(road: Segment | None, cell: Cell, trips: list[Trip]) -> list[Trip]:

@@ -41,15 +41,20 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     slowest = ordered[gaps[-1]] if gaps else slowest_moving(ordered)
     quick = [trip for trip in trips if trip[1] <= slowest]
     slow = [trip for trip in trips if trip[1] > slowest]
+    waits_long = bool(slow) and _mean_s(slow) - _mean_s(quick) > LONGEST_LIGHT_S
     if _are_walks(road, quick, [], each):
-        # Among many uneven waits, the few shortest are as steady as a walker.
-        are_most = 2 * evidence_of(quick).count >= len(trips)
-        return [] if are_most or _are_walks(road, slow, [], each) else trips
+        # A walker stops at lights too. Among long waits, the few shortest only look like walks.
+        are_few = waits_long and 2 * evidence_of(quick).count < len(trips)
+        return trips if are_few and not _are_walks(road, slow, [], each) else []
     if not slow:
         return trips
-    if _mean_s(slow) - _mean_s(quick) > LONGEST_LIGHT_S:
+    if waits_long:
         return quick if _are_walks(road, slow, quick, each) else trips
     return [] if _are_walks(road, trips, [], each) else trips
+
+
+def is_walking_pace(road: Segment, seconds: float) -> bool:
+    return _is_slow(road, seconds) and 3.6 * road.length_m / seconds >= _WALKING_KMH[0]
 
 
 def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip], each: float) -> bool:
@@ -60,12 +65,7 @@ def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip], each: float
     most = _STEADY if evidence.count >= 2 * STEP else _STEADY_IF_FEW
     if STEP <= len(drives) < len(trips):
         most = _ONE_WALKER * (1 + _CHANCE / sqrt(len(trips)))
-    seconds = exp(evidence.mean)
-    return (
-        _is_slow(road, seconds)
-        and 3.6 * road.length_m / seconds >= _WALKING_KMH[0]
-        and _spread(evidence) < most
-    )
+    return is_walking_pace(road, exp(evidence.mean)) and _spread(evidence) < most
 
 
 def _are_traffic(slow: list[Trip], drives: list[Trip], each: float) -> bool:
