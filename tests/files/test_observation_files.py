@@ -346,3 +346,14 @@ def test_a_key_that_is_given_twice_must_agree(tmp_path):
     errors = []
     assert [line for line, _ in read_rows(path, CITY, ZONE, errors.append)] == [1]
     assert [error.cause for error in errors] == ["two keys are named seconds"]
+
+
+@pytest.mark.parametrize("name", ["cut.csv.gz", "zeros.csv"])
+def test_a_short_log_with_a_further_column_gives_its_rows_before_a_fault(tmp_path, name):
+    text = (HEADER.replace("\n", ",id\n") + ROW.replace("\n", ",a\n")).encode()
+    content = gzip.compress(text)[:-8] if name.endswith(".gz") else text + bytes(2 << 20)
+    (tmp_path / name).write_bytes(content)
+    rows = read_rows(tmp_path / name, CITY, ZONE)
+    assert next(rows)[1].id == "a"
+    with pytest.raises(FileError):
+        next(rows)

@@ -135,13 +135,13 @@ def read_table(
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
-        ahead = list(islice(text, MANY_ROWS)) if may_be_cut and needed < len(header) else []
+        ahead, text = _peek(text, MANY_ROWS if may_be_cut and needed < len(header) else 0)
         first_rows = {
             line: row
             for line, one in enumerate(ahead, above + 1)
             if looks_whole(row := next(csv.reader([one], delimiter=delimiter)), columns[0], needed)
         }
-        rows = Rows(chain(ahead, text), delimiter, above, is_comment)
+        rows = Rows(text, delimiter, above, is_comment)
         for row in _checked(path, rows):
             line = rows.line
             if rows.swallows_rows(row, columns[0], needed):
@@ -182,6 +182,21 @@ def read_table(
                 recent.append(row)
                 widths[len(row)] += 1
                 yield line, cells
+
+
+def _peek(text: Iterator[str], most: int) -> tuple[list[str], Iterator[str]]:
+    """The first lines, and all of them. A fault among those is raised when its turn comes."""
+    ahead: list[str] = []
+
+    def raising(error: Exception) -> Iterator[str]:
+        yield from ahead
+        raise error
+
+    try:
+        ahead.extend(islice(text, most))  # keeps the lines before a fault
+    except (ValueError, EOFError, OSError, zlib.error) as error:
+        return ahead, raising(error)
+    return ahead, chain(ahead, text)
 
 
 def _mark_of(row: list[str]) -> str:
