@@ -8,7 +8,8 @@
 
 **Cause.** All trips were dropped if the quickest few looked like walks.
 
-**Fix.** Those must be at least half of the trips, unless the rest look like walks too.
+**Fix.** Those must be at least half of the trips, unless the rest look like walks too, or wait under 2 minutes
+longer (240).
 
 **Cost.** In 0.5 to 2% of such roads, half of the trips happen to be steady and at walking pace. That is bug
 18's case.

@@ -26,7 +26,8 @@ among a sole expert's few trips adds about 25 minutes to a route's `high_s`.
 would on a road with no ferry. Only widening every thin route five times could have covered that. Allowing for a
 light wherever several experts have six trips took 60 legs in rain to 91.5%.
 
-**What is left.** Outside the benchmark's cases a few lie at 64 to 70%: two legs of crossings with four trips,
+**What is left.** The benchmark's models have no map, and with one its ferry's waits are taken for walks (247).
+Outside the benchmark's cases a few lie at 64 to 70%: two legs of crossings with four trips,
 20 lights with 20 riders of seven, and a sole rider's four trips over a ferry that keeps one in four waiting up
 to an hour.
 

@@ -9,10 +9,12 @@ import pytest
 
 from bench.model.trip import real
 from hivewise.model.confidence import TOLERANCE
+from hivewise.model.consensus import weigh
 from hivewise.model.publishing import Model
 from tests.files.test_sound_logs import HEAD, ROWS, read
 from tests.known.issues import known_issue, should
 from tests.model.test_confidence import DAY, TODAY
+from tests.model.test_inputs import published
 from tests.sim.test_panels import replies
 
 
@@ -48,3 +50,15 @@ async def test_routes_of_ten_legs_in_aarhus_err_no_more_than_in_0_5_0():
     errors = await real(folder / "observations.csv.gz", folder / "segments.csv")
     assert errors[2] < 0.15108 and errors[5] < 0.12283
     should(errors[10] < 0.11729, errors)
+
+
+@known_issue("four trips show no stops, so red and green look like two different roads")
+def test_riders_who_met_a_light_by_turns_are_not_disputed():
+    green, red = published([44, 45, 46, 47]), published([130, 134, 138, 142])
+    should(not weigh([red, green, green, green])[2], "it is disputed")
+
+
+@known_issue("a rider who walks the road twice gives the same trips")
+def test_a_ferry_whose_waits_are_at_walking_pace_shows():
+    said = published([118, 1100, 122, 120, 1400, 125], 1680, 120)
+    should(said.stops or said.long_wait, "its waits are taken for walks")

@@ -1,0 +1,20 @@
+# 241. One walk was published as a long wait
+
+**Status:** fixed
+
+**Found by:** the independent test of the model's later fixes
+
+**How it showed.** A rider drove 1 km five times and walked it once. Others got `long_wait`, and a `high_s` of
+1,731 s for an 80 s road.
+
+**Cause.** The fix of bug 80 never asked whether the lone long trip was at walking pace.
+
+**Fix.** Such a trip sets no `long_wait`.
+
+**Cost.** A ferry's lone wait at walking pace is not flagged either (247). With four riders of four trips, that
+takes the interval's cover from 85 to 62% over one such ferry, and from 98 to 2% over 20. Walks are far commoner
+than ferries.
+
+**What failed.** Nothing.
+
+**Test.** `tests/model/test_inputs.py::test_one_walk_is_no_long_wait`. Its script passes on an installed build.
