@@ -216,6 +216,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [201](201-goodbye-missed-by-agent.md) | A suspended phone shaped replies for 40 s if its agent missed the goodbye | fixed |
 | [202](202-notice-of-restart-lost.md) | Word of a wipe was lost in a blip of the old agent's | fixed |
 | [203](203-probe-void-after-a-stall.md) | A wiped phone shaped replies for 17 s if its old agent stalled | fixed |
+| [204](204-restarted-expert-refuses.md) | A restarted expert refused half of its questions | fixed |
+| [205](205-throttle-never-lets-go.md) | A phone went on refusing an app that asks in bursts | fixed |
 | [210](210-one-device-pooled-twice.md) | One device counted twice in a consensus | fixed |
 | [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
 | [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |

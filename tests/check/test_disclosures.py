@@ -50,7 +50,7 @@ PLAIN = {
     "Landmarks": "map shape roads free_flow_s",
     "Restarted": "agents",
     "NewRuns": "phones sender",
-    "AskReply": "nonce stamp keeper refusal",
+    "AskReply": "nonce stamp keeper refusal run",
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim "
     "gap_ms",

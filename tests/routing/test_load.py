@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from hivewise.links.agenda import Agenda
-from hivewise.routing.pressure import MAX_WAIT_S, Load
+from hivewise.routing.pressure import MAX_WAIT_S, Load, Throttle
 
 
 def admitted(load, agenda, times):
@@ -60,3 +60,16 @@ def test_a_reserve_is_kept_for_more_pressing_work():
     load = Load(Agenda(0.0), 200)
     assert sum(load.admit(0.25) for _ in range(300)) == 150
     assert sum(load.admit(0.0) for _ in range(300)) == 50
+
+
+def test_an_app_that_asks_in_bursts_is_soon_sent_all_of_each_after_a_flood():
+    throttle = Throttle()
+    for number in range(6000):
+        if throttle.admits(number / 2000):
+            throttle.failed()
+    sent = []
+    for second in range(4, 15):
+        sent.append(sum(throttle.admits(second) for _ in range(30)))
+        for _ in range(sent[-1]):
+            throttle.met_room()
+    assert sent[6:] == [30] * 5

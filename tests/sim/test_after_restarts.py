@@ -183,3 +183,16 @@ def test_a_keeper_dials_an_expert_when_the_only_hub_between_them_brings_the_quer
         asked = story.ask(corner, ROAD)
     assert asked.path == [corner, keeper, expert]
     assert expert in story.status(keeper).neighbours  # a referral would give that path too
+
+
+@pytest.mark.parametrize("offer", [0.7, 0.2])
+def test_a_box_that_restarts_with_a_lower_offer_is_asked_as_before(seed, offer):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(5))
+    story.fog("expert", {ROAD: 0.75})
+    story.phone("rider", {ROAD: 0.1}, relay=False)
+    story.settle()
+    story.start("expert")
+    story.publish("expert", {ROAD: offer})
+    story.run(15)
+    assert {one.node for one in story.load(["rider"], [ROAD], 2, 30)} == {"expert"}

@@ -78,7 +78,7 @@ class Answering:
     def answer(self, ask: Ask, link: Neighbour | None) -> AskReply:
         """`link` is to the hub that brought it, whose map is nearly always its keeper's."""
         if ask.query is not None and ask.run != self._summary.incarnation:
-            return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent")
+            return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent", self._summary.incarnation)
         if not self.admit_ask(ask):
             unsure = ask.query is not None and self._may_have_had(ask)
             return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent" if unsure else "busy")

@@ -295,6 +295,8 @@ class AskReply(Message, tag=5):
     refusal: Literal["busy", "absent", "idle", "no_road"] | None = None
     """With `idle` a home has passed the ask on, but the expert's radio has yet to be paged.
     With `no_road` the expert cannot find the road on its map, which withdraws no offer."""
+    run: Count = 0
+    """The expert's incarnation, if the ask was for another."""
 
 
 # Between any two linked nodes, on the link's stream

@@ -104,7 +104,7 @@ class Throttle:
         kept = exp(-quiet_s / _THROTTLE_S) if quiet_s < _THROTTLE_S else 0.0
         self._asked, self._served, self._at = self._asked * kept + 1, self._served * kept, now
         allowed = 2 * self._served + _ALWAYS_SENT
-        turns = min(self._turns + allowed * quiet_s / _THROTTLE_S, _ALWAYS_SENT)
+        turns = min(self._turns + allowed * quiet_s / _THROTTLE_S, allowed)
         admitted = self._asked < allowed or turns >= 1
         self._turns = max(turns - admitted, 0.0)
         self._served += admitted  # until it fails, or a trip's burst of questions would be cut

@@ -50,6 +50,15 @@ def _has_restarted(holding: Holding, minus: int, row: Row) -> bool:
     return False
 
 
+def _follow_restart(holding: Holding, row: Row | None) -> None:
+    """Has its asks go to the run of its device that was last reported here."""
+    name = holding.expert.name
+    runs = [one for _, _, one in (row.entries if row else ()) if one.expert.name == name]
+    if len(runs) > 1:
+        latest = max(runs, key=lambda one: (one.expert.present, one.told_at))
+        holding.expert.run = latest.expert.run
+
+
 def _is_among(held: Answer, answers: list[Answer], known: Answer | None) -> bool:
     """A device may be held under an earlier run's alias too, and an asker with another map has
     another. Its version is a keyed hash of the figures, which no other device would give.
@@ -251,6 +260,7 @@ class Consulting:
         shunned = self._shuns(expert)
         fetch = leases.pending(holding, query.target, query)
         if fetch is None:
+            _follow_restart(holding, self._row(query))
             fetch = leases.fetch(holding, query.target, zone, query)
             if fetch is not None and fetch.carried and query.steps is not None:
                 chose = public_name(expert.name, expert.alias_key, zone)

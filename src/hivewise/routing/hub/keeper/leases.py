@@ -46,15 +46,15 @@ class Fetch:
 
     __slots__ = (
         "carried", "context", "due_at", "expert", "first", "holding", "leases", "nonce", "opinion",
-        "paged_by", "refused", "refused_try", "route", "sent_at", "starter", "timer", "tried",
-        "tries", "urgent", "waiters", "zone",
+        "paged_by", "refused", "refused_try", "route", "run", "sent_at", "starter", "timer",
+        "tried", "tries", "urgent", "waiters", "zone",
     )  # fmt: skip
 
     def __init__(
         self, leases: "Leases", holding: Holding, context: Context, zone: int, route: Route
     ) -> None:
         self.leases, self.holding, self.context, self.zone = leases, holding, context, zone
-        self.expert, self.route = holding.expert, route
+        self.expert, self.route, self.run = holding.expert, route, holding.expert.run
         self.sent_at = self.due_at = 0.0
         """The second is when its latest copy will count as unanswered."""
         self.paged_by = -inf
@@ -158,7 +158,7 @@ class Leases:
         )
         ask.road = describe(self._city, context >> 8)  # the expert's map is not known here
         ask.salt = starter.salt if live and starter is not None else 0
-        ask.run = 0 if query is None else fetch.expert.incarnation
+        ask.run = 0 if query is None else fetch.run
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
         ask.patient = any(call.deadline > agenda.now + PAGING_S / 2 for call in calls)
         ask.resent_ms = in_ms(agenda.now - fetch.sent_at) + 1 if fetch.tries > 1 else 0
@@ -230,7 +230,8 @@ class Leases:
                 fetch.paged_by = now + PAGING_S
                 self._wake(fetch, None)
             return
-        if reply.refusal == "absent":  # that home has no link to it
+        if reply.refusal == "absent":  # that home has no link to it, or it has restarted
+            expert.run = reply.run or expert.run
             self.resend(fetch, dead_end=True)
             return
         name = public_name(expert.name, expert.alias_key, fetch.zone)

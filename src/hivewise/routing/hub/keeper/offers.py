@@ -40,7 +40,7 @@ class Expert:
 
     __slots__ = (
         "alias_key", "busy_until", "failed_at", "failing", "holdings", "homes", "incarnation",
-        "late_by", "name", "present", "version",
+        "late_by", "name", "present", "run", "version",
     )  # fmt: skip
 
     def __init__(self, report: Report) -> None:
@@ -49,6 +49,8 @@ class Expert:
             report.incarnation,
             report.alias_key,
         )
+        self.run = report.incarnation
+        """The device's latest known one. An ask to it shows what has become of these offers."""
         self.version = -1
         self.homes: list[str] = []
         self.present = False
