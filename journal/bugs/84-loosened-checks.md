@@ -15,7 +15,7 @@ removes is counted under the issue's name, and all else fails. A supposed cut ch
 
 | Known issue | What is supposed | It may account for |
 | --- | --- | --- |
-| Heavy loss, or a phone's unseen new address | That device is cut off, for that long | Missing labels, poor answers and outdated ones |
+| Heavy loss | That device is cut off, for that long | Missing labels and poor answers |
 | A box that a phone has not heard of | That phone is blocked from that box, until it can have been told | The same |
 | Phones with nobody to dial | Each of those is alone, for that long | Poor answers |
 | Hubs on different maps | Nothing | Poor answers while some hubs have a map that another has not |

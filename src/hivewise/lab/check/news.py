@@ -15,6 +15,7 @@ from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS, Floats, Ints
 
 NEWS_S: Final = 10.0
+NO_OFFERS: Final = "no recorded offers give them"
 _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
@@ -166,7 +167,7 @@ class News:
                     outdated.append(one)
         if unknown:
             self._run.unchecked.append(
-                f"the age of the opinions in {unknown:,} replies: no recorded offers give them"
+                f"the age of the opinions in {unknown:,} replies: {NO_OFFERS}"
             )
         return np.array(outdated, np.int64)
 

@@ -12,9 +12,10 @@ from random import Random
 from typing import Final, NamedTuple
 
 from hivewise.lab.check import check_run
-from hivewise.lab.check.breaches import LABEL, OUTDATED, PERIOD, Breaches
+from hivewise.lab.check.breaches import LABEL, PERIOD, Breaches
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
 from hivewise.lab.check.findings import Finding, Findings, listed
+from hivewise.lab.check.news import NO_OFFERS
 from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
@@ -53,8 +54,8 @@ _SURGED_CAPACITY: Final = 400
 """Of all the boxes together, where there is a surge, so that it takes few questions."""
 _BUSY_START_S: Final = 0.3, 8.0
 """The longest stall of a box that is busy as the city starts, and how long that goes on."""
-_OF_REACH: Final = LABEL, PERIOD, *OUTDATED
-"""The breaches that depend on who could reach whom."""
+_OF_REACH: Final = LABEL, PERIOD
+"""The breaches that come of missing a better answer."""
 
 
 class Verdict(NamedTuple):
@@ -291,6 +292,7 @@ class Schedule:
             for name, finding in findings.items()
             if finding["count"]
         ]
+        wrong += [f"unchecked: {what}" for what in report["unchecked"] if NO_OFFERS in what]
         if unsettled := report["run"]["extra"]["unsettled"]:
             wrong.append(f"unsettled: {unsettled} devices, before any fault")
         last, seconds = slice(-round(CALM_S / 2), None), report["per_second"]
@@ -303,9 +305,6 @@ class Schedule:
         """An issue accounts for a reply that would be right if those whom it parts were cut off."""
         for issue, excuse in {
             "heavy loss": partial(breaches.excuse_cuts, self._as_cuts("burst"), _OF_REACH),
-            "a phone's unseen new address": partial(
-                breaches.excuse_cuts, self._as_cuts("roam"), _OF_REACH
-            ),
             "a box that a phone has not heard of": partial(
                 breaches.excuse_cuts, [*self.unknown_ways()], _OF_REACH
             ),
