@@ -219,6 +219,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [204](204-restarted-expert-refuses.md) | A restarted expert refused half of its questions | fixed |
 | [205](205-throttle-never-lets-go.md) | A phone went on refusing an app that asks in bursts | fixed |
 | [210](210-one-device-pooled-twice.md) | One device counted twice in a consensus | fixed |
+| [211](211-straggling-ask.md) | The checker blamed a repeat that had joined a straggling ask | fixed |
 | [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
 | [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |
 | [222](222-retirement-from-the-retired-box.md) | A retirement did not spread from the retired box, if that started with it | fixed |
@@ -230,3 +231,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [232](232-waiting-erase-misses-a-returning-store.md) | An erase that waited missed a store that came back | fixed |
 | [233](233-killed-erase-warns-of-a-loss.md) | A kill inside `erase --everything` drew a warning of lost trips | fixed |
 | [234](234-no-relay-undone.md) | `control --no-relay` was undone when the data folder returned | fixed |
+| [235](235-short-damaged-log.md) | A short log that was damaged at its end had none of its good rows stored | fixed |
+| [240](240-walker-at-the-lights.md) | Walks were published if the walker mostly waited to cross | fixed |
+| [241](241-one-walk-is-a-ferry.md) | One walk was published as a long wait | fixed |
+| [242](242-first-row-refuses-a-log.md) | A sound log was refused if its first row filled a seldom filled column | fixed |
+| [243](243-other-comment-marks.md) | Rows were read by a header that was commented out with another mark | fixed |
+| [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | open |
+| [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | open |
+| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
+| [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | open |

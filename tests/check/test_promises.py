@@ -149,6 +149,19 @@ def test_a_young_repeat_in_a_quiet_zone_is_warned_of(run):
 
 
 @pytest.mark.parametrize(
+    ("fault", "reached", "at_s", "warned"),
+    [(True, "b", 12, 0), (False, "b", 12, 1), (True, "c", 12, 1), (True, "b", 14, 1)],
+    ids=["a straggler", "in calm", "at another node", "too long before"],
+)
+def test_an_ask_that_outlived_its_query_explains_a_young_repeat(run, fault, reached, at_s, warned):
+    if fault:
+        run.event(9, "pause", "d")
+    run.ask(10, None, "timeout", visits=f"a fog {reached}")
+    run.ask(at_s, run.offer("b", 0.8), path="a fog", age_ms=40)
+    assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
+
+
+@pytest.mark.parametrize(
     ("spell", "other_zone", "warned"),
     [("0,9,c", 5, 0), ("0,9,c", 6, 1), ("0,3,c", 5, 1), ("6,9,c", 5, 1), ("0,9,d", 5, 1)],
     ids=["it joins the zones", "it does not", "earlier", "later", "a bystander's"],

@@ -32,6 +32,8 @@ _HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
 _LOST_ASKS: Final = 2 * PHONE_LOSS
 """The share of packets that is lost between two phones."""
 _BY_CHANCE: Final = 0.001
+_MOST_TRACED: Final = 10
+"""Stragglers are rare, so any further young repeats count."""
 
 
 class Journeys:
@@ -188,7 +190,21 @@ class Journeys:
         alone = self._alone(unexplained, *window)
         for met, zones in self._other_maps() if alone.any() else ():
             alone &= ~met | self._alone(alone & met, *window, zones)
+        for row in np.flatnonzero(alone)[:_MOST_TRACED]:
+            alone[row] = not self._joined_a_straggler(int(row))
         return found(alone, scores.describe)
+
+    def _joined_a_straggler(self, row: int) -> bool:
+        """Whether a question about its zone, asked just before amid a fault, ended with no answer
+        and yet reached its expert. That ask was under way after its query had ended.
+        """
+        scores, due_s = self._scores, self._scores.asked.due_s
+        zones, before_s = self._run.zones(scores.asked.context), due_s[row] - due_s
+        near = (before_s > 0) & (before_s < DEADLINE_S + 2 * _HELD_UP_S) & (zones == zones[row])
+        rows = np.flatnonzero(near & ~scores.answered)
+        rows = rows[self._run.timeline.stable_period(due_s[rows], due_s[rows]) < 0]
+        recorded = self.visits.filter(pl.col("device") == scores.node[row])["query"]
+        return bool(scores.replies["id"].hash().gather(rows).is_in(recorded.implode()).any())
 
     def _other_maps(self) -> Iterator[tuple[Bools, Ints]]:
         """For each other map, the replies that met a device with it, and every question's zone."""
