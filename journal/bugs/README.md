@@ -79,7 +79,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [61](61-lost-experts-refuse-the-road.md) | Lost experts had a road refused, and hid `nearby` | fixed |
 | [62](62-false-answer-at-a-box-s-address.md) | Whatever answered pings at a missing box's address made phones label without end | fixed |
 | [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | partly fixed |
-| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | fixed |
+| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | partly fixed |
 | [65](65-summary-too-large-to-deliver.md) | A box with 760,000 contexts never delivered them | fixed |
 | [66](66-uplink-fails-over.md) | A node with two uplinks was cut off for good when one went down | fixed |
 | [67](67-dead-lan-mutes-the-box.md) | A LAN that lost its link muted the whole box | fixed |
@@ -139,7 +139,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [119](119-range-as-offset.md) | A range of over two hours was read as an offset from UTC | fixed |
 | [120](120-slow-summary-vouched-past.md) | Hubs vouched past a large summary that was still on a phone's link | fixed |
 | [121](121-idle-expert-keeps-dead-links.md) | An idle expert kept its links to homes that had crashed and were back | fixed |
-| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | fixed |
+| [122](122-nat-trial-never-ends.md) | An expert with one home does not learn its NAT while it is asked often | partly fixed |
 | [123](123-runner-up-passed-over.md) | A runner-up that had once missed an ask was passed over when the best expert died | fixed |
 | [124](124-full-expert-called-timeout.md) | Questions beyond an expert's capacity were refused as `timeout` | fixed |
 | [125](125-nat-of-16-s.md) | A NAT that remembers for 16 s passed the trial of an 18 s period | fixed |
