@@ -23,7 +23,7 @@ from the first copy. With the default lease the age is within bounds, but the `p
 
 A fix of one line was built but not landed: only a refusal can be the home's word. In four simulated runs of
 4,000 questions, two of them with 10% loss at the experts, answers over the lease fell from 125 to 0.
-`tests/routing` passes with it. No schedules were played.
+On real processes, three runs of 3,000 had none. `tests/routing` passes with it. No schedules were played.
 
 **Cost.** Three bytes a reply. A lease under an ask's round trip no longer shields a busy expert. In
 simulation, with `lease_ms = 0` and 1,000 questions a second for one phone's road, 66% were refused as `busy`,
