@@ -9,7 +9,8 @@
 **Cause.** A question that was due in a burst of loss timed out, and its ask reached the expert 2 s later. A later
 question joined that ask. The checker looked back only 1.8 s for another question.
 
-**Fix.** A question about the zone also explains it if it was asked amid a fault in the last 3.2 s, got no answer,
+**Fix.** A question about the zone also explains it if it was asked amid a fault in the last 3.2 s, timed out,
+with no answer,
 and was recorded by that expert.
 
 **Cost.** None.

@@ -111,6 +111,26 @@ def test_a_wiped_phone_stops_voting_though_its_agent_stalls_while_it_probes(seed
     assert_bob_is_forgotten(story, keeper)
 
 
+def test_an_agent_that_wakes_from_a_long_pause_pools_no_opinion_of_a_wiped_phone(seed):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(4))
+    story.phone("bob", {ROAD: 0.8}, dialable=False)
+    story.settle()
+    story.run(ACTIVE_S + GRACE_S)
+    story.publish(agent := agent_of(story, "bob"), {ROAD: 0.9})
+    assert story.load([agent], [ROAD], 2, 2)[-1].outcome.consensus.experts == 2
+    story.sever(["bob"], [agent])
+    story.wipe("bob")
+    story.run(1)
+    story.pause(agent)
+    story.run(20)
+    story.resume(agent)
+    for _ in range(40):
+        story.run(0.2)
+        asked = story.ask(agent, ROAD, hop_limit=1)  # too few to hand it to a surer keeper
+        assert asked.outcome.consensus.experts == 1
+
+
 def test_a_notice_is_not_repeated_once_it_is_echoed(seed):
     story, _, agent = with_a_dissenter(seed)
     said = listen(story)

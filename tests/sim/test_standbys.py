@@ -3,7 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
-from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S
+from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S, PROBE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, named, road, survey
 
@@ -38,6 +38,19 @@ def test_standbys_take_turns_to_step_up(seed):
         most = max(most, len(volunteers(story)))
     assert most <= ENOUGH_HUBS + 2
     assert answered > 0.9
+
+
+def test_standbys_take_turns_to_step_up_by_how_many_are_heard_ahead(seed):
+    story = boxes_lost(seed, phones=24)
+    standbys = story.devices["p0"].router.homes.search.known().standbys
+    device = next(one for one in story.devices.values() if one.address == standbys[0])
+    search, now = device.router.homes.search, device.agenda.now
+    search._hub_heard_at = -1000.0
+    for ahead in range(3):
+        search._ahead_heard_at = dict.fromkeys(standbys[1 : 1 + ahead], now)
+        for more_s, may in (-0.1, False), (0.1, True):
+            search.alone_at = now - min(PROBE_S * (1 + ahead), GRACE_S) - more_s
+            assert search.may_step_up() == may
 
 
 def test_a_standby_that_answers_but_will_not_step_up_holds_the_others_up_only_for_a_while(seed):

@@ -201,7 +201,8 @@ class Journeys:
         scores, due_s = self._scores, self._scores.asked.due_s
         zones, before_s = self._run.zones(scores.asked.context), due_s[row] - due_s
         near = (before_s > 0) & (before_s < DEADLINE_S + 2 * _HELD_UP_S) & (zones == zones[row])
-        rows = np.flatnonzero(near & ~scores.answered)
+        timed_out = (scores.replies["reason"] == "timeout").fill_null(False).to_numpy()
+        rows = np.flatnonzero(near & timed_out & ~scores.answered)
         rows = rows[self._run.timeline.stable_period(due_s[rows], due_s[rows]) < 0]
         recorded = self.visits.filter(pl.col("device") == scores.node[row])["query"]
         return bool(scores.replies["id"].hash().gather(rows).is_in(recorded.implode()).any())

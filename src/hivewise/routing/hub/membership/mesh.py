@@ -20,6 +20,7 @@ from hivewise.routing.params import (
     BREAK_S,
     EPOCH_S,
     FULL_MESH,
+    GRACE_S,
     HEARTBEAT_S,
     HEARTBEATS_A_SECOND,
     OVERDUE_S,
@@ -281,6 +282,8 @@ class Mesh:
         """Whether an agent would have told of any change since that report."""
         lately = self._agenda.now < told_at + _REPORTED_S
         same_run = told_at > self.restarted_at.get(agent, -inf)
+        if agent == self.seat and self._agenda.now < self.trust.lost_track_at + GRACE_S:
+            return False  # it was away, and has yet to find out which of its phones have gone
         return self.prompt and lately and same_run and self.has_unbroken_contact(agent)
 
     def telling(self) -> int:
