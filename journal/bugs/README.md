@@ -233,6 +233,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [233](233-killed-erase-warns-of-a-loss.md) | A kill inside `erase --everything` drew a warning of lost trips | fixed |
 | [234](234-no-relay-undone.md) | `control --no-relay` was undone when the data folder returned | fixed |
 | [235](235-short-damaged-log.md) | A short log that was damaged at its end had none of its good rows stored | fixed |
+| [236](236-scrub-beside-another-writer.md) | The scrub damaged the store if another program committed meanwhile | fixed |
 | [240](240-walker-at-the-lights.md) | Walks were published if the walker mostly waited to cross | fixed |
 | [241](241-one-walk-is-a-ferry.md) | One walk was published as a long wait | fixed |
 | [242](242-first-row-refuses-a-log.md) | A sound log was refused if its first row filled a seldom filled column | fixed |
@@ -241,3 +242,6 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | open |
 | [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
 | [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | open |
+| [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | partly fixed |
+| [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
+| [262](262-reload-forgets-an-absent-box.md) | A new map forgot the absent box that broke a tie of calendars | fixed |

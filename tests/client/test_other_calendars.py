@@ -131,6 +131,15 @@ async def test_a_box_that_is_away_still_breaks_a_tie(town):
     await eventually(gone)
     assert await outvoted() and (await wrong.status()).warnings
     assert (await answered(box, 2)).node == "box"
+    with (town.folder / "segments.csv").open("a") as roads:
+        roads.write("101,101,102,10100,0,100,9\n")
+    await box.reload()
+
+    async def linked():
+        return (await box.status()).gauges["other_maps"] == 1
+
+    await eventually(linked)
+    assert await outvoted(), "a new map must not forget it"
 
 
 async def test_no_answer_waits_for_a_large_model_to_be_gone_over(town, monkeypatch):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.model.context import SLOTS, context_of
+from hivewise.model.same_road import MapChange, Place
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 from hivewise.routing.peer import Peer
 from tests.sim.test_deputies import HOT, city, deputies, rush
@@ -395,3 +396,35 @@ def test_a_keeper_with_the_old_map_asks_about_a_road_that_a_newer_agent_doubts(s
     story.remap(agent, CityMap(WITHOUT_THE_ROAD["moved"]))
     story.run(OFFER_MEMORY_S + GRACE_S)
     assert story.ask(keeper, ROAD).node == "van" and story.ask(agent, ROAD).node is None
+
+
+def test_a_street_whose_junctions_trade_ids_keeps_its_direction(seed):
+    both = [
+        *ROADS,
+        *(
+            replace(r, segment=r.segment + 256, from_node=r.to_node, to_node=r.from_node)
+            for r in ROADS
+        ),
+    ]
+    trade = {7: 8, 8: 7}
+    new = [
+        replace(
+            r,
+            from_node=trade.get(r.from_node, r.from_node),
+            to_node=trade.get(r.to_node, r.to_node),
+        )
+        for r in both
+    ]
+    story = Story(Peer, seed=seed, city=CityMap(new))
+    story.fog("f0")
+    story.phone("van", {ROAD: 0.8}, relay=False, city=CityMap(both))
+    story.settle()
+    assert replies(story, ["f0"], Story.context(7 + 256)) == {(False, "unknown")}
+    assert replies(story, ["f0"], ROAD) == {(True, None)}
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a store does not know the roads at its ends")
+def test_stored_trips_keep_their_direction_when_a_street_s_junctions_trade_ids(seed):
+    there = replace(ROADS[7], from_node=8, to_node=7)
+    change = MapChange(CityMap([there, replace(ROADS[7], segment=256)]))
+    assert change.find(Place(False, ROADS[7])) in (None, there)

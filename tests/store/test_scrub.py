@@ -1,5 +1,8 @@
 """An erase leaves nothing of its road in the pages that an undone commit wrote to."""
 
+import subprocess
+import sys
+
 import pytest
 
 from hivewise.node.store import database
@@ -23,7 +26,8 @@ def undone(start, stop, data):
         (data / JOURNAL).write_bytes(beside[JOURNAL])
         assert start().count == 3 + acknowledged
         stop()
-        assert written_free_pages(data / FILE_NAME, PAGE)
+        with (data / FILE_NAME).open("rb") as file:
+            assert written_free_pages(file, PAGE)
 
     return undone
 
@@ -45,3 +49,18 @@ def test_a_damaged_free_list_has_no_page_in_use_blanked(undone, start, data, mon
     replace_store(data, content)
     assert "damaged" in erase(start(), segments=[5]).pending
     assert b"trip-1-55" in files_of(data)
+
+
+def test_no_other_program_commits_while_the_file_is_blanked(start, data, monkeypatch):
+    store, scrub, errors = start(), database.scrub, []
+    add(store, 55, 60, 65, segment=9)
+    tool = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=0).execute('VACUUM')"
+
+    def beside_a_tool(*args):
+        command = [sys.executable, "-c", tool, data / FILE_NAME]
+        errors.append(subprocess.run(command, capture_output=True, text=True, check=False).stderr)
+        scrub(*args)
+
+    monkeypatch.setattr(database, "scrub", beside_a_tool)
+    assert not erase(store, segments=[9]).pending
+    assert len(errors) == 1 and "locked" in errors[0]

@@ -64,6 +64,10 @@ class MapChange:
     def __init__(self, city: CityMap, landmarks: Sequence[Place] = ()) -> None:
         self._city, self._landmarks = city, landmarks
         pairs = [(mark, now) for mark in landmarks if (now := self._by_ids(mark.road))]
+        # Its junctions' ids may have gone to another road, while it kept its own and its place.
+        pairs = [
+            (m, now) for m, now in pairs if now.segment == m.road.segment or not self._is_named(m)
+        ]
         moved = [(mark, now) for mark, now in pairs if not self._is_at(mark, now, exactly=True)]
         self._carry: Callable[[complex], complex] | None = None
         self._slack_m = 0.0

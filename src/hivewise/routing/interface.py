@@ -120,6 +120,8 @@ class Dates(Protocol):
     """How the node dates its trips and questions."""
 
     own: Dating
+    boxes: dict[str, Dating]
+    """Routing's record of them, which outlasts the router that a new map replaces."""
 
     def follow(self, leading: tuple[Dating, ...]) -> None:
         """These now lead among the hubs. With none, its own does."""

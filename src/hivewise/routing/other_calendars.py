@@ -25,7 +25,7 @@ class OtherCalendars:
         self._agenda, self._model, self._dates = host.agenda, host.model, host.dates
         self._is_box = host.settings.kind == "fog"
         self._hubs: dict[Neighbour, Hello] = {}
-        self._boxes: dict[str, Dating] = {}
+        self._boxes = {} if host.dates is None else host.dates.boxes
         """As each was last heard. Those that are away only break a tie."""
         self._list = host.hubs
         self.own = None if host.dates is None else host.dates.own

@@ -144,7 +144,9 @@ class OtherMap:
         found = change.find(place) or self._named(road, place)
         if found is None:
             return None
-        if junctions(found) == junctions(place.road) and not change.renames_junctions:
+        named = self._city.segments.get(road.segment)
+        traded = named is not None and junctions(named) == junctions(found)[::-1]
+        if junctions(found) == junctions(place.road) and not (change.renames_junctions or traded):
             return found.segment
         runs = self._runs_like(road, found)
         if runs < 0:

@@ -24,6 +24,7 @@ class Calendars:
         self.own = config.calendar.dating(config.time_zone)
         self.history_of: Callable[[Context], bytes] = lambda context: b""
         self.others: list[Dating] = []
+        self.boxes: dict[str, Dating] = {}
         self.calendar, self.zone = config.calendar, ZoneInfo(config.time_zone)
         """The city's, by which questions are dated."""
         self._config, self._leading = config, [self.own]

@@ -307,14 +307,18 @@ class Database:
 
     def scrub(self) -> None:
         """Blanks the file's unused bytes, which keep copies of deleted rows."""
-        with explained(self.path):
-            page_bytes = self.open().execute("PRAGMA page_size").fetchone()[0]
-            self.close()  # its cache holds the same bytes, and would write them back
-            if free_pages := written_free_pages(self.path, page_bytes):
-                if self.open().execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
-                    raise StoreDamaged(self.path, "its pages do not add up")
-                self.close()
-            scrub(self.path, page_bytes, free_pages)
+        with explained(self.path), ExitStack() as lock:
+            connection = self.open()
+            lock.callback(self.close)  # its cache holds the same bytes, and would write them back
+            connection.execute(f"PRAGMA busy_timeout = {_READER_WAIT_S * 1000:.0f}")
+            connection.execute("BEGIN EXCLUSIVE")  # or another program could reuse a free page
+            lock.enter_context(readers_kept_out(self.path))
+            file = lock.enter_context(self.path.open("r+b", buffering=1 << 20))
+            page_bytes = connection.execute("PRAGMA page_size").fetchone()[0]
+            free_pages = written_free_pages(file, page_bytes)
+            if free_pages and connection.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
+                raise StoreDamaged(self.path, "its pages do not add up")
+            scrub(file, page_bytes, free_pages)
 
     def destroy(self) -> None:
         """Needs no room. The next use finds an empty store.

@@ -9,8 +9,7 @@ harm, since it changes no byte that SQLite reads. The layout is SQLite's publish
 import os
 import struct
 from collections.abc import Collection, Iterator
-from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 _FILE_HEADER_BYTES: Final = 100
 _PAGE_HEADER_BYTES: Final = {2: 12, 5: 12, 10: 8, 13: 8}
@@ -21,35 +20,33 @@ _FIRST_TRUNK: Final = struct.Struct(">32xI")
 _TRUNK_HEADER: Final = struct.Struct(">II")
 
 
-def written_free_pages(path: Path, page_bytes: int) -> set[int]:
+def written_free_pages(file: BinaryIO, page_bytes: int) -> set[int]:
     """The leaves of the free list that are not blank. If the list is damaged, some are in use."""
-    with path.open("rb", buffering=0) as file:
 
-        def page(number: int) -> bytes:
-            found = os.pread(file.fileno(), page_bytes, max(number - 1, 0) * page_bytes)
-            return found.ljust(page_bytes, b"\0")
+    def page(number: int) -> bytes:
+        found = os.pread(file.fileno(), page_bytes, max(number - 1, 0) * page_bytes)
+        return found.ljust(page_bytes, b"\0")
 
-        (trunk,), seen, leaves = _FIRST_TRUNK.unpack_from(page(1)), {0}, set[int]()
-        while trunk not in seen:
-            seen.add(trunk)
-            trunk, count = _TRUNK_HEADER.unpack_from(content := page(trunk))
-            listed = content[_TRUNK_HEADER.size :][: 4 * count]
-            leaves.update(leaf for (leaf,) in struct.iter_unpack(">I", listed))
-        return {leaf for leaf in leaves if page(leaf).count(0) < page_bytes}
+    (trunk,), seen, leaves = _FIRST_TRUNK.unpack_from(page(1)), {0}, set[int]()
+    while trunk not in seen:
+        seen.add(trunk)
+        trunk, count = _TRUNK_HEADER.unpack_from(content := page(trunk))
+        listed = content[_TRUNK_HEADER.size :][: 4 * count]
+        leaves.update(leaf for (leaf,) in struct.iter_unpack(">I", listed))
+    return {leaf for leaf in leaves if page(leaf).count(0) < page_bytes}
 
 
-def scrub(path: Path, page_bytes: int, free_pages: Collection[int]) -> None:
-    """No commit may be unfinished, and this process must have no connection to the file."""
-    with path.open("r+b", buffering=1 << 20) as file:
-        for number in free_pages:
-            os.pwrite(file.fileno(), bytes(page_bytes), (number - 1) * page_bytes)
-        offset = 0
-        while page := file.read(page_bytes):
-            for start, end in _unused(page, 0 if offset else _FILE_HEADER_BYTES):
-                if page.count(0, start, end) < end - start <= len(page) - start:
-                    os.pwrite(file.fileno(), bytes(end - start), offset + start)
-            offset += page_bytes
-        os.fsync(file.fileno())
+def scrub(file: BinaryIO, page_bytes: int, free_pages: Collection[int]) -> None:
+    """No commit may be unfinished, and no other program may begin one meanwhile."""
+    for number in free_pages:
+        os.pwrite(file.fileno(), bytes(page_bytes), (number - 1) * page_bytes)
+    offset = 0
+    while page := file.read(page_bytes):
+        for start, end in _unused(page, 0 if offset else _FILE_HEADER_BYTES):
+            if page.count(0, start, end) < end - start <= len(page) - start:
+                os.pwrite(file.fileno(), bytes(end - start), offset + start)
+        offset += page_bytes
+    os.fsync(file.fileno())
 
 
 def _unused(page: bytes, header: int) -> Iterator[tuple[int, int]]:
