@@ -97,3 +97,54 @@ def test_a_line_that_is_no_row_does_not_excuse_a_short_one(tmp_path, line):
     short = "2,2027-01-04T08:10:00,clear,12"
     found, errors = read(tmp_path, [f"{HEAD},passengers", short, *rows[:9], line, *rows[9:]])
     assert (len(found), [error.line for error in errors]) == (30, [2])
+
+
+@pytest.mark.parametrize(
+    ("column", "filled", "refused"),
+    [
+        ("delay_s", range(25, 300, 20), []),
+        ("delay", range(12), range(12, 22)),
+        ("delay", [*range(21), *range(40, 300, 3)], range(21, 31)),
+    ],
+)
+def test_refused_rows_get_no_later_ones_refused(tmp_path, column, filled, refused):
+    rows = [text + ",7" * (n in filled) for n, text in enumerate(10 * ROWS)]
+    found, errors = read(tmp_path, [f"{HEAD},{column}", *rows])
+    assert [error.line - 2 for error in errors] == [*refused]
+    assert len(found) == len(rows) - len(refused)
+
+
+@pytest.mark.parametrize(
+    ("place", "cells"),
+    [
+        (0, ["20"]),
+        (25, ["20"]),
+        (25, ["20", "", ""]),
+        pytest.param(
+            0,
+            ["20", "", ""],
+            marks=pytest.mark.xfail(strict=True, reason="known issue: they look like sound rows"),
+        ),
+    ],
+)
+def test_a_few_rows_that_lack_their_seconds_do_not_excuse_each_other(tmp_path, place, cells):
+    rows = [f"{text},{cells[n % len(cells)]}" for n, text in enumerate(ROWS)]
+    rows[place:place] = ["2,2027-01-04T08:10:00,clear,12"] * 5
+    found, errors = read(tmp_path, [f"{HEAD},delay", *rows])
+    assert (len(found), len(errors)) == (30, 5)
+
+
+@pytest.mark.parametrize("mark", ["\ufeff# ", "\ufeff // ", "__", "REM ", "was: "])
+def test_whatever_stands_before_a_header_may_comment_it_out(tmp_path, mark):
+    with pytest.raises(FileError, match="a comment or a further header"):
+        read(tmp_path, [f"id,{HEAD}", f"{mark}id,seconds,time,weather,segment", f"a,{ROWS[0]}"])
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [("id", '\ufeff"id"'), ("id", "trip_id"), ("id", "Bus line"), ("_id", "_id"), ("A id", "A id")],
+)
+def test_a_further_header_may_start_with_any_column(tmp_path, first, second):
+    other = [f"{second},seconds,time,weather,segment", "b,33,2027-01-04T08:10:00,clear,20"]
+    found, errors = read(tmp_path, [f"{first},{HEAD}", f"a,{ROWS[0]}", *other])
+    assert ([(o.segment, o.seconds) for o in found], errors) == ([(1, 60), (20, 33)], [])

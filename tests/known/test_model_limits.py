@@ -62,3 +62,11 @@ def test_riders_who_met_a_light_by_turns_are_not_disputed():
 def test_a_ferry_whose_waits_are_at_walking_pace_shows():
     said = published([118, 1100, 122, 120, 1400, 125], 1680, 120)
     should(said.stops or said.long_wait, "its waits are taken for walks")
+
+
+@known_issue("among waits that average over 2 minutes, the steady few are not taken for walks")
+def test_a_walker_who_mostly_waits_long_is_not_published():
+    random = Random(1)
+    waits = [random.uniform(100, 180) * (n % 5 < 3) for n in range(20)]
+    said = published([58 * random.lognormvariate(0, 0.06) + s for s in waits], 80, 6)
+    should(not said, f"others are told {said}")

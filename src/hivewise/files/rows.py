@@ -2,6 +2,7 @@
 
 import csv
 import re
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from typing import Final
 
@@ -58,6 +59,25 @@ class Rows:
 
     def _reader(self, lines: Iterator[str], *, strict: bool) -> Iterator[list[str]]:
         return csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True, strict=strict)
+
+
+class Widths:
+    """How many cells the rows so far had. Refused ones count, or one refusal would bring more."""
+
+    def __init__(self) -> None:
+        self._all: Counter[int] = Counter()
+        self._last: deque[int] = deque(maxlen=MANY_ROWS)
+
+    def add(self, width: int) -> None:
+        self._all[width] += 1
+        self._last.append(width)
+
+    def often_lack(self, column: int, below: Sequence[list[str]]) -> bool:
+        """Whether half of those nearby do, or most of all. A few may share one fault."""
+        in_all = sum(n for width, n in self._all.items() if width <= column)
+        if 2 * in_all > max(self._all.total(), MANY_ROWS):
+            return True
+        return 2 * sum(width <= column for width in (*self._last, *map(len, below))) >= MANY_ROWS
 
 
 def is_number(cell: str) -> bool:

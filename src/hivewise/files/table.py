@@ -5,7 +5,7 @@ import gzip
 import os
 import re
 import zlib
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
-from hivewise.files.rows import MANY_ROWS, Rows, holds_numbers, looks_cut, looks_whole
+from hivewise.files.rows import MANY_ROWS, Rows, Widths, holds_numbers, looks_cut, looks_whole
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
@@ -23,7 +23,7 @@ _BLOCK: Final = 4096
 _TEXT_COLUMNS: Final = ("", "note", "notes", "comment", "comments", "remark", "remarks", "name")
 _MEASURE: Final = re.compile(r"speed|k[mp]_?h|mph|length|dist|count|^l(at|on)$|_(m|km|s|ms)$")
 """Names of columns of numbers, for a first row, when no cell has shown what they hold."""
-_MARK: Final = re.compile(r'\s*([^\w\s"\ufeff]*)')
+_MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
@@ -99,7 +99,7 @@ def read_table(
         in_doubt = decimal is not None or delimiter != ","
         unsettled = [i for i, n in enumerate(names) if in_doubt and n in (measures or names)]
         recent: deque[list[str]] = deque(maxlen=MANY_ROWS)
-        widths: Counter[int] = Counter()
+        widths = Widths()
 
         def is_comment(row: list[str]) -> bool:
             """Of a line that starts with #. An id, a note or #N/A may start so too."""
@@ -124,13 +124,12 @@ def read_table(
 
         def may_leave_out(column: int) -> bool:
             """A column of numbers may be what is left, where an earlier cell was left out."""
-            if header[column] in _TEXT_COLUMNS:
+            below = [row for line, row in first_rows.items() if line > rows.line]
+            if header[column] in _TEXT_COLUMNS or widths.often_lack(column, below):
                 return True
             if not recent and _MEASURE.search(header[column]):
                 return False
-            if 2 * sum(n for width, n in widths.items() if width <= column) > widths.total():
-                return True
-            others = [*recent, *[row for line, row in first_rows.items() if line > rows.line]]
+            others = [*recent, *below]
             return not holds_numbers([o[column] if column < len(o) else None for o in others])
 
         # The limit is the whole process's, so it is only ever raised.
@@ -153,16 +152,17 @@ def read_table(
             # It may give that one's units, unless that one may be a comment.
             under = header if line == above + 1 and not mark else None
             if not is_data and (again := _header_again(path, line, row, required, under)):
-                if (own := _mark_of(row)) not in ("", mark) and again != header:
+                if (own := _mark_of(row, header)) not in ("", mark) and again != header:
                     cause = f"this may be a comment or a further header; delete it, or its {own}"
                     raise FileError(path, line, cause)
                 mark = mark if own else ""
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
-                widths.clear()
+                widths = Widths()
                 first_rows.clear()
                 continue
+            length = len(row)
             try:
                 if rows.is_unended and len(row) <= len(header):
                     check_finished(row)
@@ -180,8 +180,9 @@ def read_table(
                 on_error(FileError(path, line, str(error)))
             else:
                 recent.append(row)
-                widths[len(row)] += 1
                 yield line, cells
+            if may_be_cut and length >= needed:
+                widths.add(length)
 
 
 def _peek(text: Iterator[str], most: int) -> tuple[list[str], Iterator[str]]:
@@ -199,8 +200,11 @@ def _peek(text: Iterator[str], most: int) -> tuple[list[str], Iterator[str]]:
     return ahead, chain(ahead, text)
 
 
-def _mark_of(row: list[str]) -> str:
-    return str(_MARK.findall(row[0])[0][:10])
+def _mark_of(row: list[str], earlier: Sequence[str] = ()) -> str:
+    """The punctuation with which it starts, or a word before the name of an `earlier` column."""
+    word, _, rest = row[0].strip().partition(" ")
+    is_added = rest and column_name(rest) in earlier and column_name(row[0]) not in earlier
+    return str(_MARK.findall(row[0])[0] or (word if is_added else ""))[:10]
 
 
 def _ends_with_a_block(path: Path) -> bool:
