@@ -17,6 +17,7 @@ rest keep the delimiter of the empty cell. A first row is judged by the rows bel
 
 **What is left.** Where the writer leaves out empty last cells, a row that lacks its seconds and has that last
 number is the same bytes as its sound rows, and is misread. Refusing them all refused sound logs (bug 150).
+Faulty rows can pass for such a writer's: 10 among 20 (bug 250), or a few at the very top if the column is seldom filled.
 
 **Test.** `tests/files/test_observation_files.py::test_a_short_row_is_read_only_if_what_it_lacks_is_text`, and
 the two tests of a row that lacks its seconds in `tests/files/test_sound_logs.py`. The rest is an expected

@@ -15,7 +15,7 @@ its seconds.
 file's rows so far have left out may always be left out.
 
 **Cost.** Where filled rows are most of the last 20 and most of the file so far, later short rows are still
-refused, and named.
+refused, and named. Bug 250 changed how the rows are counted.
 
 **What failed.** Nothing.
 

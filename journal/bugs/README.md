@@ -242,6 +242,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | open |
 | [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
 | [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | open |
+| [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | partly fixed |
+| [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
+| [252](252-walker-with-long-waits.md) | Walks are published if the walker's waits average over 2 minutes | open |
+| [253](253-second-calendar-and-new-map.md) | A future holiday that comes with an added road moves answers by one trip | open |
 | [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | partly fixed |
 | [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
 | [262](262-reload-forgets-an-absent-box.md) | A new map forgot the absent box that broke a tie of calendars | fixed |

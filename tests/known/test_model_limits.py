@@ -70,3 +70,10 @@ def test_a_walker_who_mostly_waits_long_is_not_published():
     waits = [random.uniform(100, 180) * (n % 5 < 3) for n in range(20)]
     said = published([58 * random.lognormvariate(0, 0.06) + s for s in waits], 80, 6)
     should(not said, f"others are told {said}")
+
+
+@known_issue("where most rows fill a last cell, one that leaves it out may lack its seconds")
+def test_a_log_whose_last_cell_is_mostly_filled_is_read_whole(tmp_path):
+    rows = [text + ",20" * (n % 3 < 2) for n, text in enumerate(ROWS)]
+    _, errors = read(tmp_path, [f"{HEAD},delay", *rows])
+    should(not errors, f"{len(errors)} sound rows are refused")
