@@ -18,3 +18,4 @@ not keep the roads beside its own, and no fix was tried.
 
 **Test.** `tests/sim/test_other_maps.py::test_a_street_whose_junctions_trade_ids_keeps_its_direction`. The test
 after it is expected to fail.
+Its script still fails, on the stored trips alone.

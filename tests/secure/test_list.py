@@ -243,6 +243,18 @@ def test_hubs_that_remember_no_past_count_the_list_that_one_of_them_began_with(a
         assert is_quorum(0b1110, wiped.current.in_use) != needed
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: its backup has no note of the list's use")
+def test_a_restored_box_counts_the_list_that_it_had_before_boxes_came_late(authority):
+    (first,) = boxes(authority, "a")
+    backup = held_by(first)
+    Device(authority, "phone", role="phone")
+    boxes(authority, "b c d")
+    clock = lambda: time.time() + 32 * DAY_S  # noqa: E731
+    credentials = first.credentials(revoked=authority.revocations())
+    restored = KnownHubs(credentials, backup.current.signed, clock, backup.save_use())
+    assert not is_quorum(0b1110, restored.current.in_use)
+
+
 def test_only_the_operator_s_word_ends_a_list_that_was_lately_in_use(authority, monkeypatch):
     monkeypatch.chdir(authority.folder.parent)
     (first,) = boxes(authority, "a")
