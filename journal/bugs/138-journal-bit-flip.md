@@ -17,6 +17,9 @@ place. A random mark in the store's header keeps it from being played over anoth
 **Cost.** Two more syncs for each commit, and room for the journal twice. A large commit holds up to 64 MiB in
 memory, where it held 16. None of that was timed.
 
+With all of this release's fixes, a call that stores 20 trips took 6.8 ms (5.5 to 7.8) at `c32776b`, against 3.4 ms
+(3.1 to 3.8) at `43d7d4b`. Each is the median of 300 calls to a real node, on an idle machine, three runs of each in turn.
+
 **What failed.** The journal still stands alone if the disk has no room for its spare, and until the end of a
 commit that changes over 64 MiB, since SQLite gives no notice before it writes pages early. Holding any commit
 in memory was not chosen: an erase on a large store could then exhaust it at every start.

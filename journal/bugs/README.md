@@ -221,6 +221,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [210](210-one-device-pooled-twice.md) | One device counted twice in a consensus | fixed |
 | [211](211-straggling-ask.md) | The checker blamed a repeat that had joined a straggling ask | fixed |
 | [212](212-paused-agent-pools-a-wiped-phone.md) | A box that woke from a long pause pooled a wiped phone's opinion | fixed |
+| [213](213-alias-met-in-another-zone-first.md) | The checker sometimes missed an alias that linked two zones | fixed |
 | [220](220-restored-successor-readmits.md) | A restore of the successor let a revoked device back in at the last step | fixed |
 | [221](221-retired-authority-taken-for-successor.md) | `ca recover` took a retired authority for a successor | fixed |
 | [222](222-retirement-from-the-retired-box.md) | A retirement did not spread from the retired box, if that started with it | fixed |

@@ -177,6 +177,13 @@ def test_an_alias_spans_only_the_zones_that_the_map_of_a_party_joins(
     assert found == ({"alias_links_zones"} if linked else set())
 
 
+@pytest.mark.parametrize("made_for", [0, -1])
+def test_an_alias_is_resolved_wherever_it_is_met_first(play, tmp_path, made_for):
+    zone = CITY.zone_of[ROUTE[made_for]]
+    assert play(lambda name, _: alias(name.encode(), zone)) == {"alias_links_zones"}
+    assert set(pl.read_csv(tmp_path / "shown.csv")["device"]) == {"rider-1"}
+
+
 def test_one_version_for_a_whole_model_is_caught(play, monkeypatch):
     monkeypatch.setattr(Snapshot, "version_of", lambda m, _: hash((m.secret, m.version)) % 2**53)
     assert play() == {"version_links_zones"}

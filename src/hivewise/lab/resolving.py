@@ -59,10 +59,10 @@ class Resolver:
         )
         shown = each.select("name", "zone").unique().collect(engine="streaming")
         likely = sorted(self._served, key=self._served.__getitem__, reverse=True)
-        devices = [
+        for name, zone in shown.iter_rows():
             self._names.resolve(name, zone, self._candidates(zone, likely))
-            for name, zone in shown.iter_rows()
-        ]
+        # Only now, since an alias that was made for one zone may first have been met in another.
+        devices = [self._names.resolve(name, zone, ()) for name, zone in shown.iter_rows()]
         shown = shown.with_columns(device=pl.Series(devices, dtype=pl.String))
         self._note(shown, each)
         aliases = shown.filter(pl.col("name") != pl.col("device")).unique("name")
