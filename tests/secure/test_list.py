@@ -243,7 +243,6 @@ def test_hubs_that_remember_no_past_count_the_list_that_one_of_them_began_with(a
         assert is_quorum(0b1110, wiped.current.in_use) != needed
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: its backup has no note of the list's use")
 def test_a_restored_box_counts_the_list_that_it_had_before_boxes_came_late(authority):
     (first,) = boxes(authority, "a")
     backup = held_by(first)

@@ -25,6 +25,8 @@ class KnownHubs(KnownList):
         """The last day on which it served phones, if that was by the present list."""
         self.accept(saved)
         self.hear(msgspec.msgpack.decode(use, type=Served) if use else ())
+        if list(self.current.seat_of) == [credentials.identity.name]:
+            self.note_use()  # this disk may be an old copy, and no other hub would know better
         began_with = self.current.number
         self.reload(credentials)
         self._began_with = began_with or self.current.number
