@@ -250,4 +250,4 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | partly fixed |
 | [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
 | [262](262-reload-forgets-an-absent-box.md) | A new map forgot the absent box that broke a tie of calendars | fixed |
-| [263](263-only-box-restored-before-late-boxes.md) | A restore of the only box undoes the fix for boxes that are installed late | open |
+| [263](263-only-box-restored-before-late-boxes.md) | A restore of the only box undid the fix for boxes that are installed late | fixed |
