@@ -11,8 +11,8 @@
 **Fix.** All of a command's files for a phone are merged by time before any row is sent. The receipt gives the
 places of the rows that were there already, so each file is still counted apart.
 
-**Cost.** The command holds all those files in memory. The receipt of any call with both new rows and duplicates
-has a further field, `known`.
+**Cost.** The command holds all those files in memory. It asks for those places with a header that no app sends
+(bug 285).
 
 **What failed.** Nothing.
 

@@ -178,6 +178,7 @@ class BlockingClient:
     ask = _blocking(Client.ask)
     trip = _blocking(Client.trip)
     observe = _blocking(Client.observe)
+    _observe_itemized = _blocking(Client._observe_itemized)
     status = _blocking(Client.status)
     wait_until_ready = _blocking(Client.wait_until_ready)
     shared = _blocking(Client.shared)

@@ -19,13 +19,20 @@ from hivewise.api.device import (
     Controls,
     Erased,
     Erasure,
+    Itemized,
     Shared,
     Status,
     Stored,
     Switches,
     Withheld,
 )
-from hivewise.api.encoding import FOLDER_HEADER, Failure, encode_request, encode_rows
+from hivewise.api.encoding import (
+    FOLDER_HEADER,
+    ITEMIZE_HEADER,
+    Failure,
+    encode_request,
+    encode_rows,
+)
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, NotAllowed, Unavailable
 from hivewise.api.line import Line
 from hivewise.api.notices import Notice
@@ -249,6 +256,10 @@ class Client:
         rows = list(observations) if isinstance(observations, Collection) else observations
         return await self._send("POST", "observations", Stored, await encode_rows(rows), _CALL_S)
 
+    async def _observe_itemized(self, rows: list[Observation]) -> Itemized:
+        data, asks = await encode_rows(rows), {ITEMIZE_HEADER: "1"}
+        return await self._send("POST", "observations", Itemized, data, _CALL_S, more_headers=asks)
+
     async def status(self) -> Status:
         return await self._call("GET", "status", Status, timeout_s=5)
 
@@ -363,6 +374,7 @@ class Client:
         data: bytes | AsyncIterator[bytes] | None,
         timeout_s: float,
         on_head: Callable[[aiohttp.ClientResponse], None] = lambda _: None,
+        more_headers: dict[str, str] | None = None,
     ) -> Result:
         line, tls = self._line(), self._target.tls or True
         session = line.session
@@ -371,6 +383,7 @@ class Client:
                 if session.closed:
                     raise Unavailable("this client was closed")
                 url, headers = self._target.locate()
+                headers = headers | (more_headers or {})
                 async with session.request(
                     method, f"{url}/v1/{path}", data=data, headers=headers, ssl=tls
                 ) as response:

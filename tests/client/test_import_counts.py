@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec.structs import asdict
 
 from tests.client.test_commands import hivewise_command
 
@@ -39,3 +40,16 @@ async def test_files_that_a_phone_gets_merged_are_counted_apart(town, box, obser
     files = [(1, 0), (1, 3)], [(2, 1), (1, 3), (2, 4), (101, 5)], [(102, 2)]
     assert await observe("phone", *files) == (1, [2, 0, 0], [3, 1, 0], [0, 0, 1])
     assert await observe("phone", *files) == (1, [0, 2, 0], [0, 4, 0], [0, 0, 1])
+
+
+async def test_the_receipt_of_an_app_has_only_the_counts(box):
+    row = {"segment": 2, "time": "2026-12-01T08:00", "weather": "rain", "seconds": 60}
+    rows = [row | {"id": id} for id in "abc"]
+    client = box[1]
+    await client.observe(rows[:1])
+    assert asdict(await client.observe(rows[:2])) == {
+        "stored": 1,
+        "duplicates": 1,
+        "unknown_segments": [],
+    }
+    assert await client._call("POST", "observations", dict, rows) == {"stored": 1, "duplicates": 2}

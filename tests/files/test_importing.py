@@ -3,7 +3,7 @@
 from contextlib import nullcontext
 from types import SimpleNamespace
 
-from hivewise.api.device import Stored
+from hivewise.api.device import Itemized
 from hivewise.cli import observe as command
 from hivewise.files.maps import read_map
 
@@ -23,7 +23,8 @@ def imported(tmp_path, monkeypatch, *files, is_loaded=True):
     )
     status.map_digest = read_map(city).digest if is_loaded else "an earlier map's"
     node = SimpleNamespace(
-        status=lambda: status, observe=lambda some: sent.extend(some) or Stored(len(some), 0)
+        status=lambda: status,
+        _observe_itemized=lambda some: sent.extend(some) or Itemized(len(some), 0),
     )
     monkeypatch.setattr(command, "connect", lambda *_: nullcontext(node))
     command.observe(logs)

@@ -82,6 +82,11 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     duplicates: int
     unknown_segments: list[int] = []
     """Those that this device's map lacks. Their trips count once a map has them."""
+
+
+class Itemized(Stored, frozen=True, omit_defaults=True):
+    """For `hivewise observe`, which sends several files in one call and counts each apart."""
+
     known: list[int] = []
     """The places of the duplicates in the call. Empty if nothing was new."""
 

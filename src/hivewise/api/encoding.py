@@ -17,6 +17,8 @@ from hivewise.model.citymap import CityMap
 
 FOLDER_HEADER: Final = "Hivewise-Data"
 """The data folder that the caller means, since a copy of one has the same URL and token."""
+ITEMIZE_HEADER: Final = "Hivewise-Itemize"
+"""Asks for an `Itemized` receipt."""
 
 _ROWS_A_TURN: Final = 1000
 _REST_S: Final = 0.001

@@ -14,7 +14,7 @@ from zoneinfo import ZoneInfo
 
 import typer
 
-from hivewise.api.device import Stored
+from hivewise.api.device import Itemized
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
@@ -79,7 +79,7 @@ class _Entry(NamedTuple):
 
 class _Sent(NamedTuple):
     taken: list[_Entry]
-    receipt: Stored
+    receipt: Itemized
     refused: list[tuple[_Entry, str]]
     """Each row that the node would not take, with the cause."""
 
@@ -206,7 +206,7 @@ def _send(client: "BlockingClient", batch: list[_Entry]) -> _Sent:
     tries = 0
     while True:
         try:
-            return _Sent(batch, client.observe([entry.row for entry in batch]), refused)
+            return _Sent(batch, client._observe_itemized([entry.row for entry in batch]), refused)
         except Conflict as conflict:
             if not conflict.positions:
                 raise

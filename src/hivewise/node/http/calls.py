@@ -13,6 +13,7 @@ from hivewise.api.device import (
     Controls,
     Erased,
     Erasure,
+    Itemized,
     Shared,
     Status,
     Stored,
@@ -44,6 +45,7 @@ class Upload(NamedTuple):
     """Their segments that are not on the map."""
     city: CityMap
     """The map by which they were read."""
+    itemize: bool = False
 
 
 class WrittenErasure(Erasure, frozen=True, forbid_unknown_fields=True):
@@ -92,7 +94,8 @@ async def observe(device: Device, upload: Upload) -> Stored:
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
-    return Stored(receipt.stored, receipt.duplicates, upload.unknown, receipt.known)
+    counts = receipt.stored, receipt.duplicates, upload.unknown
+    return Itemized(*counts, receipt.known) if upload.itemize else Stored(*counts)
 
 
 async def read_upload(body: AsyncIterator[bytes], device: Device) -> Upload:

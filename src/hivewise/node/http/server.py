@@ -17,7 +17,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hivewise.api import stream
-from hivewise.api.encoding import FOLDER_HEADER, Failure, check_not_rounded, encode
+from hivewise.api.encoding import FOLDER_HEADER, ITEMIZE_HEADER, Failure, check_not_rounded, encode
 from hivewise.api.errors import BadRequest, Conflict, NotAllowed, TooLarge, Unavailable
 from hivewise.api.questions import segment_id
 from hivewise.files.numbers import integer
@@ -249,7 +249,8 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
     if call.takes is None:
         return None
     if call.takes is Upload:
-        return await read_upload(bodies.pieces(request, call.max_body_bytes), device)
+        upload = await read_upload(bodies.pieces(request, call.max_body_bytes), device)
+        return upload._replace(itemize=ITEMIZE_HEADER in request.headers)
     try:
         if call.method == "GET":
             return _from_query(request, call.takes)
