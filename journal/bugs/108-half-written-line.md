@@ -11,11 +11,12 @@
 **Fix.** It is named and left out if its last cell is shorter than in each of the up to 20 rows above, and by
 more than chance: there are 20, or it is under a fifth of their values, or they are ids of one length. So is one
 that ends exactly with a block of 4,096 bytes, as a writer's buffer, a full disk and a power cut leave it.
+So is the only row with too few cells, if 20 stand above it or one of those keeps the delimiter of an empty cell.
 
 **Cost.** A finished file whose last cell is like that needs a line break at its end. So does one in 4,096 of
 the others that have none.
 
-**What failed.** A cut elsewhere, in a cell that looks like the others, is still stored. It is the same bytes as
+**What failed.** A cut elsewhere in the last column, in a cell like the others, is still stored. It is the same bytes as
 a finished file with no last line break, as many editors save it, and that must be read whole.
 
 **Test.** `tests/files/test_observation_files.py::test_a_last_line_is_left_out_only_if_it_looks_half_written`,

@@ -1,6 +1,6 @@
 # 116. A row that lacked a cell took the next column's
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients, second pass
 
@@ -8,17 +8,18 @@
 
 **Cause.** Any row that reached the last required column was padded.
 
-**Fix.** A log's row may not lack a last cell if most rows above have a number there, or if some have and the
-rest keep the delimiter of the empty cell. A first row is judged by the rows below it, and by the column's name.
+**Fix.** A short row is refused if its cells could be those of later columns, by what the 2,000 rows on either
+side have there. That also covers a row that lacks its seconds and ends with a note, and a second column of times.
+Numbers cannot be taken for each other if 10 rows are short, the two columns lie a factor of 2 apart, and the row's
+is nearer to the seconds.
 
-**Cost.** Rows that leave out an unused column of numbers are now refused. Maps are read as before.
+**Cost.** Sound rows with the same bytes are refused too, and named (250). The rule trusts the other rows: it is
+misled by a number in a column that has no other, or by one that is far from its column's and near the seconds.
+Maps are read as before.
 
-**What failed.** Nothing.
+**What failed.** Judging by how many rows nearby are short. Of 10 faulty rows among 1,000, that stored 6 to 10
+where half of the rows or fewer filled the last cell. 0.5.0 stored 6 to 10 at any share. Now none is stored, with
+passengers, an odometer or a speed in that cell.
 
-**What is left.** Where the writer leaves out empty last cells, a row that lacks its seconds and has that last
-number is the same bytes as its sound rows, and is misread. Refusing them all refused sound logs (bug 150).
-Faulty rows can pass for such a writer's: 10 among 20 (bug 250), or a few at the very top if the column is seldom filled.
-
-**Test.** `tests/files/test_observation_files.py::test_a_short_row_is_read_only_if_what_it_lacks_is_text`, and
-the two tests of a row that lacks its seconds in `tests/files/test_sound_logs.py`. The rest is an expected
-failure in `tests/known/test_model_limits.py`. Its script passes on an installed build.
+**Test.** `tests/files/test_sound_logs.py`: `test_a_row_that_lacks_its_seconds_is_named_among_rows_of_either_length`
+and the four after it.

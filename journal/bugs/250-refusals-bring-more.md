@@ -6,19 +6,22 @@
 
 **How it showed.** Three logs left out an empty last cell. Of 1,000 rows each, 49, 12 and 406 were stored.
 
-**Cause.** A short row was judged only by rows that were accepted, so filled rows stayed the most for good.
+**Cause.** A short row was judged by how many others were short, which says nothing of the cell that it lacks.
 
-**Fix.** Refused rows count too. A cell may be left out if 10 of the rows nearby leave it out (the last 20, and
-near the top those below), or most of the file so far.
+**Fix.** It is judged by whether a cell can have slipped (116). These are the sound rows that were read, of 990
+that took 30 to 200 s. Logs that end with text were read whole throughout.
 
-**Cost.** Once 10 of 20 rows lack their seconds and have a last number, further such rows are misread, as in
-0.5.0 (116). Where a log turns from filled rows to short ones, the first 10 are refused, and named.
+| Last column | Filled in | 0.5.0 | By the share of short rows | Now |
+| --- | --- | --- | --- | --- |
+| Passengers, 1 to 4 | 5%, 50%, 95% | 990 | 990, 781, 949 | 990 |
+| Odometer | the same | 990 | 990, 740, 942 | 990 |
+| Speed, 10 to 60 | the same | 990 | 990, 849, 944 | 49, 503, 944 |
 
-**What failed.** Nothing.
+**Cost.** The last line: where the column's numbers are like the seconds, every short row is refused and named,
+with the remedy. 0.5.0 read those, though its manual said that a row with too few cells is refused.
 
-**What is left.** Where half of the rows or more fill the cell, short ones are still refused, and named: each has
-the same bytes as a row that lacks its seconds. In 20 random logs of 1,000 rows each, at least 976 were read with
-40% filled, 738 with 50%, 669 with 60% and 770 with 80%.
+**What failed.** No rule can read that log whole and store no wrong number, since a row that lacks its seconds has
+the same bytes as a sound one. A named refusal was chosen over a wrong number that nobody sees.
 
-**Test.** `tests/files/test_sound_logs.py::test_refused_rows_get_no_later_ones_refused` and the one after it.
-The rest is an expected failure in `tests/known/test_model_limits.py`. Its script passes on an installed build.
+**Test.** `tests/files/test_sound_logs.py::test_a_log_is_read_whole_however_often_it_fills_its_last_cell`. The
+last test in that file is expected to fail.

@@ -306,11 +306,14 @@ def test_two_ditto_marks_do_not_swallow_the_rows_between_them(read, place, betwe
         (["184,", "185,", "18"], False),
         (["60,r-100", "60,r-101", "60,r-10"], False),
         (["61.25,"] * 30 + ["61.2"], False),
-        (["120,", "130.5,", "95"], True),
+        (["120,", "130.5,", "95"], False),
+        (["184,", "95,", "61.2"], False),
+        (["120,a", "130.5,b", "95"], True),
+        (["120", "130.5", "95"], True),
         (["60,r-9", "60,r-10", "60,r-11"], True),
         (["184,", "185,", "18\n"], True),
         pytest.param(
-            ["184,", "95,", "61.2"],
+            ["184", "95", "61.2"],
             False,
             marks=pytest.mark.xfail(strict=True, reason="known issue: a whole file may end so too"),
         ),
@@ -331,7 +334,8 @@ def test_a_short_row_is_read_only_if_what_it_lacks_is_text(read, last, above, is
     errors, first = [], f"{ROW[:-1]},{above}\n" if above else ""
     found = read(f"{HEADER[:-1]},{last}\n{first}{ROW}", on_error=errors.append)
     assert len(found) == bool(above) + is_read
-    assert [e.cause for e in errors] == ["the header has 5 cells, but this row 4"] * (not is_read)
+    cause = "the header has 5 cells, but this row 4; keep the delimiter of each empty cell"
+    assert [e.cause for e in errors] == [cause] * (not is_read)
 
 
 def test_a_cell_may_be_as_long_as_a_line(read):

@@ -100,33 +100,62 @@ def test_a_line_that_is_no_row_does_not_excuse_a_short_one(tmp_path, line):
 
 
 @pytest.mark.parametrize(
-    ("column", "filled", "refused"),
+    ("column", "filled"),
     [
-        ("delay_s", range(25, 300, 20), []),
-        ("delay", range(12), range(12, 22)),
-        ("delay", [*range(21), *range(40, 300, 3)], range(21, 31)),
+        ("delay_s", range(25, 300, 20)),
+        ("delay", range(12)),
+        ("delay", [*range(21), *range(40, 300, 3)]),
+        ("delay", [n for n in range(300) if n % 3]),
+        ("delay", [n for n in range(300) if n % 25]),
     ],
 )
-def test_refused_rows_get_no_later_ones_refused(tmp_path, column, filled, refused):
+def test_a_log_is_read_whole_however_often_it_fills_its_last_cell(tmp_path, column, filled):
     rows = [text + ",7" * (n in filled) for n, text in enumerate(10 * ROWS)]
     found, errors = read(tmp_path, [f"{HEAD},{column}", *rows])
-    assert [error.line - 2 for error in errors] == [*refused]
-    assert len(found) == len(rows) - len(refused)
+    assert (len(found), errors) == (300, [])
+
+
+@pytest.mark.parametrize("faulty", [1, 10, 100])
+@pytest.mark.parametrize("place", [0, 15, 30])
+def test_a_row_that_lacks_its_seconds_is_named_among_rows_of_either_length(tmp_path, place, faulty):
+    rows = [text + ",20" * (n % 3 == 2) for n, text in enumerate(ROWS)]
+    rows[place:place] = ["2,2027-01-04T08:10:00,clear,12"] * faulty
+    found, errors = read(tmp_path, [f"{HEAD},delay", *rows])
+    assert ([o.segment for o in found], len(errors)) == ([1] * 30, faulty)
+
+
+def test_short_rows_are_named_if_the_next_column_could_pass_for_their_seconds(tmp_path):
+    rows = [text + ",70" * (n % 10 == 9) for n, text in enumerate(ROWS)]
+    found, errors = read(tmp_path, [f"{HEAD},planned", *rows])
+    assert (len(found), len(errors)) == (3, 27)
+    mended = [row + "," * (row.count(",") == 3) for row in rows]
+    assert len(read(tmp_path, [f"{HEAD},planned", *mended])[0]) == 30
 
 
 @pytest.mark.parametrize(
-    ("place", "cells"),
+    ("header", "whole", "short", "is_read"),
     [
-        (0, ["20"]),
-        (25, ["20"]),
-        (25, ["20", "", ""]),
-        pytest.param(
-            0,
-            ["20", "", ""],
-            marks=pytest.mark.xfail(strict=True, reason="known issue: they look like sound rows"),
-        ),
+        (f"{HEAD},kmh,note", "1,{t},rain,60,30,ok", "1,{t},rain,30,ok", False),
+        (f"{HEAD},kmh,note", "1,{t},rain,60,30,ok", "1,{t},rain,60,30", True),
+        (f"{HEAD},driver,kmh", "1,{t},rain,60,Ann,30", "1,{t},rain,60,Ann", True),
+        ("segment,time,seconds,weather,kmh", "1,{t},60,rain,30", "1,{t},60,rain", True),
+        ("segment,weather,seconds,time,sent", "1,rain,60,{t},{t}", "1,rain,60,{t}", False),
     ],
 )
+def test_a_short_row_is_read_if_no_cell_can_have_slipped(tmp_path, header, whole, short, is_read):
+    rows = [row.format(t="2027-01-04T08:10") for row in (whole, short, whole)]
+    found, errors = read(tmp_path, [header, *rows])
+    assert (len(found), len(errors)) == (2 + is_read, 1 - is_read)
+
+
+def test_short_rows_are_judged_by_their_own_part_of_a_joined_file(tmp_path):
+    long = [f"{HEAD},driver", *ROWS * 100, f"{HEAD},delay", ROWS[0], f"{ROWS[1]},70"]
+    found, errors = read(tmp_path, long)
+    assert (len(found), [error.line for error in errors]) == (3001, [3003])
+
+
+@pytest.mark.parametrize("place", [0, 25])
+@pytest.mark.parametrize("cells", [["20"], ["20", "", ""]])
 def test_a_few_rows_that_lack_their_seconds_do_not_excuse_each_other(tmp_path, place, cells):
     rows = [f"{text},{cells[n % len(cells)]}" for n, text in enumerate(ROWS)]
     rows[place:place] = ["2,2027-01-04T08:10:00,clear,12"] * 5
@@ -148,3 +177,9 @@ def test_a_further_header_may_start_with_any_column(tmp_path, first, second):
     other = [f"{second},seconds,time,weather,segment", "b,33,2027-01-04T08:10:00,clear,20"]
     found, errors = read(tmp_path, [f"{first},{HEAD}", f"a,{ROWS[0]}", *other])
     assert ([(o.segment, o.seconds) for o in found], errors) == ([(1, 60), (20, 33)], [])
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a row that lacks its seconds has these bytes")
+def test_a_log_that_leaves_out_a_number_like_its_seconds_is_read_whole(tmp_path):
+    rows = [text + ",70" * (n % 10 == 9) for n, text in enumerate(ROWS)]
+    assert not read(tmp_path, [f"{HEAD},planned", *rows])[1]

@@ -2,8 +2,7 @@
 
 import csv
 import re
-from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Final
 
 _NUMBER: Final = re.compile(r"\s*[-+]?\d+(?:[.,]\d*)?\s*")
@@ -61,41 +60,19 @@ class Rows:
         return csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True, strict=strict)
 
 
-class Widths:
-    """How many cells the rows so far had. Refused ones count, or one refusal would bring more."""
-
-    def __init__(self) -> None:
-        self._all: Counter[int] = Counter()
-        self._last: deque[int] = deque(maxlen=MANY_ROWS)
-
-    def add(self, width: int) -> None:
-        self._all[width] += 1
-        self._last.append(width)
-
-    def often_lack(self, column: int, below: Sequence[list[str]]) -> bool:
-        """Whether half of those nearby do, or most of all. A few may share one fault."""
-        in_all = sum(n for width, n in self._all.items() if width <= column)
-        if 2 * in_all > max(self._all.total(), MANY_ROWS):
-            return True
-        return 2 * sum(width <= column for width in (*self._last, *map(len, below))) >= MANY_ROWS
-
-
 def is_number(cell: str) -> bool:
     return _NUMBER.fullmatch(cell) is not None
-
-
-def holds_numbers(cells: Sequence[str | None]) -> bool:
-    """Of one column, with None where a row left it out. Then no row may leave it out.
-
-    One number is enough if the writer has kept the delimiter of every empty cell.
-    """
-    numbers = sum(is_number(cell) for cell in cells if cell)
-    return 2 * numbers > len(cells) or (numbers > 0 and "" in cells and None not in cells)
 
 
 def looks_whole(row: list[str], numbered: int, needed: int) -> bool:
     """Whether it has the cells that are needed, and a number in the column that must have one."""
     return len(row) >= needed and is_number(row[numbered])
+
+
+def is_only_short_one(row: list[str], above: Collection[list[str]]) -> bool:
+    """Whether the rows above show a writer that would have gone on, be it with an empty cell."""
+    is_clear = len(above) >= MANY_ROWS or any(not other[-1].strip() for other in above)
+    return is_clear and all(len(row) < len(other) for other in above)
 
 
 def looks_cut(cell: str, above: Sequence[str]) -> bool:

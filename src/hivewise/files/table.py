@@ -6,23 +6,23 @@ import os
 import re
 import zlib
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
-from itertools import chain, islice
+from itertools import islice
 from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
-from hivewise.files.rows import MANY_ROWS, Rows, Widths, holds_numbers, looks_cut, looks_whole
+from hivewise.files.rows import MANY_ROWS, Rows, is_only_short_one, looks_cut, looks_whole
+from hivewise.files.short_rows import ShortRows
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _MAX_LINE_CHARS: Final = 1 << 20
 _BLOCK: Final = 4096
-_TEXT_COLUMNS: Final = ("", "note", "notes", "comment", "comments", "remark", "remarks", "name")
-_MEASURE: Final = re.compile(r"speed|k[mp]_?h|mph|length|dist|count|^l(at|on)$|_(m|km|s|ms)$")
-"""Names of columns of numbers, for a first row, when no cell has shown what they hold."""
+_NEARBY: Final = 2000
+"""A short row is judged by so many rows above it and below."""
 _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
@@ -88,7 +88,7 @@ def read_table(
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
-    Such a log's rows may leave out their last cells only if those hold text.
+    Such a log's short rows are refused if a cell may have slipped into another column.
     """
     with open_lines(path) as text:
         above, delimiter, header, mark = _find_header(path, text, required)
@@ -99,12 +99,16 @@ def read_table(
         in_doubt = decimal is not None or delimiter != ","
         unsettled = [i for i, n in enumerate(names) if in_doubt and n in (measures or names)]
         recent: deque[list[str]] = deque(maxlen=MANY_ROWS)
-        widths = Widths()
+        earlier: deque[list[str]] = deque(maxlen=_NEARBY)
+        survey: tuple[int, ShortRows] | None = None  # with the line up to which it holds
+
+        def is_header(row: list[str]) -> bool:
+            return set(required) <= {column_name(cell[:64]) for cell in row}
 
         def is_comment(row: list[str]) -> bool:
             """Of a line that starts with #. An id, a note or #N/A may start so too."""
-            if set(required) <= {column_name(cell[:64]) for cell in row}:
-                return False  # the header of a joined file
+            if is_header(row):
+                return False  # that of a joined file
             if not row[0].startswith("# "):
                 return not "".join(row[1:]).strip()
             if header[0] not in required and looks_whole(row, columns[0], needed):
@@ -116,31 +120,37 @@ def read_table(
             last = len(row) - 1
             above = [other[last].strip() if last < len(other) else "" for other in recent]
             is_cut = looks_cut(row[last].strip(), above) or _ends_with_a_block(path)
+            is_cut |= is_only_short_one(row, earlier)
             if header[last] in may_be_cut and is_cut:
                 raise ValueError(
                     f"the file ends in {header[last]} {row[last][:40]!r}, which may be half"
                     " written; if it is whole, end the file with a line break"
                 )
 
-        def may_leave_out(column: int) -> bool:
-            """A column of numbers may be what is left, where an earlier cell was left out."""
-            below = [row for line, row in first_rows.items() if line > rows.line]
-            if header[column] in _TEXT_COLUMNS or widths.often_lack(column, below):
-                return True
-            if not recent and _MEASURE.search(header[column]):
-                return False
-            others = [*recent, *below]
-            return not holds_numbers([o[column] if column < len(o) else None for o in others])
+        def may_have_slipped(row: list[str]) -> bool:
+            nonlocal survey
+            if survey is None or survey[0] < rows.line:
+                nearby = [*earlier, row]
+                for one in lines.peek(_NEARBY):
+                    other = next(csv.reader([one], delimiter=delimiter, skipinitialspace=True))
+                    if looks_whole(other, columns[0], needed):
+                        nearby.append(other)
+                    elif is_header(other):
+                        break
+                survey = rows.line + _NEARBY // 2, ShortRows(header, needed - 1, nearby)
+            return survey[1].may_have_slipped(row)
+
+        def check_width(row: list[str]) -> None:
+            cause = f"the header has {len(header)} cells, but this row {len(row)}"
+            if len(row) < needed or "".join(row[len(header) :]).strip():
+                raise ValueError(cause)
+            if may_be_cut and len(row) < len(header) and may_have_slipped(row):
+                raise ValueError(f"{cause}; keep the delimiter of each empty cell")
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
-        ahead, text = _peek(text, MANY_ROWS if may_be_cut and needed < len(header) else 0)
-        first_rows = {
-            line: row
-            for line, one in enumerate(ahead, above + 1)
-            if looks_whole(row := next(csv.reader([one], delimiter=delimiter)), columns[0], needed)
-        }
-        rows = Rows(text, delimiter, above, is_comment)
+        lines = _Peekable(text)
+        rows = Rows(lines, delimiter, above, is_comment)
         for row in _checked(path, rows):
             line = rows.line
             if rows.swallows_rows(row, columns[0], needed):
@@ -159,20 +169,15 @@ def read_table(
                 header, columns = again, _columns(path, line, again, names)
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
-                widths = Widths()
-                first_rows.clear()
+                earlier.clear()
+                survey = None
                 continue
-            length = len(row)
             try:
                 if rows.is_unended and len(row) <= len(header):
                     check_finished(row)
-                whole = row
-                if len(row) != (width := len(header)):
-                    is_short = may_be_cut and not all(map(may_leave_out, range(len(row), width)))
-                    if is_short or len(row) < needed or "".join(row[width:]).strip():
-                        raise ValueError(f"the header has {width} cells, but this row {len(row)}")
-                    whole = [*row, *[""] * (width - len(row))]
-                whole.append("")  # column -1
+                if len(row) != len(header):
+                    check_width(row)
+                whole = [*row, *[""] * (len(header) - len(row)), ""]  # the last is column -1
                 cells = [whole[column].strip() for column in columns]
                 for index in unsettled:
                     cells[index] = with_decimal_point(cells[index], names[index], decimal)
@@ -181,23 +186,30 @@ def read_table(
             else:
                 recent.append(row)
                 yield line, cells
-            if may_be_cut and length >= needed:
-                widths.add(length)
+            if needed < len(header) and looks_whole(row, columns[0], needed):
+                earlier.append(row)
 
 
-def _peek(text: Iterator[str], most: int) -> tuple[list[str], Iterator[str]]:
-    """The first lines, and all of them. A fault among those is raised when its turn comes."""
-    ahead: list[str] = []
+class _Peekable(Iterator[str]):
+    """A fault among the lines that were looked at is raised when its turn comes."""
 
-    def raising(error: Exception) -> Iterator[str]:
-        yield from ahead
-        raise error
+    def __init__(self, text: Iterator[str]) -> None:
+        self._text, self._ahead = text, deque[str]()
+        self._fault: Exception | None = None
 
-    try:
-        ahead.extend(islice(text, most))  # keeps the lines before a fault
-    except (ValueError, EOFError, OSError, zlib.error) as error:
-        return ahead, raising(error)
-    return ahead, chain(ahead, text)
+    def __next__(self) -> str:
+        if self._ahead:
+            return self._ahead.popleft()
+        if self._fault is not None:
+            raise self._fault
+        return next(self._text)
+
+    def peek(self, most: int) -> Iterable[str]:
+        try:
+            self._ahead.extend(islice(self._text, most - len(self._ahead)))
+        except (ValueError, EOFError, OSError, zlib.error) as error:
+            self._fault = error
+        return self._ahead
 
 
 def _mark_of(row: list[str], earlier: Sequence[str] = ()) -> str:
