@@ -19,8 +19,14 @@ a phone that labels every answer, and the guide has alerts for both.
 
 **What failed.** Within the 31 days the first boxes are still needed, unless the operator says otherwise. A
 phone that was last online before the growth knows no other box, so to vouch without them would hide its
-offers. Hubs would have to keep a lasting record of every phone that they had served under each list. That was
-not built.
+offers. A lasting record of the phones that were served under each list was worked through, and does not end it:
+
+- Only the first box saw those phones, so the record must be copied to the others, and then each holds every phone's name.
+- One phone that never returns keeps the list in use, so a city would still wait the 31 days.
+- A phone that was enrolled before the growth and has not yet been online is in no record.
+
+The later boxes see the same packets whether such a phone is on or not, so they must label in both cases or in neither.
+Only the operator can know better.
 
 **Test.** `tests/secure/test_list.py::test_a_box_stops_counting_on_old_lists_by_time_alone`,
 `tests/secure/test_upgrade.py::test_boxes_of_0_3_0_make_one_first_list_until_it_is_published`;

@@ -9,11 +9,18 @@ stalled. An outage among 2,000 packed phones once had 21 late replies, which nob
 
 **Cause.** Only the node, or the client's timer in the app, can refuse in time, and neither runs.
 
-**Fix.** None is possible for a stall, and none was tried.
+**Fix.** None is possible for a stall, and no late reply was found that had another cause.
 
 **Cost.** None.
 
-**What failed.** The 21 were not traced, since that run was not played again at its size. With 20 phones and 16 boxes on `43d7d4b`, on a busy machine, the same
-outage had one late reply, by 0.27 ms. The checker matched it to one of the run's 180 stalls.
+**What failed.** The search for another cause. The outage was played again at its size: 2,000 phones and 16 boxes, packed into two
+processes on two cores of a busy machine. The checker matched every late reply to a stall of its app's process that held
+it up by its whole lateness.
+
+| Commit | Late replies | With no stall | Latest, by ms | Longest stall, ms |
+| --- | ---: | ---: | ---: | ---: |
+| `43d7d4b` | 8 | 0 | 9 | 95 |
+| `101726b` | 23 | 0 | 36 | 116 |
+| `101726b` | 11 | 0 | 55 | 93 |
 
 **Test.** The two in `tests/known/test_stalls.py`, which are expected to fail.
