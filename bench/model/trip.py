@@ -142,14 +142,15 @@ async def with_stops(seed: int) -> None:
     crowds += [(1, 4), (4, 4), (20, 4)]
     for (name, road), (riders, days), legs in product(ROADS_WITH_STOPS.items(), crowds, (1, 20)):
         route = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(300)]
-        offered = defaultdict(list)
+        offered, roads = defaultdict(list), {s.segment: s for s in route}
         for _ in range(riders):
             samples = [
                 (context_of(s.segment, slot), day - ago, road.drive(random))
                 for s in route
                 for ago in range(days)
             ]
-            for context, estimate in Model.from_history(samples, departs.date()).estimates.items():
+            model = Model.from_history(samples, departs.date(), roads=roads)
+            for context, estimate in model.estimates.items():
                 offered[context].append(estimate)
         driven = [
             (random.sample(route, legs), departs, sum(road.drive(random) for _ in range(legs)))
@@ -165,7 +166,8 @@ async def real(observations: Path, map_path: Path) -> dict[int, float]:
     city = read_map(map_path)
     rows = list(read_observations(observations, city, dt.UTC))
     today = max(o.time for o in rows).date() - dt.timedelta(6)
-    model = Model.from_history((o.sample() for o in rows if o.time.date() < today), today)
+    samples = (o.sample() for o in rows if o.time.date() < today)
+    model = Model.from_history(samples, today, roads=city.segments)
     held_out = defaultdict(dict)
     for o in rows:
         if o.time.date() >= today and o.weather == "clear":

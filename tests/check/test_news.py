@@ -34,14 +34,6 @@ def test_an_opinion_must_leave_the_consensus(run, new, stops):
     assert faults(report) == {"outdated_consensus": 1} and not report["unchecked"]
 
 
-def test_a_long_wait_is_recorded_as_it_moves_the_consensus(run):
-    best = run.offer("b", 0.8, stops=Stops(0.2, 900.0, 50.0, 58.0, 0.1))
-    old = run.offer("c", 0.7, long_wait=True)
-    change(run, "c")
-    run.ask(31.1, best, consensus=pooled(best, old))
-    assert faults(run.check()) == {"outdated_consensus": 1}
-
-
 def test_a_dispute_must_end_with_the_opinion_behind_it(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=600)
     change(run, "c")

@@ -61,7 +61,7 @@ def test_riders_who_met_a_light_by_turns_are_not_disputed():
 @known_issue("a rider who walks the road twice gives the same trips")
 def test_a_ferry_whose_waits_are_at_walking_pace_shows():
     said = published([118, 1100, 122, 120, 1400, 125], 1680, 120)
-    should(said.stops or said.long_wait, "its waits are taken for walks")
+    should(said.stops, "its waits are taken for walks")
 
 
 @known_issue("among waits that average over 2 minutes, the steady few are not taken for walks")

@@ -6,7 +6,6 @@ from random import Random
 from statistics import NormalDist, fmean, median
 
 import pytest
-from msgspec.structs import replace
 
 from hivewise.model.confidence import confidence_of
 from hivewise.model.estimate import Estimate
@@ -87,10 +86,8 @@ def test_confidence_follows_from_the_entropy_that_is_published_beside_it():
 
 @pytest.mark.parametrize("absurd_s", [0.01, 2, 3600, 86_400])
 @pytest.mark.parametrize("count", [3, 30])
-def test_an_absurd_observation_changes_no_figure(count, absurd_s):
-    long_wait = count == 3 and absurd_s > 600
-    without = replace(estimate_of(trips(count)), long_wait=long_wait)
-    assert estimate_of([*trips(count), absurd_s]) == without
+def test_an_absurd_observation_changes_nothing(count, absurd_s):
+    assert estimate_of([*trips(count), absurd_s]) == estimate_of(trips(count))
 
 
 def test_two_long_waits_are_a_ferry_among_few_trips_and_faults_among_many():

@@ -114,6 +114,8 @@ def test_one_expert_cannot_dictate_a_road_through_its_stops(stops):
     assert pooled.low_s > 40 and pooled.high_s < 90
     # What stops add to the others' 60 s. Those of the second kind may be part of that time.
     assert pooled.stops.moving_s + pooled.stops.share * pooled.stops.wait_s - 60 < 10
+    if stops.wait_s == 3000:
+        assert pooled.stops.share * pooled.stops.wait_s < 10
 
 
 @pytest.mark.parametrize("idle", [0, 3])

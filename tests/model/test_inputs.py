@@ -205,6 +205,7 @@ def test_a_walker_who_waits_at_the_lights_is_not_published(share):
         assert not published([58 * random.lognormvariate(0, 0.06) + s for s in waits], 80, 6)
 
 
-@pytest.mark.parametrize(("longest_s", "is_wait"), [(750, False), (1400, False), (1500, True)])
-def test_one_walk_is_no_long_wait(longest_s, is_wait):
-    assert published([78, 84, longest_s, 80, 76, 83], 1000, 72).long_wait == is_wait
+@pytest.mark.parametrize("longest_s", [750, 1400, 1500, 3000])
+def test_one_walk_or_one_long_wait_does_not_show(longest_s):
+    said = published([longest_s, 78, 84, 80, 76, 83], 1000, 72)
+    assert said == published([78, 84, 80, 76, 83], 1000, 72)

@@ -231,16 +231,14 @@ async def test_a_route_allows_for_ferries_that_riders_of_few_trips_missed(riders
     assert await covered(ROADS_WITH_STOPS["a ferry"], riders, days, legs) > 0.7
 
 
-@pytest.mark.parametrize(("others", "is_wide"), [(0, True), (2, False)])
-async def test_one_timer_left_running_moves_no_time_and_other_riders_rule_it_out(others, is_wide):
+@pytest.mark.parametrize("others", [0, 2])
+async def test_one_timer_left_running_changes_nothing_in_a_trip(others):
     async def trip_with(seconds):
         said = [commuted([*trips(3), *seconds]), *[commuted(trips(3, 62))] * others]
         context = context_of(0, slot_of("weekday", 8, "clear"))
         return await ask_trip(ROUTE[:1], at(8, 30), "clear", Oracle({context: said}).ask_all)
 
-    plain, timed = await trip_with([]), await trip_with([3000])
-    assert (timed.seconds, timed.low_s) == (plain.seconds, plain.low_s)
-    assert timed.high_s > 1200 if is_wide else timed.high_s == plain.high_s
+    assert await trip_with([3000]) == await trip_with([])
 
 
 async def test_stops_that_one_of_two_riders_saw_stay_in_the_interval():

@@ -17,14 +17,12 @@ from hivewise.model.posterior import STEP
 from hivewise.model.sifting import ORDINARY_WAIT_S
 from hivewise.model.stops import (
     blindness,
-    ferry_share,
     held_between,
     mixed,
     scaled,
     times_with,
     unseen_s,
     with_blind_legs,
-    with_ferries,
 )
 from hivewise.model.walks import LONGEST_LIGHT_S
 
@@ -58,8 +56,6 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     """How far its experts have too few trips to rule out stops."""
     quicker_s: float = 0.0
     """What it may save on average, if their few trips all stopped and others do not."""
-    ferried: float = 0.0
-    """The share of trips that may wait for a ferry, if its experts' long waits were no faults."""
 
     @property
     def deviation(self) -> float:
@@ -89,8 +85,6 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
     """`slower` is how much slower than usual the trip's known legs are."""
     if times := _said("answer", reply.consensus or reply):
         experts = reply.consensus.experts if reply.consensus else 1
-        if reply.long_wait:
-            times = replace(times, ferried=_ferried(times, reply))
         if times.stops:
             count = max(reply.count or 0, STEP)
             times = replace(times, unseen_s=unseen_s(times.stops, count, experts))
@@ -104,14 +98,8 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
         dry_s = times.seconds * SLOWER_IN[describe_slot(slot)[2]] / SLOWER_IN[near.weather]
         if (seconds := _moved(dry_s, other, slot, guess_s)) and not _is_jam(times, other, slot):
             deviation = math.hypot(times.deviation, NEARBY_DEVIATION)
-            ferried = _ferried(times, near)
-            return Times("nearby", *_around(seconds, deviation), stops=times.stops, ferried=ferried)
+            return Times("nearby", *_around(seconds, deviation), stops=times.stops)
     return Times("free_flow", *_around(guess_s * slower, FREE_FLOW_DEVIATION))
-
-
-def _ferried(times: Times, said: Reply | replies.Nearby) -> float:
-    is_shown = times.stops is not None and times.stops.wait_s > ORDINARY_WAIT_S
-    return ferry_share(max(said.count or 0, STEP)) if said.long_wait and not is_shown else 0.0
 
 
 def pace_of(slot: int) -> float:
@@ -135,9 +123,8 @@ def between(own: Times, other: Times, weight: float) -> Times:
     degraded = own.degraded or other.degraded
     blind = (1 - weight) * own.blind + weight * other.blind
     less_s = (1 - weight) * own.quicker_s + weight * other.quicker_s
-    ferried = (1 - weight) * own.ferried + weight * other.ferried
     times = Times(
-        own.source, seconds, low_s, high_s, vouched, None, more_s, degraded, blind, less_s, ferried
+        own.source, seconds, low_s, high_s, vouched, None, more_s, degraded, blind, less_s
     )
     parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
     if not parts:
@@ -169,8 +156,6 @@ def widened(
         quicker_s = [leg.quicker_s for leg in legs]
         less_s = sum(quicker_s) + _ALL_QUICK * math.hypot(*quicker_s)
         low_s = max(low_s - less_s, min(low_s, free_flow_s))
-    if ferried := [leg.ferried for leg in legs if leg.ferried]:
-        high_s = with_ferries(seconds, high_s, ferried)
     return round(seconds, 2), round(low_s, 2), round(high_s, 2)
 
 

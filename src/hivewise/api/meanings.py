@@ -30,7 +30,6 @@ REPLY_FIELDS: Final = {
     "best_confidence": "Beside a degraded answer: the highest offer known.",
     "consensus": "The pooled time of up to four devices, the one that answered included.",
     "stops": "Where some trips stop and wait: their share, the wait, and the time of the others.",
-    "long_wait": "One of the few trips behind it is not counted, as it waited over 10 minutes.",
     "age_ms": "Above 0 for a repeated answer: how long ago its device was last asked.",
     "nearby": "Beside a refusal: an answer for other days, another hour or other weather.",
 }

@@ -28,7 +28,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             reply.nearby = _nearby(nearby[0], nearby[1], disputed)
     else:
         node, version, estimate = _fields(answer)
-        seconds, _, _, confidence, count, variance, entropy, stops, long_wait = _fields(estimate)
+        seconds, _, _, confidence, count, variance, entropy, stops = _fields(estimate)
         low_s, high_s = interval(estimate, pooled)
         reply = _reply(
             query_id,
@@ -53,8 +53,6 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             None if pooled is None else _pooled(pooled),
             best,
             None if stops is None else _stops(stops),
-            None,
-            long_wait if pooled is None else pooled.long_wait,
         )
     if steps is not None:
         reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in steps]
@@ -75,12 +73,11 @@ def _nearby(slot: int, answer: Answer, disputed: bool) -> Nearby:
     estimate = answer.estimate
     times_s = estimate.seconds, estimate.low_s, estimate.high_s
     tags = answer.node, answer.version, estimate.confidence
-    behind = _stops(estimate.stops), estimate.count, estimate.long_wait
-    return Nearby(*describe_slot(slot), *times_s, *tags, disputed, *behind)
+    return Nearby(*describe_slot(slot), *times_s, *tags, disputed, _stops(estimate.stops))
 
 
 def _pooled(pooled: model.Consensus) -> Any:
-    seconds, low_s, high_s, experts, stops, _, _ = _fields(pooled)
+    seconds, low_s, high_s, experts, stops, _ = _fields(pooled)
     return _consensus(seconds, low_s, high_s, experts, None if stops is None else _stops(stops))
 
 

@@ -38,8 +38,6 @@ class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     confidence: float
     disputed: bool = False
     stops: Stops | None = None
-    count: int | None = None
-    long_wait: bool = False
 
 
 class Step(msgspec.Struct, frozen=True, gc=False):
@@ -88,7 +86,6 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     stops: Stops | None = None
     routed: tuple[int, float] | None = None
     """For the client's own use, as `stream.py` says. An app never sees it set."""
-    long_wait: bool = False
 
     @property
     def worth_a_retry(self) -> bool:

@@ -194,7 +194,7 @@ def _spell_slots(frame: pl.DataFrame) -> pl.DataFrame:
 def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
     statements, mark = _spell_slots(statements), pl.col("mark")
     stops = {
-        name: pl.when(mark == records.STOPS).then(figure).shift(-1).fill_nan(None)
+        name: pl.when(mark == records.STOPS).then(figure).shift(-1)
         for name, figure in zip(records.STOP_COLUMNS, _FIGURES, strict=False)
     }
     offers = statements.with_columns(**stops).filter(mark == records.PUBLISHED)

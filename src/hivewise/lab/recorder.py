@@ -5,7 +5,6 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
-from math import nan
 from pathlib import Path
 from typing import Any, Final, Self
 
@@ -216,11 +215,10 @@ class Recorder(Observer):
 
 def _published(now: float, version: int, context: Context, said: Estimate) -> bytes:
     statement = _statement(now, version, context, said, PUBLISHED)
-    if said.stops is None and not said.long_wait:
+    if said.stops is None:
         return statement
-    stops = (nan,) * 5 if said.stops is None else msgspec.structs.astuple(said.stops)
-    more = STATEMENT.pack(now, version, *split(context), *stops, said.long_wait, 0, records.STOPS)
-    return statement + more
+    figures = msgspec.structs.astuple(said.stops)
+    return statement + STATEMENT.pack(now, version, *split(context), *figures, 0, 0, records.STOPS)
 
 
 def _statement(now: float, version: int, context: Context, said: Estimate, mark: int) -> bytes:

@@ -32,8 +32,8 @@ STATEMENT: Final = Struct("<dqqB6dIB")
 """Time, version, segment, slot, confidence, seconds, low_s, high_s, variance, entropy, count,
 and a mark below."""
 PUBLISHED, ANSWER, OFFER, HEARSAY, STOPS = 1, 2, 3, 4, 5
-STOP_COLUMNS: Final = (*(f"stops_{name}" for name in Stops.__struct_fields__), "long_wait")
-"""A statement of `STOPS` follows a published one that has any of these, as its figures."""
+STOP_COLUMNS: Final = tuple(f"stops_{name}" for name in Stops.__struct_fields__)
+"""A statement of `STOPS` follows the published one that has them, with these as its figures."""
 
 STALL_S: Final = 0.01
 """Shorter stalls are not recorded. A client ends a question 25 ms before its deadline."""

@@ -61,7 +61,7 @@ def prior_of(contexts: Iterable[Evidence]) -> float:
     return rounded_prior(spread**2) if weight else NO_PRIOR
 
 
-def estimate(evidence: Evidence, prior: float, today: int, long_wait: bool = False) -> Estimate:
+def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:
     """From evidence that is `rounded`. Only confidence and entropy depend on `today`."""
     periods = today // PERIOD_DAYS - evidence.day // PERIOD_DAYS
     # One period is not counted, as yesterday may lie in it. The rest round to a power of 2.
@@ -84,8 +84,7 @@ def estimate(evidence: Evidence, prior: float, today: int, long_wait: bool = Fal
         if abs(stops.share - 0.5) < _EVEN_ODDS:
             spread = round(log(log(high_s / low_s) / 2) / _SPREAD_GRID)
             variance, entropy, confidence, _ = _figures(evidence.count, spread, idle)
-    count = evidence.count
-    return Estimate(seconds, low_s, high_s, confidence, count, variance, entropy, stops, long_wait)
+    return Estimate(seconds, low_s, high_s, confidence, evidence.count, variance, entropy, stops)
 
 
 def significant(value: float) -> float:

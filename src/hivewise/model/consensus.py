@@ -17,7 +17,6 @@ from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.posterior import HALF_LIFE_DAYS
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS
-from hivewise.model.sifting import ORDINARY_WAIT_S
 from hivewise.model.stops import held_between, hidden_share, is_short, is_sound, mixed, times_with
 
 # How far apart two experts must be to contradict each other: both in standard errors of their
@@ -57,7 +56,6 @@ class _Opinion:
         self.idle: int = idle_of(estimate)
         self.fade: float = 0.5 ** (self.idle * PERIOD_DAYS / HALF_LIFE_DAYS)
         self.count: int = min(max(estimate.count, 1), COUNTS[-1])
-        self.long_wait: bool = estimate.long_wait
         stops = estimate.stops
         self.stops: Stops | None = stops if stops is not None and is_sound(stops) else None
         self.alike: int = 1
@@ -80,8 +78,7 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     """
     if len(estimates) == 1:
         only = estimates[0]
-        times_s = only.seconds, only.low_s, only.high_s
-        return Consensus(*times_s, 1, only.stops, long_wait=only.long_wait), 0, False
+        return Consensus(only.seconds, only.low_s, only.high_s, 1, only.stops), 0, False
     opinions = [_Opinion(estimate) for estimate in estimates]
     first = opinions[0]
     # It was chosen as the most confident, so a wide interval does not excuse it.
@@ -102,7 +99,7 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     if len(voters) == 1 or (len(voters) == 2 and _side(voters[0], voters[1], ONE_AGAINST)):
         # Nothing tells which of two is right, and a time between them would be wrong either way.
         low, high = min(o.low for o in voters), max(o.high for o in voters)
-        consensus = _consensus(voters[0].time, low, high, voters, voters[0].stops, False)
+        consensus = _consensus(voters[0].time, low, high, len(voters), voters[0].stops, False)
         return consensus, reply, disputed or len(voters) == len(opinions)
     return _pooled(voters), reply, disputed
 
@@ -209,7 +206,7 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     below, above = reach([o.below for o in opinions]), reach([o.above for o in opinions])
     if not _has_stops(opinions):
         time = mean([o.time for o in opinions])
-        return _consensus(time, time - below, time + above, opinions, None, crowded)
+        return _consensus(time, time - below, time + above, len(opinions), None, crowded)
     # The vote was on the whole times, so these have yet to be held near each other.
     seen = _seen(opinions)
     quick = [_stopped_share(o, seen) < _NEARLY_NONE for o in opinions]
@@ -228,7 +225,7 @@ def _pooled(opinions: list[_Opinion]) -> Consensus:
     stops = _published(held_between(stops, exp(least), exp(most)))
     median, low, high = (log(time_s) for time_s in times_with(stops))
     median = min(max(median, least), most)
-    return _consensus(median, min(low, median), max(high, median), opinions, stops, crowded)
+    return _consensus(median, min(low, median), max(high, median), len(opinions), stops, crowded)
 
 
 def _has_stops(opinions: list[_Opinion]) -> bool:
@@ -290,8 +287,6 @@ def _implied(one: _Opinion, seen: Stops, moving_s: float, usual: float | None = 
     """
     share = _stopped_share(one, seen)
     if share < _NEARLY_NONE:
-        if one.long_wait and seen.wait_s > ORDINARY_WAIT_S:
-            return replace(seen, share=1 / (one.count + 1))
         return replace(seen, share=0.0 if usual is None else hidden_share(usual, one.count))
     if share <= 1 - _NEARLY_NONE:
         return replace(seen, share=share)
@@ -305,9 +300,7 @@ def _published(stops: Stops) -> Stops:
 
 
 def _consensus(
-    time: float, low: float, high: float, experts: list[_Opinion], stops: Stops | None,
-    crowded: bool,
-) -> Consensus:  # fmt: skip
+    time: float, low: float, high: float, experts: int, stops: Stops | None, crowded: bool
+) -> Consensus:
     seconds, low_s, high_s = (significant(exp(value)) for value in (time, low, high))
-    long_wait = sum([o.count if o.long_wait else -o.count for o in experts]) >= 0
-    return Consensus(seconds, low_s, high_s, len(experts), stops, crowded, long_wait)
+    return Consensus(seconds, low_s, high_s, experts, stops, crowded)

@@ -32,8 +32,6 @@ class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     variance: float
     entropy: float
     stops: Stops | None = None
-    long_wait: bool = False
-    """Whether one of its few trips is not counted for its long wait: at a ferry, or by a fault."""
 
 
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -45,8 +43,6 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stops: Stops | None = None
     crowded: bool = False
     """Whether the experts were picked from many. Then the reply's interval takes this one in."""
-    long_wait: bool = False
-    """Whether the experts who have one hold half of the trips."""
 
 
 class Published(Protocol):

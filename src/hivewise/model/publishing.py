@@ -16,7 +16,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from hashlib import blake2b
 from itertools import pairwise
-from math import exp, log
+from math import log
 from typing import Final, Self, TypeAlias, TypeVar
 
 import msgspec
@@ -26,12 +26,12 @@ from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
-from hivewise.model.history import Arrival, Trip, extended, last_day, size_of, stands_for, trips_of
+from hivewise.model.history import Arrival, Trip, extended, last_day, stands_for, trips_of
 from hivewise.model.moments import evidence_of, is_a_step
 from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
 from hivewise.model.rounding import rounded
-from hivewise.model.sifting import FEW_TRIPS, counted, has_long_wait
-from hivewise.model.walks import is_walking_pace, may_hold_walks, without_walks
+from hivewise.model.sifting import counted
+from hivewise.model.walks import may_hold_walks, without_walks
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _GAP_DAYS: Final = (7, 30)
@@ -194,19 +194,16 @@ class Model(Snapshot):
         """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
         shared = {
-            context: (evidence, cell)
+            context: evidence
             for context, cell in {**self.cells, **changed}.items()
             if cell and not private(split(context)[0]) and (evidence := self._shown(context, cell))
         }
-        prior = self.prior
-        if renew_prior or today != self.today:
-            prior = prior_of([evidence for evidence, _ in shared.values()])
+        prior = prior_of(shared.values()) if renew_prior or today != self.today else self.prior
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
-        for context, (evidence, cell) in shared.items():
-            new = estimate(evidence, prior, day, self._waited(context, cell))
-            if new != self.estimates.get(context):
+        for context, evidence in shared.items():
+            if (new := estimate(evidence, prior, day)) != self.estimates.get(context):
                 estimates[context] = new
         version = version if estimates else self.version
         return Publication(version, estimates, changed, today, prior, private)
@@ -254,19 +251,7 @@ class Model(Snapshot):
 
     def _estimate(self, context: Context, cell: Cell) -> Estimate | None:
         evidence = self._shown(context, cell)
-        if evidence is None:
-            return None
-        return estimate(evidence, self.prior, self.today.toordinal(), self._waited(context, cell))
-
-    def _waited(self, context: Context, cell: Cell) -> bool:
-        """Among more trips a ferry shows as stops, so a lone long wait is a fault. Or a walk."""
-        evidence, count = cell.evidence, size_of(cell.history)
-        some_left_out = evidence.count + (evidence.waits.count if evidence.waits else 0) < count
-        if not some_left_out or count not in FEW_TRIPS:
-            return False
-        trips, road = trips_of(cell.history), self.roads.get(split(context)[0])
-        longest_s = exp(max([value for _, value in trips]))
-        return has_long_wait(trips) and not (road and is_walking_pace(road, longest_s))
+        return estimate(evidence, self.prior, self.today.toordinal()) if evidence else None
 
     def _shown(self, context: Context, cell: Cell) -> Evidence | None:
         evidence, road = cell.evidence, self.roads.get(split(context)[0])

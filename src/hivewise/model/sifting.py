@@ -22,7 +22,6 @@ _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
 
 _FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
-FEW_TRIPS: Final = range(4, 12)  # among which a ferry may well have made just one long wait
 _TWO_WILL_DO: Final = range(5, 13)  # trips, among which two are likelier a ferry than faults
 
 _LEAST_IN_A_GROUP: Final = 2  # as one trip alone would be published as it is
@@ -42,13 +41,6 @@ def counted(trips: list[Trip]) -> list[Trip]:
     trips = _since_change(trips)
     low, high = _credible_range(sorted([value for _, value in trips]))
     return [trip for trip in trips if low <= trip[1] <= high]
-
-
-def has_long_wait(trips: list[Trip]) -> bool:
-    """Whether so few trips have a delay that does not count, though a ferry's may be as long."""
-    values = sorted([value for _, value in trips])
-    is_long = exp(values[-1]) - exp(median(values)) > ORDINARY_WAIT_S
-    return is_long and values[-1] > _credible_range(values)[1]
 
 
 def _since_change(trips: list[Trip]) -> list[Trip]:

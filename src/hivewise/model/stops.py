@@ -27,7 +27,6 @@ _LUCK: Final = 0.45  # standard errors by which experts picked from many have wa
 _LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the rest widens it
 _BLINDNESS: Final = {3: (1.0, 1.0), 6: (0.8, 0.0)}  # by count, of a sole expert and of several
 _ORDINARY_DELAY_S: Final = (12.0, 32.0)  # its mean, and how far above that one trip in ten lies
-_FERRY_WAIT_S: Final = (1200.0, 600.0)  # its mean and deviation. The one that was seen is private
 
 _Group: TypeAlias = tuple[float, float, float]
 """A share of the trips, with the mean and the deviation of their log times."""
@@ -186,17 +185,6 @@ def with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> fl
     mean_s, deviation_s = _ORDINARY_DELAY_S
     variance = deviation_s**2 * fsum(one * one for one in blind)
     return seconds + mean_s * fsum(blind) + sqrt((high_s - seconds) ** 2 + variance)
-
-
-def ferry_share(count: int) -> float:
-    """How often a ferry may be waited for, if one trip beside `count` did: as if two had."""
-    return 2 / (count + 1)
-
-
-def with_ferries(seconds: float, high_s: float, shares: Sequence[float]) -> float:
-    """The high end of an interval, if these shares of trips also wait long on some of its legs."""
-    waits = [Stops(share, *_FERRY_WAIT_S, seconds, 0.0) for share in shares]
-    return high_s - seconds + _times(_groups(waits, seconds, 0.0))[2]
 
 
 def hidden_share(share: float, count: int) -> float:

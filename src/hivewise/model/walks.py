@@ -53,7 +53,7 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     return [] if _are_walks(road, trips, [], each) else trips
 
 
-def is_walking_pace(road: Segment, seconds: float) -> bool:
+def _is_walking_pace(road: Segment, seconds: float) -> bool:
     return _is_slow(road, seconds) and 3.6 * road.length_m / seconds >= _WALKING_KMH[0]
 
 
@@ -65,7 +65,7 @@ def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip], each: float
     most = _STEADY if evidence.count >= 2 * STEP else _STEADY_IF_FEW
     if STEP <= len(drives) < len(trips):
         most = _ONE_WALKER * (1 + _CHANCE / sqrt(len(trips)))
-    return is_walking_pace(road, exp(evidence.mean)) and _spread(evidence) < most
+    return _is_walking_pace(road, exp(evidence.mean)) and _spread(evidence) < most
 
 
 def _are_traffic(slow: list[Trip], drives: list[Trip], each: float) -> bool:

@@ -87,21 +87,9 @@ class Offers:
         self._rank()
 
     def _estimate(self, row: int) -> Estimate:
-        columns = *self.figures.values(), *self.spreads.values()
-        confidence, seconds, low_s, high_s, variance, entropy = (float(c[row]) for c in columns)
-        *figures, long_wait = self._stops.row(row)
-        stops, count = None if None in figures else Stops(*figures), np.nan_to_num(self.count[row])
-        return Estimate(
-            seconds,
-            low_s,
-            high_s,
-            confidence,
-            int(count),
-            variance,
-            entropy,
-            stops,
-            bool(long_wait),
-        )
+        said = {name: float(its[row]) for name, its in (self.figures | self.spreads).items()}
+        stops, count = self._stops.row(row), int(np.nan_to_num(self.count[row]))
+        return Estimate(**said, count=count, stops=None if None in stops else Stops(*stops))
 
     def _repeats(self, columns: Iterable[NDArray[Any]]) -> Bools:
         """The rows that follow on from one with the same values in these columns."""
