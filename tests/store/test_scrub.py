@@ -1,7 +1,9 @@
 """An erase leaves nothing of its road in the pages that an undone commit wrote to."""
 
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
@@ -64,3 +66,16 @@ def test_no_other_program_commits_while_the_file_is_blanked(start, data, monkeyp
     monkeypatch.setattr(database, "scrub", beside_a_tool)
     assert not erase(store, segments=[9]).pending
     assert len(errors) == 1 and "locked" in errors[0]
+
+
+@pytest.mark.parametrize("mode", ["INCREMENTAL", "FULL"])
+def test_an_erase_spares_the_pages_that_auto_vacuum_adds(start, stop, data, mode):
+    add(start(), 55, 60, 65)
+    stop()
+    with closing(sqlite3.connect(data / FILE_NAME)) as connection:
+        connection.executescript(f"PRAGMA page_size = 512; PRAGMA auto_vacuum = {mode}; VACUUM")
+    store = start()
+    for segment in (5, 9):
+        add(store, *(50 + n / 100 for n in range(3000)), segment=segment)
+    assert not erase(store, segments=[5]).pending
+    assert start().count == 3003 and b"trip-5-" not in files_of(data)

@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
-_PENDING_BYTE: Final = 1 << 30
+PENDING_BYTE: Final = 1 << 30
 """Every reader locks it for a moment on its way in. SQLite's published file format says so."""
 _TRIES: Final = 500
 
@@ -24,7 +24,7 @@ _TRIES: Final = 500
 def readers_kept_out(path: Path) -> Iterator[None]:
     """Enter it once SQLite has its exclusive lock, and leave it after the commit."""
     with path.open("r+b", buffering=0) as file:
-        fcntl.lockf(file, fcntl.LOCK_UN, 1, _PENDING_BYTE)  # or SQLite's lock would block this one
+        fcntl.lockf(file, fcntl.LOCK_UN, 1, PENDING_BYTE)  # or SQLite's lock would block this one
         for tries_left in reversed(range(_TRIES)):
             try:
                 _set(file.fileno(), fcntl.F_WRLCK)
@@ -41,5 +41,5 @@ def readers_kept_out(path: Path) -> Iterator[None]:
 
 def _set(descriptor: int, kind: int) -> None:
     if sys.platform == "linux":
-        lock = struct.pack("hhqqi4x", kind, os.SEEK_SET, _PENDING_BYTE, 1, 0)
+        lock = struct.pack("hhqqi4x", kind, os.SEEK_SET, PENDING_BYTE, 1, 0)
         fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, lock)

@@ -9,15 +9,21 @@ harm, since it changes no byte that SQLite reads. The layout is SQLite's publish
 import os
 import struct
 from collections.abc import Collection, Iterator
+from functools import partial
 from typing import BinaryIO, Final
+
+from hivewise.node.store.locking import PENDING_BYTE
 
 _FILE_HEADER_BYTES: Final = 100
 _PAGE_HEADER_BYTES: Final = {2: 12, 5: 12, 10: 8, 13: 8}
-"""By a tree page's first byte. Any other page starts with a page number, so with 0 or 1."""
+"""By a tree page's first byte. Others but pointer maps start with a page number, so with 0 or 1."""
 _PAGE_HEADER: Final = struct.Struct(">xHHH")
 _FREE_BLOCK: Final = struct.Struct(">HH")
 _FIRST_TRUNK: Final = struct.Struct(">32xI")
 _TRUNK_HEADER: Final = struct.Struct(">II")
+_AUTO_VACUUM: Final = struct.Struct(">20xB31xI")
+"""The bytes that each page reserves, and a number that is 0 unless `auto_vacuum` is set."""
+_POINTER_BYTES: Final = 5
 
 
 def written_free_pages(file: BinaryIO, page_bytes: int) -> set[int]:
@@ -40,13 +46,26 @@ def scrub(file: BinaryIO, page_bytes: int, free_pages: Collection[int]) -> None:
     """No commit may be unfinished, and no other program may begin one meanwhile."""
     for number in free_pages:
         os.pwrite(file.fileno(), bytes(page_bytes), (number - 1) * page_bytes)
-    offset = 0
-    while page := file.read(page_bytes):
+    maps = _pointer_maps(file, page_bytes)
+    for number, page in enumerate(iter(partial(file.read, page_bytes), b""), 1):
+        if number in maps:
+            continue
+        offset = (number - 1) * page_bytes
         for start, end in _unused(page, 0 if offset else _FILE_HEADER_BYTES):
             if page.count(0, start, end) < end - start <= len(page) - start:
                 os.pwrite(file.fileno(), bytes(end - start), offset + start)
-        offset += page_bytes
     os.fsync(file.fileno())
+
+
+def _pointer_maps(file: BinaryIO, page_bytes: int) -> set[int]:
+    """The pages that `auto_vacuum` adds. They hold no rows, but may start as a tree page does."""
+    reserved, is_set = _AUTO_VACUUM.unpack(os.pread(file.fileno(), _AUTO_VACUUM.size, 0))
+    pages = os.fstat(file.fileno()).st_size // page_bytes if is_set else 0
+    apart, never_used = (
+        (page_bytes - reserved) // _POINTER_BYTES + 1,
+        PENDING_BYTE // page_bytes + 1,
+    )
+    return {number + (number == never_used) for number in range(2, pages + 1, apart)}
 
 
 def _unused(page: bytes, header: int) -> Iterator[tuple[int, int]]:
