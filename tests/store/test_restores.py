@@ -3,6 +3,7 @@
 import os
 import shutil
 import sqlite3
+from base64 import b64encode
 from contextlib import closing
 
 import pytest
@@ -14,11 +15,13 @@ from hivewise.node.store import controls
 from hivewise.node.store.database import FILE_NAME, KEY_TABLES, stored_ids
 from hivewise.node.store.store import Store
 from tests.store.trips import (
+    MORNING,
     OTHER_ROAD,
     ROAD,
     add,
     erase,
     files_limited_to,
+    files_of,
     refusing_commits,
     replace_store,
     sharing,
@@ -205,7 +208,6 @@ def test_a_kill_just_after_an_erase_commits_forgets_no_fingerprint(phone, monkey
     assert list(shown(phone.put_back_store("monday"))) == [OTHER_ROAD]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: an erase keeps no filter to do it again by")
 def test_a_store_that_was_lost_during_an_erase_is_erased_when_it_returns(phone, data):
     phone.back_up("monday")
     replace_store(data)
@@ -213,7 +215,63 @@ def test_a_store_that_was_lost_during_an_erase_is_erased_when_it_returns(phone, 
     assert phone.put_back_store("monday").count == 3
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: nothing on the device knows of it any more")
+@pytest.mark.parametrize("lost", ["store", "folder", "trips"])
+@pytest.mark.parametrize(
+    ("filters", "left"),
+    [
+        ({"segments": [3]}, 6),
+        ({"area": Area(3000.0, 0, 10)}, 6),
+        ({"ids": ["trip-3-55"]}, 8),
+        ({"since": MORNING}, 0),
+        ({}, 0),
+    ],
+    ids=str,
+)
+def test_a_store_that_returns_catches_up_on_every_erase(phone, data, stop, lost, filters, left):
+    phone.back_up("monday")
+    add(phone.start(), 55, 60, 65, 70, segment=3)
+    phone.back_up("tuesday")
+    if lost == "trips":
+        phone.restore("monday", "data")
+    else:
+        replace_store(data) if lost == "store" else shutil.rmtree(data)
+    erase(phone.start(), ids=["trip-3-70"])
+    erase(phone.start(), **filters)
+    for _ in range(2):
+        store = phone.put_back_store("tuesday")
+        assert store.count == left and not store.wishes.pending
+        assert b"trip-3-55" not in files_of(data) and b"trip-3-70" not in files_of(data)
+
+
+def test_only_the_store_that_is_away_can_read_an_erase(phone, data, tmp_path):
+    key = phone.start().wishes.key.value
+    phone.back_up("monday")
+    replace_store(data)
+    erase(phone.start(), ids=["the-clinic"])
+    left = files_of(data) + files_of(tmp_path / "keys")
+    assert all(trace not in left for trace in (b"the-clinic", key, b64encode(key)))
+
+
+def test_an_erase_that_a_store_missed_spares_the_trips_that_it_gets_later(phone, data):
+    phone.back_up("monday")
+    replace_store(data)
+    erase(phone.start(), segments=[1])
+    add(phone.put_back_store("monday"), 55, 60, 65)
+    phone.back_up("tuesday")
+    replace_store(data)
+    erase(phone.start(), segments=[2])
+    assert phone.put_back_store("tuesday").count == 3 and b"trip-1-55" in files_of(data)
+
+
+def test_a_suspension_that_was_lifted_does_not_come_back_with_a_restore(phone, tmp_path):
+    phone.back_up("monday")
+    before = set(tmp_path.iterdir())
+    for suspended in (True, False):
+        phone.start().switch(Switches(suspended=suspended))
+    assert set(tmp_path.iterdir()) == before
+    assert not phone.restore("monday", "data", "keys").wishes.suspended
+
+
 def test_a_suspension_outlasts_a_restore_of_both_folders(phone):
     phone.back_up("monday")
     phone.start().switch(Switches(suspended=True))

@@ -6,6 +6,7 @@ copies are out of date, and the next start shares nothing.
 
 Nor does it after a restore, since a backup cannot know what was asked for after it. The exception
 is a stamp, kept outside the data folder, that was not restored and shows that nothing has changed.
+A suspension is marked beside the data folder as well, since the stamp may be restored with it.
 """
 
 import os
@@ -31,7 +32,8 @@ from hivewise.node.originals import (
 )
 from hivewise.node.store.database import StoreError, explained, sealed, unsealed
 from hivewise.node.store.erasing import Pinned
-from hivewise.pki.disk import sync_folder
+from hivewise.node.store.sealed_erasures import Key, SealedErasures
+from hivewise.pki.disk import make_folder, sync_folder
 
 FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
@@ -64,6 +66,8 @@ class Wishes(msgspec.Struct, frozen=True):
     """When trips last went missing. No erasure since could take their fingerprints."""
     trusted_from: int = 0
     """A store from before this may have erased trips that no fingerprint will find."""
+    key: Key | None = None
+    """With which the next erasure is sealed, for a store that is away."""
 
 
 def past_the_gap(wishes: Wishes) -> Wishes:
@@ -78,12 +82,13 @@ class _Stamp(msgspec.Struct, frozen=True):
     suspended: bool = False
     erased_at: int = 0
     refuses_to_relay: bool = False
+    key: Key | None = None
 
     @staticmethod
     def of(wishes: Wishes) -> "_Stamp":
         withholds = not wishes.share or bool(wishes.areas)
         controls = withholds, wishes.suspended, wishes.erased_at, wishes.relay is False
-        return _Stamp(_name(wishes), wishes.serial, *controls)
+        return _Stamp(_name(wishes), wishes.serial, *controls, wishes.key)
 
 
 class ControlFiles:
@@ -93,6 +98,8 @@ class ControlFiles:
         self._no_share = folder / "controls.no-share"
         self._suspended = folder / "controls.suspended"
         self._fingerprints = folder / "erased"
+        self._sealed = SealedErasures(folder)
+        self._marks = Path(f"{folder.absolute()}.marks")
         self.wishes = Wishes()
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
@@ -125,15 +132,18 @@ class ControlFiles:
                 relay=False if stamp.refuses_to_relay else wishes.relay,
                 erased_at=erased_at,
                 trusted_from=erased_at,
+                key=stamp.key or wishes.key,
             )
-        if self._suspended.exists():
+        if self._suspended.exists() or (is_outdated and os.path.exists(self._outer_mark(wishes))):
             wishes = replace(wishes, suspended=True)
         is_foreign = in_store is not None and in_store.secret not in (b"", wishes.secret)
         if in_store is not None and is_foreign:
             # No erasure that was asked of this folder has seen its trips.
             wishes = replace(wishes, trusted_from=max(wishes.trusted_from, wishes.erased_at))
             wishes = _with_past_of(in_store, wishes)
-        self.wishes = replace(wishes, secret=wishes.secret or secrets.token_bytes(32))
+        if not wishes.secret:
+            wishes = replace(wishes, secret=secrets.token_bytes(32), key=wishes.key or Key.new())
+        self.wishes = wishes
         if is_outdated or is_foreign or (stamp is not None and not is_same):
             self.note_gap()
         elif found != [self.wishes] * 2:
@@ -144,6 +154,9 @@ class ControlFiles:
             self._save()
         elif self._stamp and not (is_original(self._stamp) and stamp == _Stamp.of(self.wishes)):
             self._keep_stamp()
+        if self.wishes.key is None:  # in an earlier release's. It is no control: the serial stays
+            self.wishes = replace(self.wishes, key=Key.new())
+            self._save()
 
     def change(self, wishes: Wishes) -> None:
         """Never raises. `unsaved` tells whether the disk refused."""
@@ -155,9 +168,22 @@ class ControlFiles:
         """Trips have gone missing, and may come back with another copy of the store."""
         self.change(replace(self.wishes, gap_at=self._next_serial()))
 
-    def erasing(self, wishes: Wishes) -> Wishes:
+    def erasing(self, erasure: Pinned) -> Wishes:
         """The wishes, as they are to be changed for a new erasure."""
-        return replace(wishes, erased_at=self._next_serial())
+        serial, key = self._next_serial(), self.wishes.key
+        if key is not None and self.wishes.gap_at:
+            key = self._sealed.keep(erasure, serial, key)
+        return replace(self.wishes, erased_at=serial, key=key)
+
+    def take_up_missed(self, in_store: Wishes, version: int) -> None:
+        """The erasures that were asked for while this store was away wait again."""
+        if in_store.key is None or (key := self.wishes.key) is None:
+            return
+        pending = self.wishes.pending
+        if missed := [
+            e for e in self._sealed.missed(in_store.key, key, version) if e not in pending
+        ]:
+            self.change(replace(self.wishes, pending=(*pending, *missed)))
 
     def _next_serial(self) -> int:
         return max(self.wishes.serial + 1, time.time_ns() // 1000)
@@ -217,6 +243,21 @@ class ControlFiles:
         if self._stamp:
             with suppress(OSError):  # its folder may be read-only
                 _write(self._stamp, _Stamp.of(self.wishes), 0)
+            self._keep_outer_mark()
+
+    def _outer_mark(self, wishes: Wishes) -> Path:
+        return self._marks / f"suspended.{_name(wishes).hex()}"
+
+    def _keep_outer_mark(self) -> None:
+        mark = self._outer_mark(self.wishes)
+        with suppress(OSError):  # the node may have no leave to write there
+            if self.wishes.suspended:
+                make_folder(self._marks)
+                self._mark(mark)
+            else:
+                mark.unlink()
+                sync_folder(self._marks)
+                self._marks.rmdir()
 
     def _may_be_outdated(self, wishes: Wishes, stamp: _Stamp | None, are_copies: bool) -> bool:
         if self._stamp is None or stamp is None:
@@ -243,7 +284,7 @@ class ControlFiles:
         with suppress(OSError):
             for mark in marks:
                 mark.touch(mode=0o600)
-            sync_folder(self._folder)
+            sync_folder(marks[0].parent)
 
 
 def _is_own(path: Path) -> bool:
@@ -286,6 +327,7 @@ def _with_past_of(in_store: Wishes, own: Wishes) -> Wishes:
         erased=in_store.erased,
         erased_at=max(own.erased_at, in_store.erased_at),
         trusted_from=max(own.trusted_from, in_store.trusted_from),
+        key=own.key if own.key and own.key.step else in_store.key or own.key,
     )
 
 

@@ -40,11 +40,12 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
         return self.roads is not None and self.map_digest != city.digest
 
 
-def to_wait(
-    erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo, others: Iterable[Pinned]
-) -> Pinned:
+def as_meant(erasure: Erasure, city: CityMap, zone: tzinfo) -> Pinned:
+    return Pinned(**asdict(erasure), map_digest=city.digest, zone=str(zone))
+
+
+def to_wait(by_map: Pinned, city: CityMap, roads: Roads, others: Iterable[Pinned]) -> Pinned:
     """A long list of roads would need room on a disk that may be full, so it is put off."""
-    by_map = Pinned(**asdict(erasure), map_digest=city.digest, zone=str(zone))
     with suppress(StoreError):
         by_roads = pinned(by_map, city, roads)
         listed = sum(max(len(e.roads or ()), len(e.segments or ())) for e in (*others, by_roads))

@@ -99,7 +99,8 @@ class Store:
         if state is not None and (rows := count_trips(self._database)) != state.count:
             state = self._recounted(state, rows)
         if state is not None and self._may_have_erased_trips(state):
-            self._stop_sharing()
+            self._stop_sharing()  # since some erasures may have left no trace
+            self._controls.take_up_missed(state.wishes, state.version)
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
             former = None
             if state is not None and state.map_digest not in ("", city.digest):
@@ -351,18 +352,19 @@ class Store:
         """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
         with suppress(StoreError):  # the erasure then waits
             self._follow_file()
-        city, roads, wishes = self._stored.city, self._stored.roads, self.wishes
+        city, roads = self._stored.city, self._stored.roads
         erasing.check(erasure, city, roads, self._zone)
-        wishes = self._controls.erasing(wishes)
+        wishes = self._controls.erasing(meant := erasing.as_meant(erasure, city, self._zone))
         before, by_area = self.count, erasure.area is not None
-        erasure = erasing.to_wait(erasure, city, roads, self._zone, wishes.pending)
+        erasure = erasing.to_wait(meant, city, roads, wishes.pending)
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
             wishes = past_the_gap(wishes)
             self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
-        elif erasure not in wishes.pending:
-            self._wish(replace(wishes, pending=(*wishes.pending, erasure)))
+        else:
+            new = [erasure] * (erasure not in wishes.pending)
+            self._wish(replace(wishes, pending=(*wishes.pending, *new)))
         self._carry_out_erasures()
         self._stored.save()
         self._follow_tally()
