@@ -24,10 +24,7 @@ def export(closed, east_m, roads_keep_ids):
     return roads
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="known issue: it looks like a new origin")
-
-
-@pytest.mark.parametrize("roads_keep_ids", [True, pytest.param(False, marks=OPEN)])
+@pytest.mark.parametrize("roads_keep_ids", [True, False])
 def test_no_road_is_taken_for_the_next_street(roads_keep_ids):
     old, new = export(None, 0, roads_keep_ids), export(0, 3, roads_keep_ids)
     last = CityMap(old.values()).segments

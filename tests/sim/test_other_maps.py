@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.model.context import SLOTS, context_of
-from hivewise.model.same_road import MapChange, Place
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 from hivewise.routing.peer import Peer
 from tests.sim.test_deputies import HOT, city, deputies, rush
@@ -421,10 +420,3 @@ def test_a_street_whose_junctions_trade_ids_keeps_its_direction(seed):
     story.settle()
     assert replies(story, ["f0"], Story.context(7 + 256)) == {(False, "unknown")}
     assert replies(story, ["f0"], ROAD) == {(True, None)}
-
-
-@pytest.mark.xfail(strict=True, reason="known issue: a store does not know the roads at its ends")
-def test_stored_trips_keep_their_direction_when_a_street_s_junctions_trade_ids(seed):
-    there = replace(ROADS[7], from_node=8, to_node=7)
-    change = MapChange(CityMap([there, replace(ROADS[7], segment=256)]))
-    assert change.find(Place(False, ROADS[7])) in (None, there)

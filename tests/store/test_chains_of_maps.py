@@ -188,7 +188,6 @@ def test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey(start
     assert len(shown(sharing(start(city=CityMap(BOTH_CHANGES[1:]))))) == 23
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a map that the disk refused is forgotten")
 def test_two_maps_on_a_full_disk_keep_the_trips_through_a_restart(start, monkeypatch):
     add(store := start(city=CityMap(make_mapped.street())), 55, 60, 65)
     with refusing_commits(monkeypatch):

@@ -263,8 +263,32 @@ def test_trips_from_before_and_while_a_road_was_away_wait_together(store, city, 
 
 def test_an_area_takes_no_trips_by_the_coordinates_of_another_map(start, load):
     drive(store := start(city=CityMap(UNEVEN)), 15, 1)
-    store = load(store, CityMap(map(CHANGES["junctions"], map(CHANGES["far origin"], UNEVEN))))
+    moved = map(CHANGES["junctions"], map(CHANGES["far origin"], UNEVEN))
+    store = load(store, CityMap(map(CHANGES["ids"], moved)))
     assert erase(store, area=Area(7500, 0, 10)) == Erased(0, unplaced=[15])
+
+
+def test_roads_that_keep_only_their_ids_show_a_new_origin(start, load):
+    drive(store := start(city=CityMap(UNEVEN)), 15, 1)
+    store = load(store, CityMap(map(CHANGES["junctions"], map(CHANGES["far origin"], UNEVEN))))
+    assert times(store) == {15: 1}
+    assert erase(store, area=Area(7500, 0, 10)) == Erased(0)
+    assert erase(store, area=Area(12_500, 0, 10)) == Erased(3)
+
+
+@pytest.mark.parametrize("service_road", ["none", "before", "after it closed"])
+def test_new_ids_and_a_survey_at_once_are_followed_but_not_to_a_service_road(
+    start, load, service_road
+):
+    main = next(road for road in UNEVEN if road.segment == 15)
+    beside = replace(main, segment=90, y=5.0)
+    drive(store := start(city=CityMap(UNEVEN + [beside] * (service_road == "before"))), 15, 1)
+    others = [road for road in UNEVEN if road is not main]
+    if service_road == "after it closed":
+        store = load(store, CityMap(others))
+    roads = [*others, main if service_road == "none" else beside]
+    store = load(store, CityMap(map(CHANGES["ids"], map(CHANGES["survey"], roads))))
+    assert times(store) == ({115: 1} if service_road == "none" else {})
 
 
 def test_an_erase_of_thousands_of_roads_needs_no_room_to_wait(start, data):

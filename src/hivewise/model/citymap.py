@@ -101,9 +101,12 @@ class CityMap:
 
     def meeting(self) -> dict[int, list[Segment]]:
         """The segments at each junction. It is worked out on the first call."""
-        for segment in () if self._meeting else self.segments.values():
-            for junction in junctions(segment):
-                self._meeting.setdefault(junction, []).append(segment)
+        if not self._meeting:
+            meeting: dict[int, list[Segment]] = {}  # another thread must not see half of it
+            for segment in self.segments.values():
+                for junction in junctions(segment):
+                    meeting.setdefault(junction, []).append(segment)
+            self._meeting = meeting
         return self._meeting
 
     def adjoining(self, road: Segment, junction: int) -> list[Segment]:

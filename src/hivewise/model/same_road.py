@@ -2,6 +2,7 @@
 
 A road keeps its place and its length, and also its id or its junctions. Place alone is not enough:
 a street's two directions share it, and on a grid a new origin puts other roads there.
+Ids alone are not enough either, so the roads at its ends have the last word on its direction.
 
 A map with a new origin, or in degrees, seems to have moved every road. A sample of the last map,
 its landmarks, tells that case from a road that did move, and gives the new coordinates.
@@ -12,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cached_property
 from itertools import islice
+from math import inf
 from operator import attrgetter
 from statistics import median
 from typing import Final, NamedTuple, TypeAlias, TypeVar
@@ -26,7 +28,12 @@ _RESURVEY_M: Final = 25
 _RESURVEY_SHARE: Final = 0.05
 _ROUNDING_M: Final = 2
 _NEXT_ROAD_M: Final = 500
+_ADJOINS_M: Final = 50
+"""A new survey may move two midpoints by half of this each."""
 _LANDMARKS: Final = 32
+_CORNERS: Final = (1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j)
+_LOOKED_FOR: Final = 8
+"""Landmarks that a fit has missed, round each of which a better fit is sought."""
 _LEAST_LENGTHS: Final = 8
 """Different lengths among the landmarks. On an even grid, new ids look just like a new origin."""
 _MISFITS: Final = 4
@@ -35,6 +42,7 @@ _MISFITS: Final = 4
 _Item = TypeVar("_Item")
 _Pair: TypeAlias = tuple[complex, complex]
 """A landmark's midpoint on the last map, and on the new one."""
+Way: TypeAlias = tuple[float, float] | None
 
 
 class Place(NamedTuple):
@@ -44,6 +52,20 @@ class Place(NamedTuple):
     road: Segment
     slack_m: float = 0.0
     """How far off its midpoint may be, if that was carried over from other coordinates."""
+    ways: tuple[Way, Way] = (None, None)
+    """From its midpoint to that of a road at its start, and at its end. They show its direction."""
+    is_alone: bool = False
+    """Whether it is known that no other road led from its first junction to its second."""
+
+    @classmethod
+    def of(cls, city: CityMap, road: Segment) -> "Place":
+        before, after = (_way(road, city.adjoining(road, end)) for end in junctions(road))
+        joining = [s for s in city.meeting()[road.from_node] if junctions(s) == junctions(road)]
+        return cls(city.geographic, road, 0.0, (before, after), len(joining) == 1)
+
+    def shifted(self, by: complex) -> "Place":
+        road = self.road
+        return self._replace(road=replace(road, x=road.x + by.real, y=road.y + by.imag))
 
     def away_m(self, segment: Segment) -> float:
         away_m = distance_m(segment, self.road.x, self.road.y, self.geographic)
@@ -61,13 +83,12 @@ class Place(NamedTuple):
 
 
 class MapChange:
-    def __init__(self, city: CityMap, landmarks: Sequence[Place] = ()) -> None:
+    def __init__(
+        self, city: CityMap, landmarks: Sequence[Place] = (), others: Sequence[Place] = ()
+    ) -> None:
+        """`others` are landmarks that this map may simply lack. They can only raise a doubt."""
         self._city, self._landmarks = city, landmarks
-        pairs = [(mark, now) for mark in landmarks if (now := self._by_ids(mark.road))]
-        # Its junctions' ids may have gone to another road, while it kept its own and its place.
-        pairs = [
-            (m, now) for m, now in pairs if now.segment == m.road.segment or not self._is_named(m)
-        ]
+        pairs = self._paired()
         moved = [(mark, now) for mark, now in pairs if not self._is_at(mark, now, exactly=True)]
         self._carry: Callable[[complex], complex] | None = None
         self._slack_m = 0.0
@@ -77,32 +98,84 @@ class MapChange:
         if 1 < sum(_equally_long(now, mark.road) for mark, now in moved) == len(landmarks):
             # A store may know only a few roads. If all moved, the map shows whether it is a grid.
             lengths = {round(road.length_m) for road in city.segments.values()}
-        self.is_redrawn = self._carry is not None and len(lengths) >= _LEAST_LENGTHS
+        is_fitted = self._carry is not None
+        self.is_in_doubt = is_fitted and self._ids_may_have_shifted(moved, others)
+        """Whether the roads seem to have moved, but something speaks against that move."""
+        self.is_redrawn = is_fitted and len(lengths) >= _LEAST_LENGTHS and not self.is_in_doubt
         """Whether it is certain that the coordinates changed, and not the roads or their ids."""
-        if self.is_redrawn and self._ids_may_have_shifted(moved):
-            self.is_redrawn = False
 
-    def _ids_may_have_shifted(self, moved: list[tuple[Place, Segment]]) -> bool:
-        """On a grid, a new survey's errors vary the lengths, and the next street is alike."""
-        left = [
-            mark
-            for mark, now in moved
-            if now.length_m != mark.road.length_m and not self._is_at(mark, now)
+    def _paired(self) -> list[tuple[Place, Segment]]:
+        """The landmarks that ids can find, wherever they lie."""
+        marks, roads = self._landmarks, self._city.segments
+        pairs = [(mark, now) for mark in marks if (now := self._by_ids(mark.road))]
+        # Its junctions' ids may have gone to another road, while it kept its own and its place.
+        pairs = [
+            (m, now) for m, now in pairs if now.segment == m.road.segment or not self._is_named(m)
         ]
-        return 2 * sum(map(self.has_alike, left)) > len(moved)
+        if 2 * max(len(pairs), sum(map(self.has_alike, marks))) > len(marks):
+            return pairs
+        # The junctions may have new ids. The roads' own are believed if all have moved as one.
+        named = [(mark, roads[mark.road.segment]) for mark in marks if mark.road.segment in roads]
+        named = [(mark, now) for mark, now in named if _equally_long(now, mark.road)]
+        is_close = len(named) >= _LEAST_LENGTHS and _best_fit(named)[1] * _MISFITS <= _RESURVEY_M
+        return named if is_close else pairs
+
+    def _ids_may_have_shifted(
+        self, moved: list[tuple[Place, Segment]], others: Sequence[Place]
+    ) -> bool:
+        """On a grid the next street is alike, so the fit may be out by a block."""
+        if 2 * sum(self._has_rival(self.carried(m), now) for m, now in moved) > len(moved):
+            return True  # the fit is too loose to tell one street from the next
+        left = [(m, now) for m, now in moved if not self._is_at(m, now) and self._has_rival(m, now)]
+        carried = [self.carried(mark) for mark in (*self._landmarks, *others)]
+        if 2 * len(left) > len(moved):
+            is_surveyed = any(now.length_m != mark.road.length_m for mark, now in left)
+            return is_surveyed or not self._has_outline(carried)
+        missed = [place for place in carried if not self.has_alike(place)]
+        if not missed or self._has_outline(carried):
+            return False
+        blocks = {
+            point_of(segment) - point_of(place.road)
+            for place in missed[:_LOOKED_FOR]
+            for segment in self._near(place, _NEXT_ROAD_M / 2)
+            if as_long(segment, place.road)
+        }
+        return any(self._misses_at_most(len(missed), carried, block) for block in blocks)
+
+    def _has_outline(self, places: list[Place]) -> bool:
+        """Whether they reach as far as the map towards each corner, and no further."""
+        roads, own = [place.road for place in places], self._city.segments.values()
+        gaps = (_extent(roads, way) - _extent(own, way) for way in _CORNERS)
+        return all(abs(gap) <= _RESURVEY_M + self._slack_m for gap in gaps)
+
+    def _has_rival(self, place: Place, now: Segment) -> bool:
+        """Whether a road at that place, away from the one that ids found, fits its length too."""
+        is_exact = now.length_m == place.road.length_m
+        alike = [s for s in self.alike(place) if not is_exact or s.length_m == now.length_m]
+        return any(self._city.distance_m(s, now.x, now.y) > place.reach_m for s in alike)
+
+    def _misses_at_most(self, most: int, places: list[Place], shift: complex) -> bool:
+        missed = (place for place in places if not self.has_alike(place.shifted(shift)))
+        return next(islice(missed, most, None), None) is None
 
     def carried(self, place: Place) -> Place:
         """A place on the last map, in the coordinates that this one most likely has."""
-        if self._carry is None:
+        if (carry := self._carry) is None:
             return place
-        point = self._carry(point_of(place.road))
+        was = point_of(place.road)
+        point = carry(was)
+        turned = (None if way is None else carry(was + complex(*way)) - point for way in place.ways)
+        before, after = (None if way is None else (way.real, way.imag) for way in turned)
         road = replace(place.road, x=point.real, y=point.imag)
-        return Place(self._city.geographic, road, place.slack_m + self._slack_m)
+        slack_m = place.slack_m + self._slack_m
+        return Place(self._city.geographic, road, slack_m, (before, after), place.is_alone)
 
     @cached_property
     def is_placed(self) -> bool:
         """Whether anything shows how this map's coordinates stand to the last one's."""
         marks = self._landmarks
+        if self.is_in_doubt:
+            return False
         if self._carry is not None or not marks or any(map(self.has_in_place, marks)):
             return True
         return self._mostly(self.has_alike)
@@ -116,7 +189,8 @@ class MapChange:
         named = self._city.segments.get(place.road.segment)
         if named is None or junctions(named) != junctions(place.road):
             return None
-        return named if self._is_at(place, named) and place.is_copied_by(named) else None
+        is_copy = self._is_at(place, named) and place.is_copied_by(named)
+        return named if is_copy and self.facing(place, named) is named else None
 
     def has_alike(self, place: Place) -> bool:
         return bool(self.alike(place))
@@ -126,8 +200,37 @@ class MapChange:
 
         `exactly` is for a road whose ids are too old to bear out one that is merely like it.
         """
-        if same := self.unchanged(place):
-            return same
+        found = self.unchanged(place) or self._suggested(place, exactly)
+        return found and self.facing(place, found)
+
+    def facing(self, place: Place, found: Segment) -> Segment | None:
+        """That segment, or its street's other direction if the roads at its ends say so."""
+        if self.runs_like(place, found) >= 0:
+            return found
+        turned = replace(found, from_node=found.to_node, to_node=found.from_node)
+        if self.runs_like(place, turned) <= 0:  # its two ends disagree, so all its ids must agree
+            is_named = found.segment == place.road.segment
+            return found if is_named and junctions(found) == junctions(place.road) else None
+        back = [s for s in self._joining(turned) if self._is_at(place, s)]
+        return back[0] if len(back) == 1 else None
+
+    def runs_like(self, place: Place, own: Segment) -> int:
+        """1 if the roads at its ends show the same direction, -1 if the other, and else 0."""
+        if not any(place.ways):
+            return 0
+        adjoining, votes = [self._city.adjoining(own, end) for end in junctions(own)], [0]
+        ways = [[point_of(s) - point_of(own) for s in roads] for roads in adjoining]
+        # Like roads at its two ends, as of a dual carriageway, lie its own length apart.
+        reach_m = min(_ADJOINS_M, max(own.length_m / 3, 2))
+        for offset, ends in zip(place.ways, (ways, ways[::-1]), strict=True):
+            way = 0 if offset is None else complex(*offset)
+            same, other = (min([abs(way - one) for one in end], default=inf) for end in ends)
+            if min(same, other) < min(abs(way) / 2, reach_m, max(same, other) / 2):
+                votes.append(1 if same < other else -1)
+        return min(votes) or max(votes)
+
+    def _suggested(self, place: Place, exactly: bool) -> Segment | None:
+        """By ids, place and length."""
         road = place.road
         named = self._city.segments.get(road.segment)
         if named is not None and not self._is_at(place, named):
@@ -141,8 +244,9 @@ class MapChange:
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
         if named is None:
-            return None
-        if junctions(named) == junctions(road):
+            return None if exactly else self._alone_between(place, alike)
+        is_traded = junctions(named) == turned and self.runs_like(place, named) > 0
+        if junctions(named) == junctions(road) or is_traded:
             # It was surveyed again, unless all ids have shifted and the road is still there.
             is_there = any(junctions(s) != turned for s in copies) and not self.keeps_ids
             return None if exactly or is_there or self.renames_junctions else named
@@ -151,7 +255,23 @@ class MapChange:
         # With new junctions, only the id tells it from the other direction or carriageway.
         if not copies and not exactly and self.renames_junctions and self.keeps_ids:
             copies = alike
+        if self.runs_like(place, named) > 0:
+            copies = [s for s in copies if junctions(s) != junctions(named)[::-1]]
         return named if copies == [named] else None
+
+    def _alone_between(self, place: Place, alike: list[Segment]) -> Segment | None:
+        """After new ids and a survey at once. With no road beside it, none can be taken for it."""
+        joining = self._joining(place.road)
+        if not place.is_alone or len(joining) != 1 or joining[0] not in alike:
+            return None
+        rivals = [s for s in alike if set(junctions(s)) != set(junctions(place.road))]
+        is_nearest = all(place.away_m(s) > place.away_m(joining[0]) for s in rivals)
+        return joining[0] if is_nearest and self._is_exported_anew else None
+
+    @cached_property
+    def _is_exported_anew(self) -> bool:
+        """Whether most roads have kept their junctions, but not their ids or their exact places."""
+        return self._mostly(lambda mark: self._is_joined(mark) and not self.unchanged(mark))
 
     def bears_out(self, place: Place, segment: int) -> Segment | None:
         """A segment that was once taken for this road, if nothing on the map speaks against it."""
@@ -199,7 +319,7 @@ class MapChange:
     def _fit(self, moved: list[tuple[Place, Segment]]) -> None:
         """A new survey moves most roads too, but each a little and in its own way."""
         pairs = [(point_of(mark.road), point_of(now)) for mark, now in moved]
-        carry, error = min((_fitted(pairs, turn) for turn in _TURNS), key=lambda fit: fit[1])
+        carry, error = _best_fit(moved)
         far = sum(not self._is_at(mark, now) for mark, now in moved)
         if 2 * far > len(moved) or _MISFITS * error < median(abs(new - old) for old, new in pairs):
             self._carry, self._slack_m = carry, _MISFITS * error
@@ -261,6 +381,27 @@ def landmarks_of(places: Collection[_Item]) -> list[_Item]:
     return list(islice(places, 0, None, max(1, len(places) // _LANDMARKS)))
 
 
+def sample_of(city: CityMap, most: int = 2 * _LANDMARKS) -> list[Segment]:
+    """Its landmarks. They include its corners, which alone show that an even grid has moved."""
+    roads = city.segments.values()
+    corners = [_farthest(roads, way) for way in _CORNERS if roads]
+    return list(dict.fromkeys([*corners, *landmarks_of(roads)]))[:most]
+
+
+def _farthest(roads: Iterable[Segment], way: complex) -> Segment:
+    east, north = way.real, way.imag
+    return max(roads, key=lambda road: road.x * east + road.y * north)
+
+
+def _extent(roads: Iterable[Segment], way: complex) -> float:
+    return (point_of(_farthest(roads, way)) * way.conjugate()).real / abs(way)
+
+
+def _way(road: Segment, adjoining: list[Segment]) -> Way:
+    way = point_of(adjoining[0]) - point_of(road) if adjoining else 0
+    return (round(way.real), round(way.imag)) if way else None
+
+
 def as_long(segment: Segment, road: Segment, surveys: int = 1) -> bool:
     longer_m = abs(segment.length_m - road.length_m)
     return longer_m <= surveys * max(_ROUNDING_M, _RESURVEY_SHARE * road.length_m)
@@ -272,6 +413,11 @@ def _equally_long(segment: Segment, road: Segment) -> bool:
 
 def point_of(road: Segment) -> complex:
     return complex(road.x, road.y)
+
+
+def _best_fit(moved: list[tuple[Place, Segment]]) -> tuple[Callable[[complex], complex], float]:
+    pairs = [(point_of(mark.road), point_of(now)) for mark, now in moved]
+    return min((_fitted(pairs, turn) for turn in _TURNS), key=lambda fit: fit[1])
 
 
 def _fitted(

@@ -11,15 +11,13 @@ file as one that has moved, so its roads are in doubt unless their lengths or ti
 
 from cmath import phase
 from collections import Counter
-from math import inf, radians
+from math import radians
 from random import Random
 from typing import Final
 from zlib import crc32
 
-from msgspec.structs import replace
-
 from hivewise.model.citymap import ZONE_M, CityMap, Segment, junctions
-from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of, point_of
+from hivewise.model.same_road import MapChange, Place, Way, as_long, point_of, sample_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
     MAX_OFFSET,
@@ -37,8 +35,6 @@ _FARTHEST_M: Final = 1e9
 """A peer may send any numbers, and larger ones could overflow."""
 _ASKEW: Final = radians(20)
 """Two projections of one city turn it by less. A new numbering seems to turn it by 90 or more."""
-_ADJOINS_M: Final = 50
-"""A new survey may move two midpoints by half of this each."""
 _ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
 _BY_CHANCE: Final = 2
@@ -59,20 +55,20 @@ def _shape_of(city: CityMap) -> int:
 
 def describe(city: CityMap, segment: int) -> Road:
     s = city.segments[segment]
-    ends = [_offset(s, city.adjoining(s, junction)) for junction in junctions(s)]
+    ends = map(_offset, Place.of(city, s).ways)
     return Road(segment, s.from_node, s.to_node, s.x, s.y, s.length_m, city.geographic, *ends)
 
 
-def _offset(road: Segment, adjoining: list[Segment]) -> Offset | None:
-    way = point_of(adjoining[0]) - point_of(road) if adjoining else 0
-    return (round(way.real), round(way.imag)) if 0 < abs(way) < MAX_OFFSET else None
+def _offset(way: Way) -> Offset | None:
+    return (round(way[0]), round(way[1])) if way and abs(complex(*way)) < MAX_OFFSET else None
 
 
 def _place(road: Road, free_flow_s: float = 0.0) -> Place | None:
     if not abs(road.x) + abs(road.y) + abs(road.length_m) < _FARTHEST_M:
         return None
     ids = road.segment, road.from_node, road.to_node
-    return Place(road.geographic, Segment(*ids, road.x, road.y, road.length_m, free_flow_s))
+    segment = Segment(*ids, road.x, road.y, road.length_m, free_flow_s)
+    return Place(road.geographic, segment, ways=(road.before, road.after))
 
 
 def _kind(road: Segment) -> tuple[float, float]:
@@ -90,7 +86,8 @@ class OtherMap:
         places = [place for road in roads if (place := _place(*road)) is not None]
         # Roads that only one of the two has say nothing of their coordinates.
         shared = [place for place in places if place.road.segment in city.segments]
-        self._change = change = MapChange(city, shared or places)
+        others = [place for place in places if shared and place not in shared]
+        self._change = change = MapChange(city, shared or places, others)
         self._is_redrawn = change.is_redrawn or (change.keeps_ids and self._has_left(shared))
         moved = 2 * sum([change.has_in_place(place) for place in places]) < len(places)
         same = moved and landmarks is not None and landmarks.shape == _shape_of(city)
@@ -100,7 +97,7 @@ class OtherMap:
     def _has_left(self, marks: list[Place]) -> bool:
         """Whether the roads have moved as one, unturned. New ids leave roads where those were."""
         change, own = self._change, self._city.segments
-        if 2 * sum([change.has_alike(mark) for mark in marks]) >= len(marks):
+        if change.is_in_doubt or 2 * sum([change.has_alike(mark) for mark in marks]) >= len(marks):
             return False
         if marks[0].geographic == self._city.geographic and self._overlaps_itself():
             return False
@@ -141,46 +138,17 @@ class OtherMap:
         if self._only_moved and not self._is_redrawn:
             return road.segment if self.has_ends_of(road) else None
         place, change = self._here(place), self._change
-        found = change.find(place) or self._named(road, place)
-        if found is None:
+        found = change.find(place) or self._named(place)
+        if found is None or (found := change.facing(place, found)) is None:
             return None
-        named = self._city.segments.get(road.segment)
-        traded = named is not None and junctions(named) == junctions(found)[::-1]
-        if junctions(found) == junctions(place.road) and not (change.renames_junctions or traded):
-            return found.segment
-        runs = self._runs_like(road, found)
-        if runs < 0:
-            ends = found.to_node, found.from_node
-            back = [s for s in change.alike(place) if junctions(s) == ends]
-            is_it = len(back) == 1 and self._runs_like(road, back[0]) > 0
-            return back[0].segment if is_it else None
         kept = found.from_node == road.from_node or found.to_node == road.to_node
-        return found.segment if runs or (kept and not change.renames_junctions) else None
-
-    def _runs_like(self, road: Road, own: Segment) -> int:
-        """1 if the roads at its ends show the same direction, -1 if the other, and else 0."""
-        adjoining, votes = [self._city.adjoining(own, end) for end in junctions(own)], [0]
-        ways = [[point_of(s) - point_of(own) for s in roads] for roads in adjoining]
-        # Like roads at its two ends, as of a dual carriageway, lie its own length apart.
-        reach_m = min(_ADJOINS_M, max(own.length_m / 3, 2))
-        for offset, ends in (road.before, ways), (road.after, ways[::-1]):
-            way = 0 if offset is None else self._turned(road, complex(*offset))
-            same, other = (min([abs(way - one) for one in end], default=inf) for end in ends)
-            if min(same, other) < min(abs(way) / 2, reach_m, max(same, other) / 2):
-                votes.append(1 if same < other else -1)
-        return min(votes) or max(votes)
-
-    def _turned(self, road: Road, way: complex) -> complex:
-        """A step from a road's midpoint, in this map's coordinates."""
-        ends = [complex(road.x, road.y) + step for step in (0, way)]
-        places = [_place(replace(road, x=end.real, y=end.imag)) for end in ends]
-        points = [point_of(self._here(place).road) for place in places if place is not None]
-        return points[-1] - points[0]
+        is_sure = (kept and not change.renames_junctions) or change.runs_like(place, found) > 0
+        return found.segment if is_sure else None
 
     def _here(self, place: Place) -> Place:
         return self._change.carried(place) if self._is_redrawn else place
 
-    def _named(self, road: Road, place: Place) -> Segment | None:
+    def _named(self, place: Place) -> Segment | None:
         """Two cases in which the id is believed, though no stored trip would follow it."""
         own, change = self._city.segments.get(place.road.segment), self._change
         if own is None or place.geographic != self._city.geographic:
@@ -189,8 +157,8 @@ class OtherMap:
             back = own.to_node, own.from_node
             beside = [s for s in change.alike(place) if s is not own and junctions(s) != back]
             nearer = [s for s in beside if place.away_m(s) <= place.away_m(own)]
-            rivalled = any(self._runs_like(road, s) >= 0 for s in nearer)
-            renamed = change.renames_junctions or self._runs_like(road, own) > 0
+            rivalled = any(change.runs_like(place, s) >= 0 for s in nearer)
+            renamed = change.renames_junctions or change.runs_like(place, own) > 0
             return own if renamed and change.keeps_ids and not rivalled else None
         # The tolerance is a share of the length, and the peer goes by this map's.
         mutual = Place(place.geographic, own, place.slack_m).resembles(place.road)
@@ -211,7 +179,7 @@ class OtherMap:
         named = city.segments.get(road.segment)
         if named is not None and (change.keeps_ids or named in change.lying_at(place)):
             street = [s for s in city.meeting()[named.to_node] if s.to_node == named.from_node]
-            found += [s for s in (named, *street) if self._runs_like(road, s) >= 0]
+            found += [s for s in (named, *street) if change.runs_like(place, s) >= 0]
         return [s for s in found if place.away_m(s) <= _ACROSS_A_ZONE_M]
 
     def _may_be(self, road: Road) -> dict[int, bool]:
@@ -261,9 +229,9 @@ class OtherMaps:
 
     def landmarks(self) -> Landmarks:
         if self._own is None:
-            sample = landmarks_of(self._city.segments)[:MAX_LANDMARKS]
-            roads = [describe(self._city, segment) for segment in sample]
-            times = [self._city.segments[segment].free_flow_s for segment in sample]
+            sample = sample_of(self._city, MAX_LANDMARKS)
+            roads = [describe(self._city, road.segment) for road in sample]
+            times = [road.free_flow_s for road in sample]
             self._own = Landmarks(number_of(self._city), _shape_of(self._city), roads, times)
         return self._own
 

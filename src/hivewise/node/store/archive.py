@@ -182,7 +182,7 @@ class Archive:
             change = MapChange(now)
             for segment in sorted(set(segments)):
                 road, named = city.segments.get(segment), now.segments.get(segment)
-                if road and not (named and change.find(Place(city.geographic, road)) is named):
+                if road and not (named and change.find(Place.of(city, road)) is named):
                     return BadRequest(
                         f"the map changed during this call, and segment {segment} is no longer"
                         " the same road; nothing was done. Call again with the new map's ids"

@@ -4,7 +4,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Final
 
-from hivewise.model.context import Context
+from hivewise.model.context import Context, context_of, split
 from hivewise.model.history import trips_of
 from hivewise.model.moments import is_a_step
 from hivewise.model.publishing import Cell, Model, Timed
@@ -54,7 +54,18 @@ def relearn(
     return ahead
 
 
-def too_like(old: Cell, new: Cell | None) -> bool:
+def inherited(cells: Mapping[Context, Cell], heirs: Mapping[int, int]) -> dict[Context, Cell]:
+    """Under a new map's ids. Those of segments that have no heir are left out."""
+    found = ((*split(context), cell) for context, cell in cells.items())
+    return {context_of(heirs[s], slot): cell for s, slot, cell in found if s in heirs}
+
+
+def unmoved(old: Mapping[Context, Cell], new: Mapping[Context, Cell]) -> dict[Context, Cell]:
+    """The cells to keep, as learning them again would move them by less than a step."""
+    return {context: cell for context, cell in old.items() if _too_like(cell, new.get(context))}
+
+
+def _too_like(old: Cell, new: Cell | None) -> bool:
     """Whether both are published, and so close that the two answers would give away a trip."""
     if new is None or not (old.evidence.count and new.evidence.count) or old.history == new.history:
         return False

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.context import Context, context_of, split
-from hivewise.model.same_road import MapChange, Place, as_long, landmarks_of
+from hivewise.model.same_road import MapChange, Place, Way, as_long, landmarks_of, sample_of
 from hivewise.node.store.database import Database, sealed, unsealed
 
 _CUT_SHORT: Final = 0.99
@@ -50,19 +50,23 @@ class Described(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
     """Whether it was lost among roads like it, one of which may later be alone and have its id."""
     has_old_junctions: bool = False
     """Whether the junctions were given new ids while it was lost."""
+    ways: tuple[Way, Way] = (None, None)
+    is_alone: bool = False
+    """These two are of its first `Place`."""
 
     @property
     def places(self) -> tuple[Place, ...]:
-        return *self.later, Place(self.geographic, self.road)
+        return *self.later, Place(self.geographic, self.road, 0.0, self.ways, self.is_alone)
 
     @property
     def lies_at(self) -> Place:
         return self.lost_at or self.places[0]
 
     def seen_at(self, place: Place) -> "Described":
-        if place == self.places[0]:
-            return self
-        return replace(self, later=(place, *(p for p in self.later if p != place))[:_MOST_LATER])
+        if not self.later and (place.geographic, place.road) == (self.geographic, self.road):
+            return replace(self, ways=place.ways, is_alone=place.is_alone)
+        earlier = (p for p in self.later if p.road != place.road)
+        return replace(self, later=(place, *earlier)[:_MOST_LATER])
 
 
 class Followed(NamedTuple):
@@ -70,6 +74,8 @@ class Followed(NamedTuple):
     """The segments that gain or lose trips, to be learned again."""
     waiting: Mapping[Context, int]
     """How many of each context's trips wait for a step, under the new ids."""
+    heirs: Mapping[int, int] = {}
+    """For each segment whose trips all count for one segment, and alone, that one's id."""
 
 
 class _LastMap(msgspec.Struct, frozen=True):
@@ -143,14 +149,14 @@ class Roads:
             traced = changes[-1].by_neighbours(known)
         was_searched = self._name == city.digest  # by release 0.5.0, whose name had no revision
         is_renumbered = self._revision != _REVISION and self._is_copied(changes[0], city)
-        changed: set[int | None] = set(city.segments) if self._in_doubt else set()
+        checked: set[int | None] = set()
         moves: dict[RoadKey, tuple[int | None, int | None]] = {}
         for key, value in rows.items():
             before = now = self.moved.get(key, key[0])
             if value is None:
                 if row := _describe(key[0], city):
                     described[key] = _encoded(row)
-                    changed.add(now)  # its trips could not be checked against it before
+                    checked.add(now)  # its trips could not be checked against it before
             elif (row := _decoded(value)) is None:
                 now = None
             else:
@@ -163,16 +169,17 @@ class Roads:
                 if after != row:
                     described[key] = _encoded(after)
             moves[key] = before, now
-            if now != before:
-                changed |= {before, now}
+        changed = checked.union(*(move for move in moves.values() if move[0] != move[1]))
+        changed.update(city.segments if self._in_doubt else ())
         waiting = self._carry_waiting(waiting, moves)
+        heirs = {} if self._in_doubt else _heirs(set(moves.values()), checked)
         self.moved = {key: now for key, (_, now) in moves.items() if now != key[0]}
         self._name, self._revision, self._in_doubt = _name_of(city), _REVISION, False
         self._segments, self._segments_before = len(city.segments), self._segments
-        self._landmarks = [Place(city.geographic, r) for r in landmarks_of(city.segments.values())]
+        self._landmarks = [Place(city.geographic, r) for r in sample_of(city)]
         self._described = described
         self._count_set_aside()
-        return Followed({segment for segment in changed if segment is not None}, waiting)
+        return Followed({segment for segment in changed if segment is not None}, waiting, heirs)
 
     def _is_copied(self, change: MapChange, city: CityMap) -> bool:
         """Whether a map is the last one again, but for ids, as far as the store can tell."""
@@ -220,22 +227,26 @@ class Roads:
     def generations(self, segments: Iterable[int]) -> dict[int, int]:
         """Inside a transaction: for new trips on these segments of the present map."""
         self.save()
-        fresh = {segment: _describe(segment, self._city) for segment in set(segments)}
+        city, fresh = self._city, set(segments)
         sql = "SELECT segment, generation, place FROM roads WHERE segment IN"
         rows = list(self._database.where_in(sql, list(fresh)))
-        found = {s: g for s, g, row in rows if (s, g) not in self.moved and _is(row, fresh[s])}
+        found = {s: g for s, g, row in rows if (s, g) not in self.moved and _is(row, s, city)}
         taken = {(s, g) for s, g, _ in rows} | self._described.keys()
         new = {
             s: next(g for g in count() if (s, g) not in taken and (s, g) not in self.moved)
-            for s in fresh.keys() - found.keys()
+            for s in fresh - found.keys()
         }
-        put = [(s, g, (row := fresh[s]) and _encoded(row)) for s, g in new.items()]
+        put = [(s, g, (row := _describe(s, city)) and _encoded(row)) for s, g in new.items()]
         self._database.put("roads", put)
         return found | new
 
     def now(self, key: RoadKey) -> int | None:
         """A road's id on the present map. None if its trips are set aside."""
         return self.moved.get(key, key[0])
+
+    def has(self, segment: int) -> bool:
+        """Whether the present map has that id."""
+        return segment in self._city.segments
 
     def former_ids(self) -> dict[int, set[int]]:
         """For each segment with trips that were sent under other ids, those ids."""
@@ -295,6 +306,16 @@ class Roads:
         )
 
 
+def _heirs(moves: set[tuple[int | None, int | None]], checked: set[int | None]) -> dict[int, int]:
+    gives, takes = Counter(before for before, _ in moves), Counter(now for _, now in moves)
+    return {
+        before: now
+        for before, now in moves
+        if before is not None and now is not None
+        if gives[before] == takes[now] == 1 and now not in checked
+    }
+
+
 def _followed(
     row: Described, changes: list[MapChange], clue: Segment | None, city: CityMap
 ) -> tuple[int | None, Described]:
@@ -302,17 +323,20 @@ def _followed(
     change, last = changes[0], row.places[0]
     for found in chain(_candidates(row, changes), [clue]):
         if found and as_long(found, row.road, _SURVEYS):
-            row = Described(row.geographic, row.road, row.later)
-            return found.segment, row.seen_at(Place(city.geographic, found))
+            row = Described(
+                row.geographic, row.road, row.later, ways=row.ways, is_alone=row.is_alone
+            )
+            return found.segment, row.seen_at(Place.of(city, found))
     lies_at = change.carried(row.lies_at)
     row = replace(row, has_double=row.has_double or change.has_alike(lies_at))
     row = replace(row, has_old_junctions=row.has_old_junctions or change.renames_junctions)
-    if change.is_redrawn:
-        row = row.seen_at(change.carried(last))
+    # A road that comes between its junctions on a later map may be another.
+    lost = change.carried(last) if change.is_redrawn else last
+    row = row.seen_at(lost._replace(is_alone=False))
     named = city.segments.get(last.road.segment)
     if lies_at.geographic != city.geographic and named and junctions(named) == junctions(last.road):
         return None, replace(row, lost_at=Place(city.geographic, named))  # no other clue is left
-    lost_at = None if lies_at == row.places[0] else lies_at
+    lost_at = None if lies_at.road == row.places[0].road else lies_at
     return None, replace(row, lost_at=lost_at, is_placed=row.is_placed and change.is_placed)
 
 
@@ -343,15 +367,16 @@ def _name_of(city: CityMap) -> str:
 
 def _describe(segment: int, city: CityMap) -> Described | None:
     road = city.segments.get(segment)
-    return Described(city.geographic, road) if road else None
+    return Described(city.geographic, road).seen_at(Place.of(city, road)) if road else None
 
 
-def _is(value: object, fresh: Described | None) -> bool:
+def _is(value: object, segment: int, city: CityMap) -> bool:
     """Whether a row was made for the road as the present map has it."""
-    if value is None or fresh is None:
-        return value is fresh
+    road = city.segments.get(segment)
+    if value is None or road is None:
+        return value is road
     row = _decoded(value)
-    return row is not None and (row.geographic, row.road) == (fresh.geographic, fresh.road)
+    return row is not None and (row.geographic, row.road) == (city.geographic, road)
 
 
 def _encoded(row: Described) -> bytes:

@@ -31,7 +31,7 @@ from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, 
 from hivewise.node.store.clocks import zones_named
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.freshness import Freshness, uptime_s
-from hivewise.node.store.relearning import ahead_of, relearn, too_like
+from hivewise.node.store.relearning import ahead_of, inherited, relearn, unmoved
 from hivewise.node.store.roads import Followed
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip_ends import TripEnds
@@ -76,7 +76,7 @@ class StoredModel:
         followed = None if self.roads.is_on(city) else self.roads.follow(city, self._were_waiting())
         self.ends = self._find_ends(state)
         private = self._withheld()
-        cells = self._load(today, calendar, private, followed and followed.waiting)
+        cells = self._load(today, calendar, private, followed)
         learned_afresh = self._log_is_behind
         self.model = Model(
             state.today, state.version, cells, private, self._secret, city.segments, state.prior
@@ -91,27 +91,30 @@ class StoredModel:
         today: date,
         calendar: Calendar,
         private: Callable[[int], bool],
-        waiting: Mapping[Context, int] | None,
+        followed: Followed | None,
     ) -> dict[Context, Cell]:
         state = self.state
         stored: dict[Context, Cell] = {}
         zones = self._zones() if state.zones else ()
-        if (state.revision, state.shifts) == (REVISION, self._shifts):
+        is_whole = (state.revision, state.shifts) == (REVISION, self._shifts)
+        if state.revision == REVISION:
             if (entries := read_log(self._database, state.log, Cell)) is None:
                 _log.warning("the stored model is damaged; learning it again from the trips")
-            else:
-                stored = {entry.context: entry.cell for entry in entries}
-                if (state.calendar, state.zones) == (calendar, zones):
-                    ahead = {entry.context: entry.relearn_on for entry in entries}
-                    self._relearn_on = {context: day for context, day in ahead.items() if day}
-                    return stored
-        if waiting is not None:  # the map is new as well, so the stored cells have other ids
-            stored = {}
-        waiting = self._were_waiting() if waiting is None else waiting
-        if not stored and state.calendar != calendar and state.zones == zones:
+                entries, is_whole = [], False
+            stored = {entry.context: entry.cell for entry in entries}
+            if is_whole and (state.calendar, state.zones) == (calendar, zones):
+                ahead = {entry.context: entry.relearn_on for entry in entries}
+                self._relearn_on = {context: day for context, day in ahead.items() if day}
+                return stored
+        if not is_whole:  # of the cells, only those count that the trips cannot give again
+            behind = set(state.by_old_calendar)
+            stored = {c: cell for c, cell in stored.items() if split(c)[0] in behind}
+        waiting = followed.waiting if followed else self._were_waiting()
+        stored = inherited(stored, followed.heirs) if followed else stored
+        if (followed or not is_whole) and state.calendar != calendar and state.zones == zones:
             before = Model(today, private=private, roads=self.city.segments)
             relearn(before, self._samples(self.table.scan(), self._held().keys()), waiting, {})
-            stored = before.cells  # what the old calendar gives on this map and release
+            stored = before.cells | stored  # what the old calendar gives on this map and release
         if state.zones != zones:
             for former in zones_named(state.zones[-1:]):
                 waiting = self._waiting_since(former, waiting)
@@ -121,7 +124,7 @@ class StoredModel:
         self._relearn_on = relearn(model, samples, waiting, {})
         self._log_is_behind = True
         # Holidays are public, so a smaller step would also tell the date of the trip that moved.
-        kept = {c: cell for c, cell in stored.items() if too_like(cell, model.cells.get(c))}
+        kept = unmoved(stored, model.cells)
         self.state = replace(self.state, by_old_calendar=tuple({split(c)[0] for c in kept}))
         return model.cells | kept
 
@@ -237,7 +240,13 @@ class StoredModel:
         self._apply(change, saved=False)
 
     def _followed(self, followed: Followed) -> _Change:
-        return self._relearned(self._contexts(followed.changed), self.state, {}, followed.waiting)
+        """A cell that an old calendar or zone left goes with its road."""
+        heirs = {s: followed.heirs[s] for s in self.state.by_old_calendar if s in followed.heirs}
+        state = replace(self.state, by_old_calendar=tuple(heirs.values()))
+        former = inherited(self.model.cells, heirs) if heirs else {}
+        contexts = self._contexts(followed.changed)
+        contexts.update(c for c in former if split(c)[0] in followed.changed)
+        return self._relearned(contexts, state, {}, followed.waiting, former=former)
 
     @contextmanager
     def _on_trial(self) -> Iterator[None]:
@@ -375,8 +384,12 @@ class StoredModel:
         erased: Mapping[Context, Sequence[int]],
         waiting: Mapping[Context, int] | None = None,
         first_new: float = inf,
+        former: Mapping[Context, Cell] = {},
     ) -> _Change:
-        """`waiting` takes the place of the model's own counts, which are by another map's ids."""
+        """`waiting` takes the place of the model's own counts, which are by another map's ids.
+
+        A cell in `former` stays, unless the trips would move it by a whole step.
+        """
         remaining = self.table.scan({split(context)[0] for context in contexts}) if contexts else ()
         fresh = Model(self.model.today, private=self.model.private, roads=self.city.segments)
         samples = self._samples(remaining, HoldBack(self._secret, state.held).keys())
@@ -385,6 +398,7 @@ class StoredModel:
             waiting = {context: self._waiting(context) for context in contexts}
         ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
         cells = {context: fresh.cells.get(context) for context in contexts}
+        cells |= unmoved(former, fresh.cells)
         today, version, private = self.model.today, self._next_version(), self._withheld()
         # Erased trips must not go on counting in the usual spread.
         renew = bool(erased) and self.model.prior != NO_PRIOR
