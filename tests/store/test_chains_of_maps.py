@@ -188,6 +188,18 @@ def test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey(start
     assert len(shown(sharing(start(city=CityMap(BOTH_CHANGES[1:]))))) == 23
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: 0.5.0 did not keep the roads at its ends")
+def test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids(start, data):
+    unpack("ids", data)
+    trade, last = {7: 8, 8: 7}, list(make_mapped.street(100))
+    roads = [*last, replace(last[6], segment=900, from_node=8, to_node=7)]
+    ends = [[trade.get(end, end) for end in (r.from_node, r.to_node)] for r in roads]
+    city = CityMap(
+        replace(r, from_node=a, to_node=b) for r, (a, b) in zip(roads, ends, strict=True)
+    )
+    assert 900 not in {split(context)[0] for context in shown(sharing(start(city=city)))}
+
+
 def test_two_maps_on_a_full_disk_keep_the_trips_through_a_restart(start, monkeypatch):
     add(store := start(city=CityMap(make_mapped.street())), 55, 60, 65)
     with refusing_commits(monkeypatch):

@@ -3,6 +3,7 @@
 from datetime import timedelta
 
 from hivewise.model.citymap import CityMap
+from hivewise.node.store.lost_cells import Groups
 from hivewise.node.store.roads import Roads
 from tests.known.issues import should, unless_spared
 from tests.store.trips import MORNING, ROAD, add, shown
@@ -29,5 +30,6 @@ def test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside(start, city, m
     with monkeypatch.context() as earlier:
         if struck:
             earlier.setattr(Roads, "_carry_waiting", lambda *_: {})
+            earlier.setattr(Groups, "still_lost", lambda *_: [])
         start(city=CityMap(road for n, road in city.segments.items() if n != 1))
     should(shown(start()) == before, "one trip moved the answer")

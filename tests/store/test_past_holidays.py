@@ -45,3 +45,25 @@ def test_a_trip_that_a_holiday_left_behind_follows_its_road_until_it_is_erased(s
     erase(store := start(city=new, calendar=Calendar.of(holidays=holidays)), ids=[trips[1].id])
     [after] = shown(store).values()
     assert after.seconds < 63 < before.seconds
+
+
+@pytest.mark.parametrize("erased", [False, True])
+@pytest.mark.parametrize("named", ["before it left", "as it left", "while away", "as it returned"])
+def test_a_road_that_leaves_and_returns_shows_no_trip_of_a_holiday(start, city, named, erased):
+    days = {0: 60, 3: 90, 4: 61, 5: 62}
+    trips = [trip(s, time=MORNING - timedelta(n)) for n, s in days.items()]
+    before = start().add([trips])[1].estimates
+    without = CityMap(road for n, road in city.segments.items() if n != trips[0].segment)
+    usual, holiday = Calendar.of(), Calendar.of(holidays=[TODAY - timedelta(3)])
+    start(calendar=holiday if named == "before it left" else usual)
+    start(city=without, calendar=holiday if named.endswith("left") else usual)
+    store = start(city=without, calendar=usual if named == "as it returned" else holiday)
+    assert not shown(store)
+    if erased:
+        erase(store, ids=[trips[1].id])
+    store = start(city=city, calendar=holiday)
+    if not erased:
+        assert shown(store) == before
+        erase(store, ids=[trips[1].id])
+    [after] = shown(store).values()
+    assert after.seconds < 63

@@ -8,10 +8,10 @@ is none. No trip is rewritten, so any change of map can be undone.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager
 from itertools import chain, count
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec import msgpack
@@ -21,6 +21,8 @@ from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.context import Context, context_of, split
 from hivewise.model.same_road import MapChange, Place, Way, as_long, landmarks_of, sample_of
 from hivewise.node.store.database import Database, sealed, unsealed
+from hivewise.node.store.lost_cells import Groups, Lost
+from hivewise.node.store.lost_cells import RoadKey as RoadKey
 
 _CUT_SHORT: Final = 0.99
 """A map with less than this share of the last one's segments draws a warning."""
@@ -31,9 +33,6 @@ _SURVEYS: Final = 2
 """A road's length may drift by this many surveys' worth. More would make its trips' times wrong."""
 _REVISION: Final = 1
 """Of the rules for finding a road. Under new ones, the same map is searched again."""
-
-RoadKey: TypeAlias = tuple[int, int]
-"""A segment's id as it was sent, and its generation."""
 
 
 class Described(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -74,8 +73,7 @@ class Followed(NamedTuple):
     """The segments that gain or lose trips, to be learned again."""
     waiting: Mapping[Context, int]
     """How many of each context's trips wait for a step, under the new ids."""
-    heirs: Mapping[int, int] = {}
-    """For each segment whose trips all count for one segment, and alone, that one's id."""
+    groups: Groups = Groups()
 
 
 class _LastMap(msgspec.Struct, frozen=True):
@@ -86,6 +84,7 @@ class _LastMap(msgspec.Struct, frozen=True):
     moved: list[tuple[int, int, int | None]] = []
     waiting: list[tuple[int, int, dict[int, int]]] = []
     revision: int = 0
+    lost: list[Lost] = []
 
 
 _DESCRIBED: Final = msgpack.Decoder(Described)
@@ -110,6 +109,7 @@ class Roads:
         """The roads that now have another id, and, with None, those that the map has lost."""
         self._waiting = {(s, g): by_slot for s, g, by_slot in last.waiting}
         """Of each lost road, how many trips were waiting for a step in each slot."""
+        self.lost_cells = last.lost
         self._set_aside = ""
         self._count_set_aside()
 
@@ -149,14 +149,14 @@ class Roads:
             traced = changes[-1].by_neighbours(known)
         was_searched = self._name == city.digest  # by release 0.5.0, whose name had no revision
         is_renumbered = self._revision != _REVISION and self._is_copied(changes[0], city)
-        checked: set[int | None] = set()
+        changed: set[int | None] = set(city.segments) if self._in_doubt else set()
         moves: dict[RoadKey, tuple[int | None, int | None]] = {}
         for key, value in rows.items():
             before = now = self.moved.get(key, key[0])
             if value is None:
                 if row := _describe(key[0], city):
                     described[key] = _encoded(row)
-                    checked.add(now)  # its trips could not be checked against it before
+                    changed.add(now)  # its trips could not be checked against it before
             elif (row := _decoded(value)) is None:
                 now = None
             else:
@@ -169,17 +169,17 @@ class Roads:
                 if after != row:
                     described[key] = _encoded(after)
             moves[key] = before, now
-        changed = checked.union(*(move for move in moves.values() if move[0] != move[1]))
-        changed.update(city.segments if self._in_doubt else ())
+            if now != before:
+                changed |= {before, now}
         waiting = self._carry_waiting(waiting, moves)
-        heirs = {} if self._in_doubt else _heirs(set(moves.values()), checked)
+        groups = Groups() if self._in_doubt else Groups.of(moves)
         self.moved = {key: now for key, (_, now) in moves.items() if now != key[0]}
         self._name, self._revision, self._in_doubt = _name_of(city), _REVISION, False
         self._segments, self._segments_before = len(city.segments), self._segments
         self._landmarks = [Place(city.geographic, r) for r in sample_of(city)]
         self._described = described
         self._count_set_aside()
-        return Followed({segment for segment in changed if segment is not None}, waiting, heirs)
+        return Followed({segment for segment in changed if segment is not None}, waiting, groups)
 
     def _is_copied(self, change: MapChange, city: CityMap) -> bool:
         """Whether a map is the last one again, but for ids, as far as the store can tell."""
@@ -264,8 +264,9 @@ class Roads:
         """The ids under which trips on these segments may be stored."""
         return {*segments, *(sent for (sent, _), now in self.moved.items() if now in segments)}
 
-    def drop_unused(self) -> None:
+    def drop_unused(self, erased_on: Set[RoadKey]) -> None:
         """Inside the transaction that erased trips: a road's row would show where they were."""
+        self.lost_cells = [one for one in self.lost_cells if erased_on.isdisjoint(one.roads)]
         self.save()
         used = self.in_use()
         unused = [key for key, _ in self._rows() if key not in used]
@@ -275,7 +276,7 @@ class Roads:
             self._count_set_aside()
 
     def forget_all(self) -> None:
-        self._set_aside = ""
+        self._set_aside, self.lost_cells = "", []
 
     def described(self, ids: Collection[int] | None = None) -> dict[RoadKey, Described | None]:
         """The roads with trips, or those sent under these ids. None if no map has had one."""
@@ -291,7 +292,9 @@ class Roads:
         keys = [key for key, _ in self._rows() if key in self.moved] if self.moved else []
         moved = [(*key, self.moved[key]) for key in keys]
         waiting = [(*key, self._waiting[key]) for key in keys if key in self._waiting]
-        last = _LastMap(self._segments, self._landmarks, moved, waiting, self._revision)
+        last = _LastMap(
+            self._segments, self._landmarks, moved, waiting, self._revision, self.lost_cells
+        )
         self._database.delete("last_map")
         self._database.put("last_map", [(self._name, sealed(msgpack.encode(last)))])
 
@@ -304,16 +307,6 @@ class Roads:
             f" them with the same place, length and direction (their ids were {shown}). They count"
             " again under a map that does, or can be erased"
         )
-
-
-def _heirs(moves: set[tuple[int | None, int | None]], checked: set[int | None]) -> dict[int, int]:
-    gives, takes = Counter(before for before, _ in moves), Counter(now for _, now in moves)
-    return {
-        before: now
-        for before, now in moves
-        if before is not None and now is not None
-        if gives[before] == takes[now] == 1 and now not in checked
-    }
 
 
 def _followed(

@@ -32,7 +32,7 @@ from hivewise.node.store.clocks import zones_named
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.relearning import ahead_of, inherited, relearn, unmoved
-from hivewise.node.store.roads import Followed
+from hivewise.node.store.roads import Followed, RoadKey
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Numbered, Receipt, Trip, TripTable, observations
@@ -106,11 +106,14 @@ class StoredModel:
                 ahead = {entry.context: entry.relearn_on for entry in entries}
                 self._relearn_on = {context: day for context, day in ahead.items() if day}
                 return stored
+        else:  # another program may have removed trips
+            self.roads.lost_cells = []
         if not is_whole:  # of the cells, only those count that the trips cannot give again
             behind = set(state.by_old_calendar)
             stored = {c: cell for c, cell in stored.items() if split(c)[0] in behind}
         waiting = followed.waiting if followed else self._were_waiting()
-        stored = inherited(stored, followed.heirs) if followed else stored
+        if followed:
+            stored = self._inherited(stored, followed, {split(c)[0] for c in stored})
         if (followed or not is_whole) and state.calendar != calendar and state.zones == zones:
             before = Model(today, private=private, roads=self.city.segments)
             relearn(before, self._samples(self.table.scan(), self._held().keys()), waiting, {})
@@ -241,12 +244,19 @@ class StoredModel:
 
     def _followed(self, followed: Followed) -> _Change:
         """A cell that an old calendar or zone left goes with its road."""
-        heirs = {s: followed.heirs[s] for s in self.state.by_old_calendar if s in followed.heirs}
-        state = replace(self.state, by_old_calendar=tuple(heirs.values()))
-        former = inherited(self.model.cells, heirs) if heirs else {}
+        behind = self.state.by_old_calendar
+        former = self._inherited(self.model.cells, followed, behind)
+        state = replace(self.state, by_old_calendar=tuple(followed.groups.heirs(behind).values()))
         contexts = self._contexts(followed.changed)
-        contexts.update(c for c in former if split(c)[0] in followed.changed)
         return self._relearned(contexts, state, {}, followed.waiting, former=former)
+
+    def _inherited(
+        self, cells: Mapping[Context, Cell], followed: Followed, segments: Collection[int]
+    ) -> dict[Context, Cell]:
+        """Under the new ids: the cells of these segments, and those of roads that have returned."""
+        groups, lost = followed.groups, self.roads.lost_cells
+        self.roads.lost_cells = groups.still_lost(lost, cells)
+        return inherited(cells, groups.heirs(segments)) | groups.returned(lost)
 
     @contextmanager
     def _on_trial(self) -> Iterator[None]:
@@ -310,7 +320,7 @@ class StoredModel:
         `record` is given the trips before the commit, and last none. It returns `State.erased`.
         """
         held = self._held()
-        unlearned, count = held.keys(), 0
+        unlearned, count, roads = held.keys(), 0, set[RoadKey]()
         latest: defaultdict[Context, list[int]] = defaultdict(list)
         with self._on_trial(), self._database.transaction():
             whole = self.ends.plus([self.table.numbered(sorted(held.unended()))])
@@ -318,6 +328,7 @@ class StoredModel:
                 self.table.delete(trips)
                 record(trips)
                 count += len(trips)
+                roads.update(trip.road for trip in trips)
                 if not all(map(Trip.content, trips)):  # it may have counted in any context
                     latest |= {context: [] for context in self.model.cells.keys() - latest.keys()}
                 held.forget({trip.number for trip in trips})
@@ -335,7 +346,7 @@ class StoredModel:
                 state = replace(state, count=state.count - count)
                 state = replace(state, cut_loose=self._cut_loose(whole))
                 contexts |= self._contexts(self._take_ends(self._find_ends(state)))
-                self.roads.drop_unused()
+                self.roads.drop_unused(roads)
             change = self._relearned(contexts, state, latest)
             change = self._write(change, anew=count > 0)
         self._apply(change, saved=True)
@@ -398,7 +409,9 @@ class StoredModel:
             waiting = {context: self._waiting(context) for context in contexts}
         ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
         cells = {context: fresh.cells.get(context) for context in contexts}
-        cells |= unmoved(former, fresh.cells)
+        if kept := unmoved(former, fresh.cells):
+            behind = {*state.by_old_calendar, *(split(context)[0] for context in kept)}
+            cells, state = cells | kept, replace(state, by_old_calendar=tuple(behind))
         today, version, private = self.model.today, self._next_version(), self._withheld()
         # Erased trips must not go on counting in the usual spread.
         renew = bool(erased) and self.model.prior != NO_PRIOR
