@@ -8,9 +8,9 @@
 
 **Cause.** The fix of bug 112 dropped a box's vote with its link, and the rest tied.
 
-**Fix.** Listed boxes that are away break a tie, by the settings that they last had.
+**Fix.** Listed boxes that are away vote by the settings that they last had ([bug 355](355-wrong-box-leads-alone.md)).
 
-**Cost.** None. A box that restarts meanwhile has not heard the absent one, and sees a tie.
+**Cost.** None.
 
 **What failed.** Nothing.
 

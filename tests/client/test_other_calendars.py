@@ -2,11 +2,13 @@
 
 import asyncio
 import datetime as dt
+from contextlib import AsyncExitStack
+from functools import partial
 from zoneinfo import ZoneInfo
 
 import pytest
 
-from hivewise import Observation
+from hivewise import Observation, embed
 from hivewise.node.config import load_config
 from hivewise.node.runtime.assembly import serve
 from hivewise.routing import other_calendars
@@ -140,6 +142,47 @@ async def test_a_box_that_is_away_still_breaks_a_tie(town):
 
     await eventually(linked)
     assert await outvoted(), "a new map must not forget it"
+
+
+async def test_a_box_is_outvoted_by_those_that_are_away_even_after_its_restart(town):
+    async def outvoted():
+        status = await wrong.status()
+        return any("holidays" in warning for warning in status.warnings)
+
+    async def linked(count):
+        return len((await wrong.status()).neighbours) == count
+
+    async with AsyncExitStack() as others:
+        first = await others.enter_async_context(serve(load_config(town.configure("box"))))
+        join = {"seeds": (first.peer,), "kind": "fog"}
+        await others.enter_async_context(serve(load_config(town.configure("box1", **join))))
+        config = town.configure("wrong", **join, holidays=(FRIDAY,))
+        async with embed(config) as wrong:
+            await eventually(partial(linked, 2))
+            await eventually(outvoted)
+            await others.aclose()
+            await eventually(partial(linked, 0))
+            assert await outvoted()
+    async with embed(config) as wrong:
+        await eventually(outvoted)
+
+
+async def test_boxes_vote_date_by_date_and_by_the_clock_of_their_zones(town):
+    node, box = await town.start("box", holidays=(FRIDAY,))
+    await box.init()
+    await box.observe(trips(2))
+    join = {"seeds": (node.peer,), "kind": "fog"}
+    await town.start("alias", **join, holidays=(FRIDAY,), time_zone="Europe/Berlin")
+    await town.start("longer", **join, holidays=(FRIDAY, TUESDAY))
+    for name in ("lacks", "lacks1"):
+        _, lacks = await town.start(name, **join)
+
+    async def all_have_voted():
+        status = await lacks.status()
+        return len(status.neighbours) == 4 and [str(FRIDAY) in w for w in status.warnings] == [True]
+
+    await eventually(all_have_voted)
+    assert (await ask(lacks, 2, FRIDAY)).outcome == "refusal"
 
 
 async def test_no_answer_waits_for_a_large_model_to_be_gone_over(town, monkeypatch):

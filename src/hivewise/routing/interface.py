@@ -121,7 +121,13 @@ class Dates(Protocol):
 
     own: Dating
     boxes: dict[str, Dating]
-    """Routing's record of them, which outlasts the router that a new map replaces."""
+    """The other boxes', as each was last heard. It outlasts a new map and a restart."""
+
+    def note(self, box: str, dating: Dating) -> None:
+        """Puts it among `boxes`."""
+
+    def elect(self, present: list[Dating], away: list[Dating]) -> set[Dating]:
+        """How most of them date each moment. There are several ways where they are evenly split."""
 
     def follow(self, leading: tuple[Dating, ...]) -> None:
         """These now lead among the hubs. With none, its own does."""

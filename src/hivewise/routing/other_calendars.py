@@ -1,19 +1,19 @@
 """A slot means one hour and kind of day only among nodes that date trips alike.
 
-The city's way of dating them is the one that most boxes have, and hubs tell it to their phones. A
-node that differs dates its questions that way, and offers no answer which it would change. Where
-boxes are evenly split, each of their ways counts, and a date on which they differ is refused.
+The city dates each moment as most boxes do, and hubs tell that to their phones. A node that differs
+dates its questions that way, and offers no answer which it would change. A date on which boxes are
+evenly split is refused.
 """
 
-from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Final
 
 from hivewise.model.calendar import Dating
 from hivewise.model.context import Context
-from hivewise.routing.interface import Host
+from hivewise.routing.interface import Dates, Host
 from hivewise.routing.messages import MAX_LEADING, Hello
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import FULL_MESH
 
 _A_TURN: Final = 100
 _PAUSE_S: Final = 0.005
@@ -25,8 +25,6 @@ class OtherCalendars:
         self._agenda, self._model, self._dates = host.agenda, host.model, host.dates
         self._is_box = host.settings.kind == "fog"
         self._hubs: dict[Neighbour, Hello] = {}
-        self._boxes = {} if host.dates is None else host.dates.boxes
-        """As each was last heard. Those that are away only break a tie."""
         self._list = host.hubs
         self.own = None if host.dates is None else host.dates.own
         self.leading: tuple[Dating, ...] = ()
@@ -36,6 +34,7 @@ class OtherCalendars:
         self._unreviewed: list[Context] = []
         if host.dates is not None:
             host.dates.follow(())
+            self._follow(host.dates, self._leading(host.dates, self._is_box))
 
     def heard(self, link: Neighbour, is_hub: bool) -> bool:
         """After a link's greeting or its end. Returns whether `leading` has changed."""
@@ -44,34 +43,43 @@ class OtherCalendars:
         self._hubs.pop(link, None)
         if link.open and link.member is not None and link.hello and link.hello.dating:
             self._hubs[link] = link.hello
-            if link.session.role == "fog":
-                self._boxes[link.name] = link.hello.dating
-        leading = self._leading(self._dates.own, is_hub)
+            if self._is_box and link.session.role == "fog":
+                self._dates.note(link.name, link.hello.dating)
+        return self._follow(self._dates, self._leading(self._dates, is_hub))
+
+    def _follow(self, dates: Dates, leading: tuple[Dating, ...]) -> bool:
         if leading == self.leading:
             return False
         self.leading = leading
-        self._dates.follow(leading)
+        dates.follow(leading)
         if not self._unreviewed:
             self._agenda.at(self._agenda.now, self._go_over)
         self._unreviewed = list(self._model.estimates)
         return True
 
-    def _leading(self, own: Dating, is_hub: bool) -> tuple[Dating, ...]:
+    def _leading(self, dates: Dates, is_hub: bool) -> tuple[Dating, ...]:
         """Riders' phones have a say only where there is no box."""
+        own = dates.own
         boxes = [hello for link, hello in self._hubs.items() if link.session.role == "fog"]
         votes = is_hub and (self._is_box or not boxes)
         hellos = boxes if boxes or (votes and self._is_box) else list(self._hubs.values())
         if votes:
-            counts = Counter([own, *[hello.dating or own for hello in hellos]])
-            absent = self._list.current.seat_of.keys() - {link.name for link in self._hubs}
-            away = Counter([one for name, one in self._boxes.items() if name in absent])
-            scores = {dating: (count, away[dating]) for dating, count in counts.items()}
-            found = {dating for dating, score in scores.items() if score == max(scores.values())}
+            present = [own, *[hello.dating or own for hello in hellos]]
+            found = dates.elect(present, self._away(dates))
         elif hellos:
             found = {one for hello in hellos for one in hello.leading or [hello.dating or own]}
         else:
             return self.leading
         return () if found == {own} else tuple(sorted(found)[:MAX_LEADING])
+
+    def _away(self, dates: Dates) -> list[Dating]:
+        """Listed boxes with no link, as each was last heard. Where not all hubs link to each other,
+        such a box may well be running, with other settings by now."""
+        listed = self._list.current.seat_of.keys()
+        if len(listed) > FULL_MESH:
+            return []
+        absent = listed - {link.name for link in self._hubs}
+        return [one for name, one in dates.boxes.items() if name in absent]
 
     def withholds(self, context: Context) -> bool:
         """A large model takes seconds to go over, and no answer may wait for that."""

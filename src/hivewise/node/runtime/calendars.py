@@ -7,10 +7,13 @@ from functools import lru_cache, partial
 from typing import Final
 from zoneinfo import ZoneInfo
 
+import msgspec
+
 from hivewise.model.calendar import DAY_NAMES, Calendar, Dating
 from hivewise.model.context import Context
 from hivewise.model.other_days import rests_on
 from hivewise.node.config import Config
+from hivewise.node.runtime.calendar_vote import elect
 
 _log = logging.getLogger(__name__)
 _KEPT_DAYS: Final = 4096
@@ -25,11 +28,27 @@ class Calendars:
         self.history_of: Callable[[Context], bytes] = lambda context: b""
         self.others: list[Dating] = []
         self.boxes: dict[str, Dating] = {}
+        self.on_unsaved: Callable[[], None] = lambda: None
         self.calendar, self.zone = config.calendar, ZoneInfo(config.time_zone)
         """The city's, by which questions are dated."""
         self._config, self._leading = config, [self.own]
         self.disputes: Callable[[int], bool] = partial(_disputed, self.own, [])
         """Whether any of the others has another clock or kind of day on a date, by its ordinal."""
+
+    def load(self, saved: bytes) -> None:
+        if saved:
+            self.boxes = msgspec.msgpack.decode(saved, type=dict[str, Dating])
+
+    def save(self) -> bytes:
+        return msgspec.msgpack.encode(self.boxes)
+
+    def note(self, box: str, dating: Dating) -> None:
+        if self.boxes.get(box) != dating:
+            self.boxes[box] = dating
+            self.on_unsaved()
+
+    def elect(self, present: list[Dating], away: list[Dating]) -> set[Dating]:
+        return elect(present, away, partial(_clock, today=self.today().toordinal()))
 
     def follow(self, leading: tuple[Dating, ...]) -> None:
         self.others = [other for other in leading if other != self.own]
@@ -64,7 +83,7 @@ class Calendars:
 
 def _differences(own: Dating, other: Dating, today: int) -> list[str]:
     found = []
-    if any(_clocks_differ(own, other, day) for day in range(today - 364, today + 365, 7)):
+    if _clock(own.zone, today) != _clock(other.zone, today):
         found.append(f"time_zone is {own.zone} here and {other.zone!r} on the hubs")
     if own.weekend != other.weekend:
         days = [[DAY_NAMES[day] for day in one.weekend] for one in (own, other)]
@@ -85,6 +104,12 @@ def _disputed(own: Dating, others: list[Dating], day: int) -> bool:
 
 def _clocks_differ(own: Dating, other: Dating, day: int) -> bool:
     return own.zone != other.zone and _offsets(own.zone, day) != _offsets(other.zone, day)
+
+
+@lru_cache(64)
+def _clock(zone: str, today: int) -> tuple[tuple[timedelta | None, ...], ...]:
+    """The same for two zones that agree from a year ago to a year ahead."""
+    return tuple(tuple(_offsets(zone, day)) for day in range(today - 364, today + 365, 7))
 
 
 def _zone(name: str) -> ZoneInfo | None:

@@ -93,8 +93,12 @@ class Peering:
         self._use_file = KeptFile(config.data / "hubs-in-use", stale_is_useful=True)
         self._hubs = KnownHubs(credentials, self._hubs_file.load(), use=self._use_file.load())
         self._hubs.on_unsaved = self._save_hubs
+        calendars_file = KeptFile(config.data / "calendars", stale_is_useful=True)
+        desk.calendars.load(calendars_file.load())
+        desk.calendars.on_unsaved = partial(calendars_file.save, desk.calendars.save)
         self._files = (
-            self._memory_file, self._tickets_file, self._lists_file, self._hubs_file, self._use_file
+            self._memory_file, self._tickets_file, self._lists_file, self._hubs_file,
+            self._use_file, calendars_file,
         )  # fmt: skip
 
     def _save_hubs(self) -> None:
