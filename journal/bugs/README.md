@@ -57,7 +57,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [42](42-controls-undone.md) | Confirmed controls were undone | fixed |
 | [43](43-abandoned-call.md) | An abandoned call undid a later one | fixed |
 | [43](43-erase-overtakes-trips.md) | An erase overtook observations that had come before it | fixed |
-| [44](44-erase-leaves-trips.md) | An erase left trips behind | partly fixed |
+| [44](44-erase-leaves-trips.md) | An erase left trips behind | fixed |
 | [44](44-erased-held-leg.md) | An erased leg's times stayed in the record of its held-back trip | fixed |
 | [45](45-opinions-outlive-a-restart.md) | Erased opinions shaped replies for up to 47 s after a quick restart | fixed |
 | [46](46-new-ids-publish-one-trip.md) | A map with new ids published the one trip that was waiting | fixed |
@@ -97,7 +97,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | partly fixed |
 | [80](80-erased-trips-in-the-spread.md) | Erased trips stayed in the usual spread until midnight | fixed |
 | [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | partly fixed |
-| [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | partly fixed |
+| [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
 | [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
 | [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | partly fixed |
@@ -133,7 +133,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | partly fixed |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
 | [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
-| [116](116-short-row.md) | A row that lacked a cell took the next column's | partly fixed |
+| [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
 | [119](119-range-as-offset.md) | A range of over two hours was read as an offset from UTC | fixed |
@@ -251,3 +251,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
 | [262](262-reload-forgets-an-absent-box.md) | A new map forgot the absent box that broke a tie of calendars | fixed |
 | [263](263-only-box-restored-before-late-boxes.md) | A restore of the only box undid the fix for boxes that are installed late | fixed |
+| [285](285-a-receipt-had-a-field-that-apps-did-not-expect.md) | A receipt had a field that apps did not expect | fixed |
+| [286](286-an-erase-damaged-a-store-with-auto-vacuum.md) | An erase damaged a store on which `auto_vacuum` was set | fixed |
+| [355](355-wrong-box-leads-alone.md) | With the other boxes down, one box with wrong settings set the city's calendar | fixed |
+| [356](356-harmless-differences-split-the-vote.md) | Harmless differences split the boxes' vote on the calendar | fixed |
