@@ -16,8 +16,10 @@ the id that 0.5.0 gave it or is on a map that only renumbers the last one.
 **Cost.** None measured.
 
 **What failed.** A survey on 0.5.0, and then new ids with roads added or removed at the upgrade, still sets
-trips aside, since a service road could then be taken for a closed main road. Loading the last map and then the new
-one brings them back.
+trips aside. The rule that ends bug 178 needs to know that no service road joined the same junctions, and 0.5.0 did
+not record that. A road that got a new id, and one that closed and left its service road, give the same store and the
+same map, so following one would give the other a wrong answer. Loading the last map and then the new one brings the
+trips back.
 
-**Test.** `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_further_map`. Its script passes on
-an installed build.
+**Test.** `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_further_map`. The rest is expected to
+fail in `test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey`, in the same file.

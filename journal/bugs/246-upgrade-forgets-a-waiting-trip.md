@@ -7,13 +7,16 @@
 **How it showed.** A road left the map under 0.5.0 with one trip waiting, and returned after the upgrade. Its
 answer moved from 60 to 74.8 s.
 
-**Cause.** Release 0.5.0 kept no count of a lost road's waiting trips.
+**Cause.** Release 0.5.0 kept neither a lost road's cells nor a count of its waiting trips.
 
-**Fix.** None yet. To guess the count would show a trip just as well whenever the guess is wrong.
+**Fix.** None is possible that also counts the road's trips when it returns. Four trips sent in one call, and three
+with a fourth sent later, leave the same store. One had published four trips and the other three, so any answer from
+those trips is one trip away from one of the two. Only withholding the road until three more trips come avoids that,
+and it would withhold every such road for the sake of some.
 
 **Cost.** None.
 
-**What failed.** No fix has been tried.
+**What failed.** Keeping a lost road's cells, which ends bug 114, helps only with roads that this release sets aside.
 
 **Test.** `tests/store/test_known_limits.py::test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside`, which
-stands in for that release by dropping the count. It is expected to fail.
+stands in for that release by dropping the count and the cells. It is expected to fail.

@@ -5,17 +5,20 @@
 **Found by:** the independent test of the last routing and map fixes
 
 **How it showed.** An avenue's junctions were numbered from its other end, and its roads kept their ids. For its
-middle block an old-map van gave the other direction's time, with no label. 0.5.0 answered rightly.
+middle block an old-map van gave the other direction's time, with no label. 0.5.0 answered rightly. Stored trips
+changed direction when their node took such a map, as in 0.5.0.
 
-**Cause.** The fix of bug 194 believed the junctions' ids, even against the road's own id.
+**Cause.** The junctions' ids were believed, and a store kept nothing else that shows a road's direction.
 
-**Fix.** Where the two disagree about the direction, the roads at the street's ends decide.
+**Fix.** A store now keeps where a road at each end lies, as peers send it. One rule, `MapChange.facing`, lets those
+roads decide for both, even if the two directions trade their own ids as well. So a two-way street also keeps its
+trips under new junction ids.
 
-**Cost.** None.
+**Cost.** Two offsets for each stored road, and an index of the map's junctions on every device that stores a trip.
 
-**What failed.** Stored trips still change direction when their node takes such a map, as in 0.5.0. A store does
-not keep the roads beside its own, and no fix was tried.
+**What failed.** A store of 0.5.0 gains the offsets at its first start. If that very start brings such a map, it
+cannot tell it from two directions that swapped ids, which it must follow. Upgrade first, and change the map afterwards.
 
-**Test.** `tests/sim/test_other_maps.py::test_a_street_whose_junctions_trade_ids_keeps_its_direction`. The test
-after it is expected to fail.
-Its script still fails, on the stored trips alone.
+**Test.** `tests/sim/test_other_maps.py::test_a_street_whose_junctions_trade_ids_keeps_its_direction` and
+`tests/store/test_exports_of_a_grid.py`. The rest is expected to fail in
+`tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids`.
