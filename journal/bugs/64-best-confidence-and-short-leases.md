@@ -1,6 +1,6 @@
 # 64. Labels lacked `best_confidence`, and disputed answers ignored `lease_ms`
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of a cluster under load, and of routing
 
@@ -14,16 +14,11 @@ default lease.
 has the same lease as any other. A query joins an ask under way only if the lease should outlast that ask, and
 otherwise makes its own.
 
-One case stays open, which the independent test of the fixes found. With `lease_ms = 100` on city links, 1 and
-4 of 3,000 unlabelled answers had an `age_ms` of 138 to 150, and a `path` without their expert. In the traces,
-an ask's first copy is lost, the second goes directly too, and the third goes by a home. Then the answer to the
-second arrives. It names no keeper, so `Leases.on_reply` takes it for the home's word, and the expert still
-counts as silent. The answer was fetched for this very query, but is given as a repeat, with its age counted
-from the first copy. With the default lease the age is within bounds, but the `path` lacks the expert too.
-
-A fix of one line was built but not landed: only a refusal can be the home's word. In four simulated runs of
-4,000 questions, two of them with 10% loss at the experts, answers over the lease fell from 125 to 0.
-On real processes, three runs of 3,000 had none. `tests/routing` passes with it. No schedules were played.
+The independent test of the fixes found one more cause. With `lease_ms = 100` on city links, 1 and 4 of 3,000
+unlabelled answers had an `age_ms` of 138 to 150, and a `path` without their expert. An ask's first copy is lost,
+the second goes directly too, and the third goes by a home. Then the answer to the second arrives. It names no
+keeper, so `Leases.on_reply` took it for the home's word, and gave the answer as a repeat. Now only a refusal can
+be the home's word.
 
 **Cost.** Three bytes a reply. A lease under an ask's round trip no longer shields a busy expert. In
 simulation, with `lease_ms = 0` and 1,000 questions a second for one phone's road, 66% were refused as `busy`,
@@ -35,5 +30,5 @@ With 200 ms and with the default nothing changed.
 **Test.** `tests/sim/test_lost_experts.py::test_an_answer_that_its_asker_labels_has_the_best_confidence` and
 `test_a_disputed_answer_is_repeated_for_no_longer_than_the_lease`. Both `label_without_best_confidence`
 scripts and `load/short_lease_is_not_kept` pass on an installed build.
-`tests/routing/test_leases.py::test_a_lease_under_an_ask_s_round_trip_is_kept` shows the last part.
-`tests/known/test_short_leases.py` is expected to fail.
+`tests/routing/test_leases.py::test_a_lease_under_an_ask_s_round_trip_is_kept` shows the short
+leases, and `test_an_answer_to_an_ask_that_has_since_gone_by_a_home_is_no_repeat` the last cause.

@@ -208,3 +208,19 @@ def test_a_keeper_asked_with_no_hops_repeats_nobody_s_answer():
     story.settle()
     assert story.ask("f0", context).node == "ann"
     assert story.ask("f0", context, hop_limit=0).node is None
+
+
+@pytest.mark.parametrize("lease_ms", [100, 0])
+def test_an_answer_to_an_ask_that_has_since_gone_by_a_home_is_no_repeat(lease_ms):
+    roads = [Story.context(20 * n) for n in range(12)]
+    story = Story(Peer, links="none")
+    story.boxes((f"f{n}" for n in range(4)), lease_s=lease_ms / 1000)
+    story.phone("ann", dict.fromkeys(roads, 0.9), dialable=False)
+    story.impair("ann", delay_s=0.02, reordering=0.5, straggle_s=0.02)
+    story.settle()
+    story.impair("ann", delay_s=0.02, reordering=0.5, straggle_s=0.02, loss=0.1)
+    asked = story.load(["f0", "f1", "f2", "f3"], roads, 50, 20)
+    vouched = [one.outcome for one in asked if one.vouched]
+    assert len(vouched) > 0.8 * len(asked)
+    assert max(outcome.age_ms for outcome in vouched) <= lease_ms
+    assert all(one.answer.node in one.path for one in vouched if not one.age_ms)

@@ -235,7 +235,8 @@ class Leases:
             self.resend(fetch, dead_end=True)
             return
         name = public_name(expert.name, expert.alias_key, fetch.zone)
-        reached = route.home < 0 or reply.keeper is not None  # else it is the home that is busy
+        # Only a refusal can be the home's word. An answer may be to a copy that went directly.
+        reached = reply.refusal is None or route.home < 0 or reply.keeper is not None
         if reached and fetch.carried and starter and starter.silent and name in starter.silent:
             starter.silent.remove(name)
         if route.link is not None and route.home < 0 and fetch.tries == 1:
