@@ -3,7 +3,7 @@
 Only a packet from outside can show that. So the phone has a home call it back at the end of a
 period, and puts its keep-alive off for a moment. If the NAT has forgotten it, the call gets in only
 after that keep-alive, and the phone shortens the period. Other packets to that home spoil a trial.
-A phone that has passed none then uses the shortest period, until a home has been quiet for one.
+A phone that has passed none then uses the shortest period, until it has had the quiet for a trial.
 journal/phones.md has the other ways that were weighed.
 """
 
@@ -31,7 +31,8 @@ _ROUND_S: Final = 1.0
 
 class Nat:
     __slots__ = (
-        "_agenda", "_began_at", "_passes", "_spoilt", "_step", "_trial", "_trial_at", "_tried_at",
+        "_agenda", "_began_at", "_passes", "_skipped", "_spoilt", "_step", "_trial", "_trial_at",
+        "_tried_at",
     )  # fmt: skip
 
     def __init__(self, agenda: Agenda) -> None:
@@ -43,6 +44,8 @@ class Nat:
         """When the present period began, when the latest trial did, and when the next is due."""
         self._spoilt = False
         """Whether the latest trial was."""
+        self._skipped = False
+        """Whether it has put off the trial of the usual period, since it was being asked."""
 
     @property
     def period_s(self) -> float:
@@ -63,6 +66,8 @@ class Nat:
     def watch_trial(self) -> None:
         if self._trial is not None and not (self._passes or self._is_quiet(self._trial)):
             self._trial, self._tried_at, self._spoilt = None, -inf, True
+            if _PERIODS_S[self._step] == USUAL_KEEP_ALIVE_S:  # a shorter one loses fewer asks
+                self._step, self._skipped = self._step + 1, True
 
     def _is_quiet(self, home: Neighbour) -> bool:
         return home.heard_at < self._began_at + _ROUND_S + home.rtt_s
@@ -70,9 +75,10 @@ class Nat:
     def begin_period(self, homes: list[Neighbour], idle: bool) -> Neighbour | None:
         """Returns the home that has a part in a trial, and so must not miss this keep-alive."""
         now, overdue, self._trial = self._agenda.now, self._trial, None
-        busy = self._spoilt and not any(self._is_quiet(home) for home in homes)
+        if self._spoilt and not any(self._is_quiet(home) for home in homes):
+            self._trial_at = now + KEEP_ALIVE_S  # asks that come sooner would spoil it or be lost
         self._began_at = now
-        if overdue is not None or not idle or busy or now < self._trial_at:
+        if overdue is not None or not idle or now < self._trial_at:
             return overdue
         if self._step and self._passes >= _PASSES:
             self._step, self._passes = self._step - 1, 0
@@ -90,7 +96,9 @@ class Nat:
         if not in_time:
             shortest = self._step == len(_PERIODS_S) - 1
             self._step, self._passes = self._step + (not shortest), 0
-            self._trial_at = now + shortest * _RETRIAL_S
+            self._trial_at, self._skipped = now + shortest * _RETRIAL_S, False
+        elif self._skipped:
+            self._step, self._skipped = self._step - 1, False
         elif all(link.heard_at < began_at + _ROUND_S for link in others):
             # Some NATs keep one entry for all of a phone's peers, which any of them refreshes.
             self._passes, self._trial_at = self._passes + 1, now + _RETRIAL_S
