@@ -11,29 +11,40 @@ s. They were labelled.
 phone.
 
 **Fix.** When a keeper says that a cut-off has fallen, each agent sends a *nudge* to its best resting phone for that context, and to one
-more every 1.5 s until one calls. The phone ends its rest. In the stories the runner-up answers within 3 s. So that the nudge gets
-through its NAT, a resting phone with an offer of 0.5 or more sends its agent one in every keep-alive period. Nothing is refused.
+more every 1.5 s until one calls. The phone ends its rest. So that the nudge gets through its NAT, a resting phone sends its agent one in
+every keep-alive period. Nothing is refused. The first form of this left four cases, which are now fixed too.
 
-Four cases stay open. The independent test of the fixes found the last two.
+- *The best that is left is under 0.5.* Only phones with such an offer kept their NATs open, which was 3 of the 409 held-back riders in
+  `bench.network.dense`. Now every phone with an offer does. Nothing cheaper can work: a NAT lets nothing in to a phone that has long been
+  silent, and a silent phone cannot know that the experts have left.
+- *The NAT remembers for under 18 s.* It gave the phone a new port, and the agent nudged the old one. A phone's nudge now carries a token,
+  a hash that is new with each summary. The agent notes the address that it came from, and nudges in reply if it wants that phone.
+- *The agent has restarted.* It nudges in reply to any token that it does not know, so its resting phones call within one period.
+- *The recalled phone leaves too.* For as long as phones may rest under the old cut-off, a keeper now tells the agents again whenever the
+  best offer that is present falls by over a tenth.
 
-- *The best that is left is under 0.5,* and its NAT has forgotten it. That is the usual rider: of 1,000 in `bench.network.dense`, 409 were
-  held back, and 3 of those had an offer of 0.5. Setting `_RUNNER_UP` to 0 covers them, but breaks `test_idle.py`, which holds a
-  held-back phone's radio to silences of two minutes. No design can do both. A NAT lets nothing in to a phone that has been silent
-  for so long, and a silent phone cannot know that the experts have left.
-- *The agent has died or restarted too,* and so has forgotten the phone.
-- *The recalled phone leaves too.* The nudges stop at the first phone that calls. With under six offers the keeper has no cut-off
-  left to lower, so it never tells the agents again. From 15 to 40 s later, 0 of 300 answers were good, with 0.52 or more on offer.
-  No fix was tried.
-- *The NAT remembers for under 18 s.* A phone that has never been an expert has run no trial, so it nudges every 18 s. Its NAT gives it
-  a new port, and the agent nudges the old one. Behind NATs of 15 s, 180 of 300 answers were good, against 288 of 288 with 30 s.
-  A fix was built but not landed: a resting phone that has passed no trial nudges every 13 s. It passes this case's test, the other
-  tests of recalls and `test_idle.py`. It would wake such a phone's radio 38% more often, and was not tried on real processes.
+One case stays open: *the agent is dead too,* or cut off from the phone, which then rests on for up to 130 s. The poorer answers are labelled.
 
-**Cost.** A new packet of 12 bytes. A resting runner-up wakes its radio every 18 s, or at the period that it has tried, and not every
-two minutes. It also checks in after `network_changed`.
+**Cost.** A packet of 12 bytes in each period from every held-back phone. In `bench.network.idle`'s city of four hubs, over three seeds:
 
-**What failed.** Nothing that was built. On paper, more experts only move the fault to a larger group that leaves together.
+| An idle, held-back phone | Before | Now |
+| --- | ---: | ---: |
+| Packets an hour, both ways | 256 to 265 | 432 to 444 |
+| MB a day | 0.85 | 1.02 |
+| Wakings of its radio an hour | 30 | 208 |
 
-**Test.** `tests/sim/test_recalls.py`, whose last two are expected to fail, as are both in `tests/known/test_resting_phones.py`, and
+A phone with no offer still sends nothing. `test_idle.py` held these phones to silences of two minutes, and now holds them to an expert's
+bytes and to their period. They also check in after `network_changed`. After a hub restarts, its resting phones call within 31 s at most, and not
+within 130 s. Someone who watches both of a phone's networks can match its token across a move, until that rest ends.
+
+**What failed.**
+
+- *A nudge every 13 s, with no token.* It mends the short NATs, but not the restart, and wakes the radio 38% more often than 18 s.
+- *A nudge every 26 s, with the token.* 148 wakings an hour. But a NAT of 20 s is then shut for 6 s at a time, and on one seed of five
+  three phones were called back where `test_a_crowd_is_not_recalled_where_one_will_do` allows two.
+- *For a dead agent,* nothing was built. The agent would have to answer every nudge, and a phone call another hub when it does not. An
+  overloaded hub would then draw all its resting phones at seven times their usual rate.
+
+**Test.** `tests/sim/test_recalls.py`, and
 `tests/sim/test_lost_experts.py::test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left`.
-`load/resting_runner_up_is_missed` passes on an installed build.
+`tests/known/test_resting_phones.py` is expected to fail.

@@ -66,7 +66,7 @@ def test_a_runner_up_is_found_by_a_keeper_that_did_not_set_its_cut_off(seed):
 def test_a_runner_up_that_rests_is_allowed_for_until_it_calls_again(seed):
     story = crowded(seed, 2, {})
     assert not story.status("runner").neighbours
-    story.devices["runner"].router.links.endpoint.on_nudge = lambda _: None  # as if all were lost
+    story.devices["runner"].router.links.endpoint.on_nudge = lambda *_: None  # as if all were lost
     fall(story, *BEST)
     story.run(1)
     assert story.ask("asker", ROAD).degraded

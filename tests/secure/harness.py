@@ -94,8 +94,8 @@ class Node:
     def dial_failed(self, address):
         self.failed.append(address)
 
-    def nudged(self, address):
-        self.nudges.append(address)
+    def nudged(self, address, token):
+        self.nudges.append((address, token))
 
 
 class Network:

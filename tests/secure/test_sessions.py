@@ -36,9 +36,9 @@ def test_both_ends_learn_the_others_name_in_two_round_trips(network, phone, fog)
 
 
 def test_a_nudge_needs_no_session_and_draws_no_reply(network, phone, fog):
-    fog.wire.nudge(phone.address)
+    fog.wire.nudge(phone.address, 2**64 - 3)
     network.run(1)
-    assert phone.nudges == [fog.address] and len(network.sent) == 1
+    assert phone.nudges == [(fog.address, 2**64 - 3)] and len(network.sent) == 1
 
 
 def test_the_longest_names_and_payloads_fit_a_packet_and_are_hidden(network, authority):

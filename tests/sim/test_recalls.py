@@ -7,12 +7,12 @@ from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.messages import Summary
 from hivewise.routing.params import ACTIVE_S, PROBE_S, REST_S
 from hivewise.routing.peer import Peer
-from tests.known.issues import should, unless_spared
 from tests.sim.town import any_seed, listen, named
 
 pytestmark = any_seed
 ROAD = Story.context(7)
 STABLE_S = 15
+NUDGE_BYTES = 12
 VANS = [f"van{n}" for n in range(EXPERTS)]
 
 
@@ -34,9 +34,10 @@ def held_back(seed, riders, boxes=4, links="city", nat_s=20):
     return story
 
 
-def is_answered_by_the_best(story):
-    story.load(["f0"], [ROAD], 2, STABLE_S)
-    asked = story.load(named(story, "f"), [ROAD], 10, 10)
+def is_answered_by_the_best(story, boxes=None):
+    boxes = boxes or named(story, "f")
+    story.load(boxes[:1], [ROAD], 2, STABLE_S)
+    asked = story.load(boxes, [ROAD], 10, 10)
     return sum(one.node == "r0" for one in asked) >= 0.9 * len(asked)
 
 
@@ -87,24 +88,61 @@ def test_forged_nudges_bring_few_calls(seed):
     for _ in range(100):
         story.network.call(
             story.devices["r0"],
-            lambda peer: peer.links.endpoint.nudged(story.devices["f0"].address),
+            lambda peer: peer.links.endpoint.nudged(story.devices["f0"].address, 0),
         )
         story.run(PROBE_S / 20)
     assert 0 < sum(by == "r0" and isinstance(one, Summary) for by, _, one in said) <= 6
 
 
-@unless_spared("a resting phone with only poor offers lets its NAT forget it")
-def test_a_phone_with_a_poor_offer_is_recalled_when_it_is_the_best_that_is_left(seed, struck):
-    story = held_back(seed, [0.45 if struck else 0.5])
+def test_a_phone_with_a_poor_offer_is_recalled_when_it_is_the_best_that_is_left(seed):
+    story = held_back(seed, [0.25])
     story.leave(*VANS)
-    should(is_answered_by_the_best(story), "a still poorer offer answers")
+    assert is_answered_by_the_best(story)
 
 
-@unless_spared("only its agent can recall a resting phone")
-def test_a_runner_up_is_recalled_though_its_agent_has_restarted(seed, struck):
+def test_a_runner_up_is_recalled_though_its_agent_has_restarted(seed):
     story = held_back(seed, [0.8], boxes=1)
-    if struck:
-        story.start("f0")
+    story.start("f0")
     story.leave(*VANS)
     story.run(STABLE_S)
-    should(is_answered_by_the_best(story), "it rests on")
+    assert is_answered_by_the_best(story)
+
+
+@pytest.mark.parametrize("after_s", [4, 12])
+@pytest.mark.parametrize("how", ["leave", "kill"])
+def test_the_next_is_recalled_when_the_recalled_runner_up_leaves_too(seed, how, after_s):
+    story = held_back(seed, [0.6, 0.8], boxes=1, nat_s=30)
+    for van in VANS:
+        story.publish(van, {ROAD: 0})
+    story.run(after_s)
+    assert story.ask("f0", ROAD).node == "r1"
+    getattr(story, how)("r1")
+    assert is_answered_by_the_best(story)
+
+
+@pytest.mark.parametrize("rested_s", [13, 16, 20, 34])
+def test_a_runner_up_is_recalled_behind_a_nat_of_15_s(seed, rested_s):
+    story = held_back(seed, [0.8], nat_s=15)
+    story.start("r0")  # in this run it has never been an expert, and has not tried its NAT
+    story.run(5)
+    story.run_until(lambda: not story.status("r0").neighbours, 2 * REST_S)
+    story.run(rested_s)
+    story.leave(*VANS)
+    assert is_answered_by_the_best(story)
+
+
+def test_a_nudge_draws_a_reply_only_from_an_agent_that_wants_the_phone(seed):
+    story = held_back(seed, [0.8], boxes=2)
+    senders = []
+    story.network.on_send = lambda by, to, _: senders.append((by.name, to.name))
+    story.run(60)
+    assert {by for by, to in senders if "r0" in (by, to)} == {"r0"}
+
+
+def test_two_hubs_do_not_answer_each_other_s_nudges(seed):
+    story = held_back(seed, [0.8], boxes=2)
+    sizes, forged = [], story.devices["f1"].address
+    story.network.on_send = lambda by, to, size: sizes.extend([size] * (by.kind == to.kind))
+    story.network.call(story.devices["f0"], lambda peer: peer.links.endpoint.nudged(forged, 1))
+    story.run(1)
+    assert sizes.count(NUDGE_BYTES) == 1

@@ -42,7 +42,7 @@ class Endpoint(Shared, Generic[L]):
         self.links: dict[str, L] = {}
         self.dialling: set[Address] = set()
         self.on_answer: Callable[[Address], None] = lambda address: None
-        self.on_nudge: Callable[[Address], None] = lambda address: None
+        self.on_nudge: Callable[[Address, int], None] = lambda address, token: None
         self.on_link: Callable[[str, bool], None] = lambda peer, is_open: None
         self._name = name
         self._wire = wire
@@ -62,8 +62,8 @@ class Endpoint(Shared, Generic[L]):
     def answered(self, address: Address) -> None:
         self.on_answer(address)
 
-    def nudged(self, address: Address) -> None:
-        self.on_nudge(address)
+    def nudged(self, address: Address, token: int) -> None:
+        self.on_nudge(address, token)
 
     def dial_failed(self, address: Address) -> None:
         self.dialling.discard(address)

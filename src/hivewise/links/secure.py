@@ -124,8 +124,8 @@ class SecureWire:
     def knock(self, address: Address) -> None:
         self.send(knock(self._knock_id), address)
 
-    def nudge(self, address: Address) -> None:
-        self.send(packet(Kind.NUDGE, bytes(ID_BYTES)), address)
+    def nudge(self, address: Address, token: int) -> None:
+        self.send(packet(Kind.NUDGE, token.to_bytes(ID_BYTES)), address)
 
     def reload(self, credentials: Credentials) -> None:
         """Use these from now on, and drop the peers that they no longer admit."""
@@ -257,7 +257,7 @@ class SecureWire:
                 self._answerer = Answerer(self, self._max_answering)
             self._answerer.take(kind, dial_id, body, address)
         elif kind == Kind.NUDGE and self.listener is not None:
-            self.listener.nudged(address)
+            self.listener.nudged(address, int.from_bytes(dial_id))
         elif kind in (Kind.CLONE_CHECK, Kind.CLONE_FOUND):
             self._clones.take(Kind(kind), int.from_bytes(dial_id), body, address)
         elif dial_id in self._dials and self.agenda.waited_s <= LATE_REPLY_S:

@@ -59,7 +59,7 @@ class Listener(Protocol):
     def answered(self, address: Address) -> None:
         """Something there replied to a knock. Only a dial can tell who."""
 
-    def nudged(self, address: Address) -> None:
+    def nudged(self, address: Address, token: int) -> None:
         """A nudge has come, which anyone could have sent in that address's name."""
 
 
@@ -102,5 +102,5 @@ class Wire(Protocol):
     def knock(self, address: Address) -> None:
         """One small packet, which leaves no state at either end."""
 
-    def nudge(self, address: Address) -> None:
-        """One small packet, which draws no reply. Any node can be sent one."""
+    def nudge(self, address: Address, token: int) -> None:
+        """One small packet with a number of 64 bits, in the clear. Any node can be sent one."""

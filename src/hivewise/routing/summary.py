@@ -1,6 +1,7 @@
 """This node's own offers, zone by zone, and how far its agents have got with them."""
 
 from collections.abc import Iterable
+from hashlib import blake2b
 from math import inf
 from typing import Final
 
@@ -20,6 +21,11 @@ from hivewise.routing.packing import CONFIDENCE, confidences, mark_of, marked
 _MESSAGE_BYTES: Final = 1 << 16
 _DETOUR_WEIGHT: Final = 5000
 """An ask that came by way of a home weighs as much as a few contexts do."""
+
+
+def rest_token(incarnation: int, version: int) -> int:
+    """Names a resting phone to the agent that has this summary, and to nobody else. Never 0."""
+    return int.from_bytes(blake2b(b"%d %d" % (incarnation, version), digest_size=8).digest()) | 1
 
 
 class OwnSummary:

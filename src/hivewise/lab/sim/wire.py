@@ -138,8 +138,8 @@ class SimWire:
     def knock(self, address: Address) -> None:
         self._send_flight(address, 0, Kind.KNOCK, _KNOCK_ID)
 
-    def nudge(self, address: Address) -> None:
-        self._send_flight(address, 0, Kind.NUDGE, 0)
+    def nudge(self, address: Address, token: int) -> None:
+        self._send_flight(address, 0, Kind.NUDGE, token)
 
     def receive(self, sender: Station, packet: Packet) -> None:
         own_id, number = packet[3], packet[4]
@@ -152,7 +152,7 @@ class SimWire:
                 self.sessions[own_id].end(tell_peer=False)
         elif -number == Kind.NUDGE:
             if self.listener is not None:
-                self.listener.nudged(packet[6])
+                self.listener.nudged(packet[6], packet[5])
         elif own_id == _KNOCK_ID:
             if -number == Kind.BUSY:
                 self._crowd.pinged_in_vain(packet[6])

@@ -50,6 +50,7 @@ class Hub:
         self.keeper = keeper = Keeper(host, mesh, paths)
         self._catching_up = CatchingUp(host, mesh, paths, keeper)
         self.agent = Agent(host, mesh, paths)
+        links.endpoint.on_nudge = self.agent.recalls.on_nudge
         self._new_runs = NewRuns(host, links, mesh, paths, self.agent.registrations)
         self._reaching = reaching = Reaching(host, mesh, paths, links.all, answering)
         self.leases = leases = Leases(host, reaching, keeper.table)

@@ -225,7 +225,7 @@ class Homes:
         self.search.answered(address)
         self.wake(self._agenda.now + (STEP_S if self.search.alone_at < inf else PATIENCE_S / 2))
 
-    def _nudged(self, address: Address) -> None:
+    def _nudged(self, address: Address, _: int) -> None:
         if not self._stopped():
             self._resting.nudged(address)
             self.wake(self._summary.rest_until)
@@ -277,7 +277,7 @@ class Homes:
             heeded = self._trust.heeds(home.view.list_number)
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
             if home.is_agent and ack.rest_ms and self._agenda.now < self._summary.rest_until:
-                self._resting.begin(link.session.address)
+                self._resting.begin(link.session.address, ack.version)
             self.placement.note_expertise()
             self.wake()
 

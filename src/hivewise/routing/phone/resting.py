@@ -1,37 +1,34 @@
 """A resting phone has no link, and yet its agent must be able to call it back.
 
-So a runner-up keeps its NAT open with a nudge now and then, which draws no reply. A nudge from the
-agent ends any phone's rest. `hub/home/recalls.py` has the other end.
+Any offer may come to be the best that is left. So a phone that has one nudges its agent now and
+then. That opens its NAT, and shows the agent its present address. A nudge from the agent ends any
+phone's rest. `hub/home/recalls.py` has the other end.
 """
 
 from math import inf
-from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
 from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.watch import Watch
-from hivewise.routing.summary import OwnSummary
-
-_RUNNER_UP: Final = 0.5
-"""A phone with no offer so confident lets its radio sleep. Lower reaches more of them when a road's
-experts leave, but each then wakes its radio as often as an expert."""
+from hivewise.routing.summary import OwnSummary, rest_token
 
 
 class Resting:
-    __slots__ = ("_agent", "_host", "_recalled_at", "_summary", "_timer", "_watch")
+    __slots__ = ("_agent", "_host", "_recalled_at", "_summary", "_timer", "_token", "_watch")
 
     def __init__(self, host: Host, summary: OwnSummary, watch: Watch) -> None:
         self._host, self._summary, self._watch = host, summary, watch
         self._agent: Address | None = None
+        self._token = 0
         self._timer: Timer | None = None
         self._recalled_at = -inf
 
-    def begin(self, agent: Address) -> None:
-        self._agent = agent
+    def begin(self, agent: Address, version: int) -> None:
+        self._agent, self._token = agent, rest_token(self._summary.incarnation, version)
         self.stop()
-        if any(one.confidence >= _RUNNER_UP for one in self._host.model.estimates.values()):
+        if any(self._summary.offers.values()):
             self._wait()
 
     def stop(self) -> None:
@@ -61,5 +58,5 @@ class Resting:
     def _nudge(self) -> None:
         self._timer = None
         if self._agent is not None and self._host.agenda.now < self._summary.rest_until:
-            self._host.wire.nudge(self._agent)
+            self._host.wire.nudge(self._agent, self._token)
             self._wait()

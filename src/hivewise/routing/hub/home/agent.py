@@ -58,7 +58,7 @@ class Agent:
         self._courier.on_restart = self._restarted
         self._checks = Checks(host, mesh, paths, round_trip, self._checked)
         self.registrations: dict[str, Registration] = {}
-        self._recalls = Recalls(host, self.registrations)
+        self.recalls = Recalls(host, self.registrations)
         self.unsettled: dict[Registration, None] = {}
         self._stirred: dict[Registration, None] = {}
         """Those that may have become settled since the last look."""
@@ -258,7 +258,7 @@ class Agent:
             hidden = m.unpack(r.offers[zone]).keys() - m.unpack(r.shown.get(zone, b"")).keys()
             if not fallen.isdisjoint(hidden):
                 self._checks.add(r, zone)
-        self._recalls.begin([*self._former.values(), *self._in_zone.get(zone, ())], zone, fallen)
+        self.recalls.begin([*self._former.values(), *self._in_zone.get(zone, ())], zone, fallen)
         self._gather()
 
     # Telling the phone
@@ -307,7 +307,7 @@ class Agent:
         if r.link is not None and not (zones and zones == r.acked):
             r.link.send(m.SummaryAck(r.version, zones, int(rest_s * 1000)))
             if rest_s:
-                r.rests_until, r.address = now + rest_s, r.link.session.address
+                self.recalls.rests(r, now + rest_s, r.link.session.address)
         r.acked = zones
 
     def _is_settled(self, r: Registration, given_up: int) -> bool:
@@ -345,6 +345,7 @@ class Agent:
             self._forget_at = now + REFRESH_S
             self._courier.forget_the_lost()
             self._checks.forget_expired()
+            self.recalls.forget_the_rested()
             back_by = now - REST_S - GRACE_S
             self._former = {name: r for name, r in self._former.items() if r.lost_at > back_by}
 

@@ -1,7 +1,8 @@
 """An agent calls resting phones back when the experts that held their offers back are gone.
 
 Thousands may know a main road, so it begins with the best one for each context. Each round nudges
-one more, until one of them has called. `phone/resting.py` has the other end.
+one more, until one of them has called. A NAT may keep those nudges out, so a phone that is wanted
+is also nudged in reply to its own. `phone/resting.py` has the other end.
 """
 
 from collections.abc import Iterable, Mapping, Set
@@ -9,10 +10,12 @@ from functools import partial
 from heapq import nlargest
 from typing import Final
 
+from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.routing.hub.home.registration import Registration
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import unpack
+from hivewise.routing.summary import rest_token
 
 _ROUNDS: Final = 6
 _ROUND_S: Final = 1.5
@@ -22,6 +25,26 @@ _ROUND_S: Final = 1.5
 class Recalls:
     def __init__(self, host: Host, registered: Mapping[str, Registration]) -> None:
         self._agenda, self._wire, self._registered = host.agenda, host.wire, registered
+        self._resting: dict[int, Registration] = {}
+        """By their tokens."""
+
+    def rests(self, r: Registration, until: float, address: Address) -> None:
+        r.rests_until, r.address, r.recalled = until, address, False
+        self._resting[rest_token(r.incarnation, r.version)] = r
+
+    def forget_the_rested(self) -> None:
+        now = self._agenda.now
+        self._resting = {token: r for token, r in self._resting.items() if now < r.rests_until}
+
+    def on_nudge(self, address: Address, token: int) -> None:
+        """A phone that rests from before this hub's start must call, or it could not be recalled.
+
+        A hub's own nudges have no token, so two hubs never answer each other.
+        """
+        if (r := self._resting.get(token)) is not None:
+            r.address = address
+        if token and (r is None or r.recalled):
+            self._wire.nudge(address, 0)
 
     def begin(self, phones: Iterable[Registration], zone: int, fallen: Set[Context]) -> None:
         offered: dict[Context, list[tuple[int, Registration]]] = {}
@@ -42,7 +65,8 @@ class Recalls:
                     break
                 wanted[r] = None
         for r in wanted:
+            r.recalled = True
             if r.address is not None:
-                self._wire.nudge(r.address)
+                self._wire.nudge(r.address, 0)
         if rows and count < _ROUNDS:
             self._agenda.at(self._agenda.now + _ROUND_S, partial(self._nudge, rows, count + 1))

@@ -40,8 +40,8 @@ class ZoneCutOffs:
 class Registration:
     __slots__ = (
         "acked", "address", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
-        "incarnation", "link", "lost_at", "name", "offers", "rebuilt", "refreshed", "rests_until",
-        "shown", "stamps", "unchecked", "version", "waiting",
+        "incarnation", "link", "lost_at", "name", "offers", "rebuilt", "recalled", "refreshed",
+        "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -74,7 +74,9 @@ class Registration:
         """Where it was last told that it is an expert, unless it has sent more since."""
         self.rests_until = -inf
         self.address: Address | None = None
-        """From which it called, if it was given a rest."""
+        """From which it last called or nudged, if it was given a rest."""
+        self.recalled = False
+        """Whether it has been nudged in that rest."""
 
     def place(self, zones: list[ZoneOffers], city: CityMap, mixed: bool) -> list[ZoneOffers]:
         """Sorts the changes of a phone with another map into the hubs' zones.

@@ -11,7 +11,7 @@ from hivewise.routing.hub.keeper.offers import Holding, OfferTable
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
-from hivewise.routing.labels import Tenure, near
+from hivewise.routing.labels import Tenure
 from hivewise.routing.packing import MAX_AGE_S, mark_of, with_mark
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REFRESH_S, REST_S, SPREAD_S
 from hivewise.routing.ring import NOTHING
@@ -213,11 +213,10 @@ class Keeper:
             number, row = self._city.zone_of.get(context >> 8, -1), self.table.rows.get(context)
             if (zone := self.zones.get(number) or self.others.get(number)) is not None:
                 zone.cut_offs.stale.add(context)
-            if row is None or not (cut_off := row.cut_off()):
-                continue
-            if row.granted if now < row.open_until else not near(row.best_present(), cut_off):
+            if row is not None and (cut_off := row.cut_off_to_reopen(now)):
                 fallen.setdefault(number, []).append((context, cut_off))
-                row.granted, row.open_until = 0, now + GRACE_S
+                row.granted = 0
+                row.reopen(now)
         self.table.to_recheck.clear()
         for number, cut_offs in fallen.items():
             if (zone := self.zones.get(number)) is not None:
@@ -229,5 +228,5 @@ class Keeper:
     def on_reopen(self, reopen: m.Reopen) -> None:
         for context in m.unpack(reopen.cut_offs):
             if (row := self.table.rows.get(context)) is not None:
-                row.open_until = self._agenda.now + GRACE_S
+                row.reopen(self._agenda.now)
                 self.table.to_recheck.add(context)

@@ -9,10 +9,10 @@ from hivewise.model.citymap import Segment
 from hivewise.model.context import Context
 from hivewise.model.estimate import Consensus
 from hivewise.routing.interface import Answer
-from hivewise.routing.labels import FallenCutOff, known_to_all
+from hivewise.routing.labels import FallenCutOff, known_to_all, near
 from hivewise.routing.messages import Offers, Report, unpack
 from hivewise.routing.packing import CONFIDENCE, RESURVEY, confidence_of, mark_of, misfit, rank_of
-from hivewise.routing.params import OFFER_MEMORY_S, REST_S
+from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 
 EXPERTS: Final = 6
 """An offer with this many better ones ahead of it is held back. With more, all of them are less
@@ -125,7 +125,7 @@ Entry: TypeAlias = tuple[int, int, Holding]
 class Row:
     __slots__ = (
         "doubted", "entries", "fallen", "granted", "granted_until", "in_doubt", "level",
-        "open_until", "verdict", "weighed",
+        "open_until", "recalled", "verdict", "weighed",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -139,6 +139,8 @@ class Row:
         """The highest of this keeper's cut-offs that agents may hold, and until when."""
         self.open_until = -inf
         """It sets no cut-off until then, since a keeper has found all its experts silent."""
+        self.recalled = 0
+        """The best offer that has been present since the row was last opened."""
         self.weighed: list[Answer] = []
         self.verdict: tuple[Consensus, int, bool] | None = None
         """What `weigh` last made of those."""
@@ -178,6 +180,25 @@ class Row:
             if holding.expert.present and not holding.expert.failing:
                 return -minus
         return 0
+
+    def reopen(self, now: float) -> None:
+        self.open_until, self.recalled = now + GRACE_S, self.best_present()
+
+    def cut_off_to_reopen(self, now: float) -> int:
+        """One that may hold back a far better offer than any that is present, or else 0.
+
+        Each agent calls back only its best phone. The others rest on, so if the best is lost
+        again, the agents must be told again.
+        """
+        cut_off = self.cut_off()
+        if now < self.open_until + REST_S:
+            best, former = self.best_present(), max(cut_off, self.fallen_cut_off(now))
+            self.recalled = max(self.recalled, best)
+            if not near(best, min(self.recalled, former)):
+                return former
+        if now < self.open_until:
+            return cut_off if self.granted else 0
+        return cut_off if cut_off and not near(self.best_present(), cut_off) else 0
 
     def set_cut_off(self, context: Context, now: float) -> int:
         """Returns its rank, or 0. It is never above the offers that all keepers have by now."""
