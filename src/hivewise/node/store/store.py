@@ -464,13 +464,14 @@ class Store:
         self._stored.delete(found, lambda _: self.wishes.erased)
 
     def _delete(self, found: Iterable[list[Trip]], by_id: bool) -> None:
-        """Only ids and zones tell equal rows apart. A fingerprint must spare those that stay."""
+        """Only ids, zones and maps tell equal rows apart. A fingerprint must spare those that stay."""
         erased, ids, table = self._stored.state.erased, list[str](), self._stored.table
 
         def record(trips: list[Trip]) -> int:
             nonlocal erased
             if trips:
-                stay = table.contents_like(trips) if by_id or table.former_zones else set()
+                may_have_equals = by_id or table.former_zones or table.roads.moved
+                stay = table.contents_like(trips) if may_have_equals else set()
                 names = (
                     t.numbered_content() if t.content() in stay else t.content() for t in trips
                 )

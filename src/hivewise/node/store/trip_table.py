@@ -10,8 +10,9 @@ its source and without.
 """
 
 import logging
+import re
 import struct
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import datetime, timedelta, tzinfo
 from itertools import chain, count, pairwise
 from typing import Final, TypeAlias
@@ -33,6 +34,8 @@ _WEATHER_CODES: Final = {weather: code for code, weather in enumerate(WEATHERS)}
 _MOST_KEYS: Final = (50_000, 1_000_000)
 """In the first two key tables. Keys that went straight to a large table would each rewrite a page
 of it at every commit, so they move there in sorted bulk."""
+_MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
+"""Any `_name`, in the id that an import with a source gives a row."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -116,6 +119,8 @@ class Trip(msgspec.Struct, gc=False):
 
 
 _COLUMNS: Final = Trip.__struct_fields__.index("segment")
+_Known: TypeAlias = tuple[Trip, dict[bytes, str | None]]
+"""A sound trip, and how it may come again."""
 
 
 class TripTable:
@@ -139,7 +144,12 @@ class TripTable:
                     forms = self._forms(o, former.get(o.segment, ()))
                     keys.update(Trip.of(form).key() for form in forms)
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
-        admission = _Admission(self._with_keys(keys), self._as_sent_again, self.last_number())
+        known = [
+            (trip, self._as_sent_again(trip)) for trip in self._with_keys(keys) if trip.content()
+        ]
+        for batch in batches if former else ():
+            self._drop_coincidences(known, batch)
+        admission = _Admission(known, self.last_number())
         receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
         generations = self.roads.generations(o.segment for _, o in admission.new)
         for number, o in admission.new:
@@ -164,12 +174,36 @@ class TripTable:
             return {trip.content(): trip.id}
         o, found = trip.observation(), dict[bytes, str | None]()
         names = [_name(form) for form in self._forms(o, [trip.sent_as])]
+        if trip.repeat and trip.id:  # it got its id later, perhaps under a third map
+            names += _MADE_NAME.findall(trip.id)
         for form in (replace(o, segment=trip.sent_as), o):
             id = trip.id
             for name in names:
                 id = id and id.replace(name, _name(form))
             found[Trip.of(form).content()] = id
         return found
+
+    def _drop_coincidences(self, known: list[_Known], batch: Sequence[Observation]) -> None:
+        """Where a road has taken over an id, its rows may equal the last holder's by chance.
+
+        They are that one's only in a log from before the change. Such a log matches better by the
+        former ids than by the present ones, and in most of its rows up to the last that does.
+        """
+        present = {c for trip, ids in known for c in ids if _segment_in(c) == trip.segment}
+        moved = [(trip, ids) for trip, ids in known if trip.segment != trip.sent_as]
+        former = {trip.content() for trip, _ in moved if trip.sent_as in self.roads._city.segments}
+        taken = {_segment_in(content) for content in former}
+        unnamed = [o for o in batch if o.segment in taken and (not o.id or _name(o) in o.id)]
+        rows = [(o.wall_time, Trip.of(o).content()) for o in unnamed]
+        if not (matches := [(time, content) for time, content in rows if content in former]):
+            return
+        until = max(matches)[0]
+        rivals = [content for time, content in rows if time <= until]
+        if len(matches) <= max(len(rivals) / 2, sum(content in present for content in rivals)):
+            by_chance = {content for _, content in matches}
+            for trip, ids in moved:
+                if trip.content() in by_chance:
+                    ids.pop(trip.content(), None)
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
@@ -240,12 +274,7 @@ class TripTable:
 class _Admission:
     """Matches arriving observations with the stored trips that they may be, and with each other."""
 
-    def __init__(
-        self,
-        known: Iterable[Trip],
-        as_sent_again: Callable[[Trip], dict[bytes, str | None]],
-        last_number: int,
-    ) -> None:
+    def __init__(self, known: Iterable[_Known], last_number: int) -> None:
         self.changed: dict[int, Trip] = {}
         self.new: list[Numbered] = []
         self.former_keys: list[tuple[int, int]] = []
@@ -261,11 +290,8 @@ class _Admission:
         """The ids that stored trips would have without their source, and their numbers."""
         self._taken: dict[tuple[bytes, str], int] = {}
         """How many of the equal trips are known to have this label already."""
-        for trip in sorted(known, key=lambda trip: trip.number):
-            if not trip.content():
-                continue
-            ids = as_sent_again(trip)
-            if trip.id and trip.clock is None:
+        for trip, ids in sorted(known, key=lambda one: one[0].number):
+            if trip.id and trip.clock is None and trip.content() in ids:
                 # Release 0.5.0 rounded a seventh decimal up, where it is now cut off.
                 cut = _CONTENT.pack(trip.sent_as, trip.time - 1, trip.weather, trip.seconds)
                 ids[cut] = trip.id
@@ -391,6 +417,10 @@ def hashed_id(id: str) -> str:
 def _name(o: Observation) -> str:
     """The part of an id that an import with a source makes from a row that has none."""
     return f"/{row_name(row_text(o.segment, o.time, o.weather, o.seconds))}/"
+
+
+def _segment_in(content: bytes) -> int:
+    return int(_CONTENT.unpack(content)[0])
 
 
 def _unsourced(id: str) -> list[str]:

@@ -1,0 +1,22 @@
+# 287. After new ids, a road's rows were dropped as repeats of another road's trips
+
+**Status:** fixed
+
+**Found by:** the independent test of the clients and the store
+
+**How it showed.** A map gave id 6 to another road. Of that road's log, 21 of 288 rows were "already there", as they
+had the time and seconds of trips that the former road 6 had. 0.5.0 did the same.
+
+**Cause.** A trip was always known under the id that it was sent with, even where that names another road now.
+
+**Fix.** For rows with no id of their own, it is so only in a log from before the change. That is one that matches
+better by the former ids than by the present ones, and in most of its rows up to the last that does. An erase's
+fingerprints also spare the equal trip of the other road.
+
+**Cost.** None measured. Rows are judged a call at a time, so a call whose few rows are all equal by chance is still
+taken for a repeat. A `--source` of its own keeps such a log apart.
+
+**What failed.** Nothing was undone. Never matching by a former id was not chosen: an old log that is imported again
+would then be stored on the wrong roads.
+
+**Test.** `tests/store/test_logs_and_new_ids.py`, the first three.

@@ -1,0 +1,67 @@
+"""A log counts once, and whole, whatever ids the maps have given its roads."""
+
+from datetime import UTC, timedelta
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.files.observations import read_rows
+from hivewise.model.citymap import CityMap
+from hivewise.node.store.database import FILE_NAME
+from tests.store.trips import MORNING, erase, replace_store
+
+SIXTH = [(6, n, 40 + n % 7) for n in range(30)]
+FIFTH = [(6, n, 40 + n % 7 if n % 10 == 4 else 50) for n in range(30)]
+"""Under the id that it has later. Three rows equal the sixth road's."""
+
+
+def raised(city, by):
+    return CityMap(replace(road, segment=n + by) for n, road in city.segments.items())
+
+
+@pytest.fixture
+def observe(tmp_path):
+    def observe(store, rows, source=None):
+        lines = (f"{n},{MORNING + timedelta(minutes=at)},rain,{s}\n" for n, at, s in rows)
+        (log := tmp_path / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(lines))
+        (receipt,), _ = store.add([[o for _, o in read_rows(log, None, UTC, source=source)]])
+        return receipt.stored, receipt.duplicates
+
+    return observe
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+def test_a_row_is_no_repeat_of_the_road_that_once_had_its_id(start, city, observe, source):
+    observe(store := start(), SIXTH, source)
+    store.set_map(raised(city, 1))
+    assert observe(store, FIFTH, source) == (30, 0)
+    for log in (FIFTH, SIXTH, [(7, at, s) for _, at, s in SIXTH]):
+        assert observe(store, log, source) == (0, 30)
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+def test_a_log_may_go_on_in_the_new_ids(start, city, observe, source):
+    observe(store := start(), SIXTH, source)
+    store.set_map(raised(city, 1))
+    assert observe(store, SIXTH + [(6, 100 + n, 50) for n in range(90)], source) == (90, 30)
+
+
+def test_an_erase_that_is_done_again_spares_the_other_road(start, stop, city, data, observe):
+    observe(store := start(), SIXTH)
+    store.set_map(new := raised(city, 1))
+    observe(store, FIFTH)
+    stop()
+    copy = (data / FILE_NAME).read_bytes()
+    erase(start(city=new), segments=[6])
+    stop()
+    replace_store(data, copy)
+    assert start(city=new).count == 30
+
+
+def test_a_log_that_got_its_source_between_two_maps_counts_once(start, city, observe):
+    observe(store := start(), SIXTH + SIXTH[:1])
+    for by in (100, 200, 300):
+        store.set_map(raised(city, by))
+        log = [(n + by, at, s) for n, at, s in SIXTH + SIXTH[:1]]
+        assert observe(store, log, "van") == (0, 31)
+    assert observe(store, log, "bus") == (31, 0)
