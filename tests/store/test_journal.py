@@ -6,10 +6,12 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from hivewise.node.store import database
+from hivewise.node.store import journal as journal_file
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import StoreDamaged, StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in, torn
@@ -115,6 +117,18 @@ def test_a_disk_that_takes_no_change_is_read_through_the_spare(
         assert start(folder).count == 1200
 
 
+def test_a_commit_with_no_room_for_its_spare_is_refused(store, start, data, monkeypatch):
+    def fill(_):
+        yield bytes(100)
+        raise OSError(28, "No space left on device")
+
+    with monkeypatch.context() as full, pytest.raises(StoreUnwritable, match="disk is full"):
+        full.setattr(journal_file, "as_synced", fill)
+        add(store, 55, segment=2)
+    add(store, 60, segment=2)
+    assert (store.count, start().count, len(rows(data))) == (1201, 1201, 1201)
+
+
 def test_a_commit_whose_spare_cannot_be_emptied_is_refused(store, start, data, monkeypatch):
     def refuse(*_):
         raise OSError(5, "Input/output error")
@@ -129,33 +143,48 @@ def test_a_commit_whose_spare_cannot_be_emptied_is_refused(store, start, data, m
 @pytest.fixture
 def large_commit(start, data, tmp_path, monkeypatch):
     """The disk in the middle of a commit that is too large to keep in memory, and at its end."""
-    monkeypatch.setattr(database, "_HELD_PAGES", 1)
-    add(store := start(), *range(30, 1230))
-    expected, own = rows(data), store._database
-    own.connection.execute("PRAGMA cache_size = 1")
 
-    def work():
-        with own.transaction():
-            own.delete("trips", "number % 2")
-            shutil.copytree(data, tmp_path / "early")
+    def large_commit(free=2**40):
+        add(store := start(), *range(30, 6030))
+        expected, own = rows(data), store._database
+        monkeypatch.setattr(database, "_HELD_PAGES", 1)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free))
+        own.connection.execute("PRAGMA cache_size = 1")
 
-    _, files, after = killed_in(work, store, data)
-    return expected, tmp_path / "early", {FILE_NAME: after, SPARE: files[SPARE]}
+        def work():
+            with own.transaction():
+                own.delete("trips", "number = ?", [(n,) for n in range(1, 6000, 2)])
+                shutil.copytree(data, tmp_path / "early")
+
+        before, files, after = killed_in(work, store, data)
+        assert ((tmp_path / "early" / FILE_NAME).read_bytes() != before) == bool(free)
+        return expected, tmp_path / "early", {FILE_NAME: after, SPARE: files[SPARE]}
+
+    return large_commit
 
 
-def test_the_spare_has_every_part_of_a_large_commits_journal(large_commit, start, tmp_path):
-    expected, _, files = large_commit
+@pytest.mark.parametrize("free", [0, 2**40])
+def test_the_spare_has_every_part_of_a_large_commits_journal(large_commit, start, tmp_path, free):
+    expected, _, files = large_commit(free)
     start(folder := disk(tmp_path / "killed", files))
     assert rows(folder) == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(StoreDamaged, AssertionError),
-    reason="known issue: a commit of over 64 MiB writes to the store before it has a spare",
-)
-def test_the_journal_may_be_lost_early_in_a_large_commit(large_commit, start):
-    expected, folder, _ = large_commit
+@pytest.mark.parametrize("free", [0, 2**40])
+def test_the_journal_may_be_lost_early_in_a_large_commit(large_commit, start, free):
+    expected, folder, _ = large_commit(free)
     (folder / JOURNAL).unlink()
     start(folder)
     assert rows(folder) == expected
+
+
+def test_a_large_commit_is_not_all_kept_in_memory(store, data, monkeypatch):
+    monkeypatch.setattr(database, "_HELD_PAGES", 256)
+    store.close()
+    own = store._database
+    with own.transaction():
+        own.put("cell_log", [(n, bytes(3000)) for n in range(1000, 5000)])
+    before = (data / FILE_NAME).read_bytes()
+    with own.transaction():
+        own.delete("cell_log", "position = ?", [(n,) for n in range(1000, 5000)])
+        assert (data / FILE_NAME).read_bytes() != before

@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import chain
 from pathlib import Path
-from typing import Any, Final, TypeVar
+from typing import Any, BinaryIO, Final, TypeVar
 from zlib import crc32
 
 import msgspec
@@ -55,7 +55,8 @@ _ROWS_A_STATEMENT: Final = 1000  # SQLite gives up the interpreter's lock once f
 _CHECKED_BYTES: Final = 64 << 20
 """A larger file's structure is not checked at each start, which would then take seconds."""
 _HELD_PAGES: Final = 16_384
-"""A commit keeps this many in memory. Others reach the file before the journal has a spare."""
+"""A commit that has changed more no longer keeps them all in memory."""
+_ALL_PAGES: Final = 2**31 - 1
 _READER_WAIT_S: Final = 0.5
 """A commit waits this long for other programs to finish reading, and is then refused."""
 _UNWRITABLE: Final = {
@@ -103,6 +104,8 @@ class Database:
         self._stand_in: sqlite3.Connection | None = None
         self._as_left: tuple[int, bytes] | None = None
         self._believes_damage = True
+        self._untouched: tuple[BinaryIO, int] | None = None
+        """The file and its page size, while a commit has all of its changes in memory."""
 
     def accept(self) -> None:
         """Takes the file as it is, once it has been read. A change by others then stops commits."""
@@ -255,6 +258,7 @@ class Database:
 
     def put(self, table: str, rows: Sequence[Row]) -> None:
         for some in self._statement_sized(rows, len(rows[0]) if rows else 1):
+            self._limit_memory()
             marks = ",".join([f"({','.join('?' * len(some[0]))})"] * len(some))
             self.connection.execute(
                 f"INSERT OR REPLACE INTO {table} VALUES {marks}", list(chain.from_iterable(some))
@@ -272,7 +276,24 @@ class Database:
             # A long erase writes to the file before its commit. This puts the first page in the
             # journal by then, which is what tells whose journal it is.
             self.connection.execute(f"PRAGMA user_version = {FORMAT}")
-        self.connection.executemany(f"DELETE FROM {table} WHERE {where}", rows)
+        for start in range(0, len(rows), _ROWS_A_STATEMENT):
+            self._limit_memory()
+            some = rows[start : start + _ROWS_A_STATEMENT]
+            self.connection.executemany(f"DELETE FROM {table} WHERE {where}", some)
+
+    def may_change_all(self) -> None:
+        """Call it in a transaction, before one statement that may change much of the file."""
+        self._limit_memory(self.size())
+
+    def _limit_memory(self, more_bytes: int = 0) -> None:
+        """SQLite gives no notice before it writes pages early, so it may not until this says so."""
+        if self._untouched is None:
+            return
+        file, page_bytes = self._untouched
+        if journal.size(self._journal) + more_bytes > _HELD_PAGES * page_bytes:
+            self._untouched = None
+            if self._spare.keep_all(file, page_bytes):
+                _hold(self.connection, _HELD_PAGES)
 
     @contextmanager
     def transaction(
@@ -292,10 +313,15 @@ class Database:
                 if not on_any_file and self.has_changed():
                     raise StoreUnwritable(f"another program has changed {self.path}; try again")
                 connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
+                _hold(connection, _ALL_PAGES)
                 connection.execute("BEGIN EXCLUSIVE")
-                lock.enter_context(readers_kept_out(self.path))
+                file = lock.enter_context(readers_kept_out(self.path))
                 lock.callback(self._spare.end)
-                yield
+                self._untouched = file, connection.execute("PRAGMA page_size").fetchone()[0]
+                try:
+                    yield
+                finally:
+                    self._untouched = None
                 self._spare.keep(connection)
         except StoreError:
             if self._connection is not None:
@@ -437,6 +463,11 @@ def _empty_store(uri: str) -> sqlite3.Connection:
     return connection
 
 
+def _hold(connection: sqlite3.Connection, pages: int) -> None:
+    """SQLite also reads the number's last byte as a switch, by which 16,384 means no limit."""
+    connection.execute(f"PRAGMA cache_spill = {pages | 1}")
+
+
 def _connect(path: Path, is_current: bool) -> sqlite3.Connection:
     """A store of another format is left in its own journal mode, and shared with no program."""
     connection = sqlite3.connect(
@@ -453,7 +484,6 @@ def _connect(path: Path, is_current: bool) -> sqlite3.Connection:
             PRAGMA fullfsync = ON;
             PRAGMA secure_delete = ON;
             PRAGMA temp_store = MEMORY;  -- so that no trip is copied out of the data folder
-            PRAGMA cache_spill = {_HELD_PAGES};
             SELECT count(*) FROM sqlite_master;
         """)
     except BaseException:

@@ -9,11 +9,15 @@ import struct
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
+
+from hivewise.node.store.locking import PENDING_BYTE
 
 PIECE_BYTES: Final = 1 << 20
 _MAGIC: Final = bytes.fromhex("d9d505f920a163d7")
 _HEADER: Final = struct.Struct(">8sI8xII")
+_SECTOR_BYTES: Final = 512
+_CHECKSUM_STRIDE: Final = 200
 _COMMITS: Final = slice(24, 28)
 """Where a file's first page counts its commits."""
 
@@ -34,10 +38,14 @@ def first_page(journal: Path) -> bytes | None:
 
 
 def has_content(journal: Path) -> bool:
+    return size(journal) > 0
+
+
+def size(journal: Path) -> int:
     try:
-        return journal.stat().st_size > 0
+        return journal.stat().st_size
     except FileNotFoundError:
-        return False
+        return 0
 
 
 def as_synced(journal: Path) -> Iterator[bytes]:
@@ -59,6 +67,19 @@ def as_synced(journal: Path) -> Iterator[bytes]:
             end += -end % sector_bytes
             while piece := file.read(min(PIECE_BYTES, end - file.tell())):
                 yield piece
+
+
+def of_every_page(store: BinaryIO, page_bytes: int) -> Iterator[bytes]:
+    """A journal that undoes any commit to the file as it is now."""
+    pages = os.fstat(store.fileno()).st_size // page_bytes
+    never_used = PENDING_BYTE // page_bytes + 1  # SQLite would take it for the journal's end
+    fields = pages - (never_used <= pages), 0, pages, _SECTOR_BYTES, page_bytes
+    yield (_MAGIC + struct.pack(">5I", *fields)).ljust(_SECTOR_BYTES, b"\0")
+    for number in range(1, pages + 1):
+        if number != never_used:
+            page = os.pread(store.fileno(), page_bytes, (number - 1) * page_bytes)
+            checksum = sum(page[page_bytes - _CHECKSUM_STRIDE : 0 : -_CHECKSUM_STRIDE])
+            yield number.to_bytes(4) + page + checksum.to_bytes(4)
 
 
 def rolled_back(path: Path, journal: Path) -> bytearray:

@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 PENDING_BYTE: Final = 1 << 30
 """Every reader locks it for a moment on its way in. SQLite's published file format says so."""
@@ -21,8 +21,8 @@ _TRIES: Final = 500
 
 
 @contextmanager
-def readers_kept_out(path: Path) -> Iterator[None]:
-    """Enter it once SQLite has its exclusive lock, and leave it after the commit."""
+def readers_kept_out(path: Path) -> Iterator[BinaryIO]:
+    """Enter it once SQLite has its exclusive lock, and leave it after the commit. Yields the file."""
     with path.open("r+b", buffering=0) as file:
         fcntl.lockf(file, fcntl.LOCK_UN, 1, PENDING_BYTE)  # or SQLite's lock would block this one
         for tries_left in reversed(range(_TRIES)):
@@ -34,7 +34,7 @@ def readers_kept_out(path: Path) -> Iterator[None]:
                     raise
                 time.sleep(0.001)
         try:
-            yield
+            yield file
         finally:
             _set(file.fileno(), fcntl.F_UNLCK)  # a forked child may share the descriptor
 

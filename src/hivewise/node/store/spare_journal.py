@@ -3,6 +3,8 @@
 It is synced before a commit touches the store, and emptied before the commit is acknowledged. One
 that is found whole takes the journal's place, whatever has become of that. Unlike the journal it
 has a checksum over every byte, so if it is the one that is damaged, the journal is played instead.
+A commit that is too large for memory touches the store before its journal is complete. Its spare is
+made before that, and has every page of the store.
 
 Another program may have undone the broken commit, and made one of its own since. So each commit
 writes a random mark into the store's header, which tells whether the spare is still the right one.
@@ -11,10 +13,12 @@ writes a random mark into the store's header, which tells whether the spare is s
 import fcntl
 import os
 import secrets
+import shutil
 import sqlite3
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 from zlib import crc32
 
 from hivewise.node.store import journal
@@ -24,6 +28,8 @@ _MARK_FIELD: Final = slice(40, 44)
 """The schema's version. To other programs a new one means only that they read the schema again."""
 _AUTO_VACUUM_FIELD: Final = slice(52, 56)
 """If another program has set it, a commit changes further pages after the spare is made."""
+_ROOM_FOR_ALL: Final = 3
+"""In sizes of the store: for the spare, the journal, and what the commit adds."""
 _CHECKSUM_OF_WHOLE: Final = crc32(crc32(b"").to_bytes(4, "little"))
 """Of any bytes that end with their own checksum."""
 
@@ -31,17 +37,31 @@ _CHECKSUM_OF_WHOLE: Final = crc32(crc32(b"").to_bytes(4, "little"))
 class SpareJournal:
     def __init__(self, store: Path, original: Path) -> None:
         self.path, self._original = Path(f"{store}.undo"), original
+        self._mark_of_all: int | None = None
 
     def keep(self, connection: sqlite3.Connection) -> None:
-        """Last thing before a commit. With no room for it, the commit has the journal alone."""
+        """Last thing before a commit. If it raises, as on a full disk, the commit is refused."""
         if not journal.has_content(self._original):
             return
-        mark = 1 + secrets.randbelow(2**31 - 1)
+        mark = self._mark_of_all or _new_mark()
         connection.execute(f"PRAGMA schema_version = {mark}")
+        if not self._mark_of_all:
+            self._write(journal.as_synced(self._original), mark)
+
+    def keep_all(self, store: BinaryIO, page_bytes: int) -> bool:
+        """While the store is still untouched. False if it would take room that the commit needs."""
+        size, mark = os.fstat(store.fileno()).st_size, _new_mark()
+        with suppress(OSError):
+            if shutil.disk_usage(self.path.parent).free > _ROOM_FOR_ALL * size:
+                self._write(journal.of_every_page(store, page_bytes), mark)
+                self._mark_of_all = mark
+        return self._mark_of_all is not None
+
+    def _write(self, pieces: Iterable[bytes], mark: int) -> None:
         try:
             is_new, checksum = not self.path.exists(), crc32(b"")
             with open(os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as to:
-                for piece in journal.as_synced(self._original):
+                for piece in pieces:
                     checksum = crc32(piece, checksum)
                     to.write(piece)
                 to.write(mark.to_bytes(4) + crc32(mark.to_bytes(4), checksum).to_bytes(4, "little"))
@@ -51,9 +71,11 @@ class SpareJournal:
                 sync_folder(self.path.parent)
         except OSError:
             self._empty()
+            raise
 
     def end(self) -> None:
         """After a commit, or a failure that SQLite has undone. If it raises, either is undone."""
+        self._mark_of_all = None
         if not journal.has_content(self._original):
             self._empty()
 
@@ -91,3 +113,7 @@ class SpareJournal:
             if past_the_drives_cache := getattr(fcntl, "F_FULLFSYNC", 0):  # Apple's systems
                 with suppress(OSError):
                     fcntl.fcntl(file, past_the_drives_cache)
+
+
+def _new_mark() -> int:
+    return 1 + secrets.randbelow(2**31 - 1)

@@ -219,6 +219,8 @@ class TripTable:
             if self._database.select(f"SELECT count(*) FROM {table}")[0][0] <= most:
                 return
             with self._database.transaction():
+                if larger == KEY_TABLES[-1]:
+                    self._database.may_change_all()
                 self._database.select(f"INSERT OR IGNORE INTO {larger} SELECT * FROM {table}")
                 self._database.select(f"DELETE FROM {table}")
 
@@ -387,6 +389,7 @@ def count_trips(database: Database) -> int:
 
 def index_again(database: Database) -> None:
     """Inside a transaction."""
+    database.may_change_all()
     for table in KEY_TABLES:
         database.delete(table)
     for rows in database.stream("SELECT * FROM trips"):
