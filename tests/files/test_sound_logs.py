@@ -148,6 +148,15 @@ def test_a_short_row_is_read_if_no_cell_can_have_slipped(tmp_path, header, whole
     assert (len(found), len(errors)) == (2 + is_read, 1 - is_read)
 
 
+@pytest.mark.parametrize(
+    ("column", "cell"), [("district", ",North"), ("account", ""), ("speed_class", ",fast")]
+)
+def test_a_column_of_text_is_not_taken_for_a_measure_by_its_name(tmp_path, column, cell):
+    rows = [text + cell * (n > 5) for n, text in enumerate(ROWS)]
+    found, errors = read(tmp_path, [f"{HEAD},{column}", *rows])
+    assert (len(found), errors) == (30, [])
+
+
 def test_short_rows_are_judged_by_their_own_part_of_a_joined_file(tmp_path):
     long = [f"{HEAD},driver", *ROWS * 100, f"{HEAD},delay", ROWS[0], f"{ROWS[1]},70"]
     found, errors = read(tmp_path, long)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hivewise.files.observations import read_rows
 from hivewise.model.citymap import CityMap
 from hivewise.node.store.database import FILE_NAME
-from tests.store.trips import MORNING, erase, replace_store
+from tests.store.trips import MORNING, erase, replace_store, trip
 
 SIXTH = [(6, n, 40 + n % 7) for n in range(30)]
 FIFTH = [(6, n, 40 + n % 7 if n % 10 == 4 else 50) for n in range(30)]
@@ -65,3 +65,14 @@ def test_a_log_that_got_its_source_between_two_maps_counts_once(start, city, obs
         log = [(n + by, at, s) for n, at, s in SIXTH + SIXTH[:1]]
         assert observe(store, log, "van") == (0, 31)
     assert observe(store, log, "bus") == (31, 0)
+
+
+@pytest.mark.parametrize("source", ["", "van/"])
+@pytest.mark.parametrize("ids", [("1", "1.0"), ("1.0", "1")])
+@pytest.mark.parametrize("erased", [0, 1])
+def test_an_id_is_the_same_when_an_export_writes_it_as_a_fraction(start, source, ids, erased):
+    store = start()
+    for id in (*ids, *ids, "1.5", "10"):
+        store.add([[trip(60, id=source + id)]])
+    assert store.count == 3
+    assert erase(store, ids=[source + ids[erased]]).erased == 1

@@ -10,7 +10,10 @@ from math import asinh, log
 from typing import Final, Literal
 
 _TEXT_COLUMNS: Final = re.compile(r"|(note|comment|remark|description)s?|name")
-_MEASURES: Final = re.compile(r"speed|k[mp]_?h|mph|length|dist|count|^l(at|on)$|_(m|km|s|ms)$")
+_MEASURES: Final = re.compile(
+    r"(^|_)(speed|k[mp]_?h|mph|length|dist(ance)?|count|lat|lon|k?m|m?s)$"
+)
+"""A column whose name ends with such a word holds numbers, if no cell shows what it holds."""
 _DIGITS: Final = re.compile(r"[-+]?[\d.,][\d.,\s]*")
 _TIME: Final = re.compile(r"\d.*\d:\d\d")
 _HABIT: Final = 10
@@ -32,8 +35,10 @@ class ShortRows:
             if _TEXT_COLUMNS.fullmatch(name):
                 self._kinds[column] = set()
                 continue
-            cells = {row[column].strip() for row in rows if column < len(row)}
-            self._kinds[column] = {*map(_kind, cells), *["number"] * bool(_MEASURES.search(name))}
+            cells = {row[column].strip() for row in rows if column < len(row)} - {""}
+            self._kinds[column] = set(map(_kind, cells))
+            if not cells and _MEASURES.search(name):
+                self._kinds[column] = {"number"}
             if sizes := [size for row in whole if (size := _size(row[column])) is not None]:
                 self._ranges[column] = min(sizes), max(sizes)
 

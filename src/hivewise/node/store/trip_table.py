@@ -6,7 +6,7 @@ has a label for each of the three ways, and an observation takes a row whose lab
 A segment is its road, under the id that it was sent with or the one that it has now. A time is on
 the city's clock as it is now.
 Two ids do not differ if one is the other with a source before it: that is one log, imported with
-its source and without.
+its source and without. Nor do 1 and 1.0, as an export may write either.
 """
 
 import logging
@@ -191,7 +191,7 @@ class TripTable:
         """
         present = {c for trip, ids in known for c in ids if _segment_in(c) == trip.segment}
         moved = [(trip, ids) for trip, ids in known if trip.segment != trip.sent_as]
-        former = {trip.content() for trip, _ in moved if trip.sent_as in self.roads._city.segments}
+        former = {trip.content() for trip, _ in moved if self.roads.has(trip.sent_as)}
         taken = {_segment_in(content) for content in former}
         unnamed = [o for o in batch if o.segment in taken and (not o.id or _name(o) in o.id)]
         rows = [(o.wall_time, Trip.of(o).content()) for o in unnamed]
@@ -208,7 +208,7 @@ class TripTable:
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
         sound = [trip for trip in trips if trip.content()]
-        plain = [(_id_key(id), t.number) for t in sound if t.id for id in _unsourced(t.id)]
+        plain = [(_id_key(id), t.number) for t in sound if t.id for id in _shorter_ids(t.id)]
         self._drop_keys(_keys(sound) + plain)
 
     def last_number(self) -> int:
@@ -228,7 +228,7 @@ class TripTable:
         """A trip that was sent both with its source and without has a key for each id."""
         names = {name for id in ids for name in (id, hashed_id(id))}
         found = self._with_keys(map(_id_key, names))
-        return [t for t in found if t.id and not names.isdisjoint((t.id, *_unsourced(t.id)))]
+        return [t for t in found if t.id and not names.isdisjoint((t.id, *_shorter_ids(t.id)))]
 
     def contents_like(self, trips: Iterable[Trip]) -> set[bytes]:
         """Includes the content of each of those that has an equal in the table."""
@@ -303,7 +303,7 @@ class _Admission:
                 if id:
                     self._named.setdefault(id, set()).add(content)
                     self._by_id[content, id] = trip
-                    for plain in _unsourced(id):
+                    for plain in _shorter_ids(id):
                         self._sourced.setdefault((content, plain), trip.number)
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
@@ -350,7 +350,7 @@ class _Admission:
 
     def _renamed(self, id: str, content: bytes) -> Trip | None:
         """The stored trip that has this id with no source, or hashed. It takes the whole id."""
-        plain = _unsourced(id)
+        plain = _shorter_ids(id)
         hashed = ((hashed_id(name), name) for name in (id, *plain))
         for former, name in (*zip(plain, plain, strict=True), *hashed):
             if trip := self._by_id.pop((content, former), None):
@@ -426,10 +426,13 @@ def _segment_in(content: bytes) -> int:
     return int(_CONTENT.unpack(content)[0])
 
 
-def _unsourced(id: str) -> list[str]:
-    """What follows each slash, since a source's name may have slashes too."""
+def _shorter_ids(id: str) -> list[str]:
+    """What follows each slash, as a source's name may have some too, and a number with no `.0`."""
     parts = id.split("/")
-    return ["/".join(parts[first:]) for first in range(1, len(parts))]
+    found = ["/".join(parts[first:]) for first in range(1, len(parts))]
+    if id.endswith(".0") and parts[-1][:-2].isdigit():
+        found += [name[:-2] for name in (id, *found)]
+    return found
 
 
 def _id_key(id: str) -> int:

@@ -1,0 +1,19 @@
+# 291. An export that wrote its ids as `1.0` counted every trip twice
+
+**Status:** fixed
+
+**Found by:** the independent test of the clients and the store
+
+**How it showed.** One blank id makes pandas write the others so. 7 trips became 13. 0.5.0 did the same.
+
+**Cause.** Ids were compared as text.
+
+**Fix.** For equal observations `1` and `1.0` are one id, as an id is with its source and without. Either erases the
+trip once it has come with both. Ids are stored as they were sent, so those of earlier releases are known too.
+
+**Cost.** A log that gains a source and loses its `.0` in one import, or the reverse, still counts twice. A changed
+row under the other form of its id is a new trip, and no conflict.
+
+**What failed.** Nothing.
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_an_id_is_the_same_when_an_export_writes_it_as_a_fraction`.
