@@ -13,7 +13,7 @@ import pytest
 from hivewise.node.store import database
 from hivewise.node.store import journal as journal_file
 from hivewise.node.store.database import FILE_NAME, stored_ids
-from hivewise.node.store.store import StoreDamaged, StoreUnwritable
+from hivewise.node.store.store import StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in, torn
 from tests.store.trips import add, erase, files_limited_to, sharing, shown, trip
 
