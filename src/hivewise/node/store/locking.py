@@ -22,7 +22,7 @@ _TRIES: Final = 500
 
 @contextmanager
 def readers_kept_out(path: Path) -> Iterator[BinaryIO]:
-    """Enter it once SQLite has its exclusive lock, and leave it after the commit. Yields the file."""
+    """Enter it once SQLite has its exclusive lock, and leave it after the commit."""
     with path.open("r+b", buffering=0) as file:
         fcntl.lockf(file, fcntl.LOCK_UN, 1, PENDING_BYTE)  # or SQLite's lock would block this one
         for tries_left in reversed(range(_TRIES)):

@@ -464,7 +464,7 @@ class Store:
         self._stored.delete(found, lambda _: self.wishes.erased)
 
     def _delete(self, found: Iterable[list[Trip]], by_id: bool) -> None:
-        """Only ids, zones and maps tell equal rows apart. A fingerprint must spare those that stay."""
+        """Only ids, zones and maps tell equal rows apart. Fingerprints spare those that stay."""
         erased, ids, table = self._stored.state.erased, list[str](), self._stored.table
 
         def record(trips: list[Trip]) -> int:
