@@ -95,6 +95,7 @@ class Client:
         folder = Folder(load_config(path).data)
         try:
             url, token = folder.url(), folder.read_token()
+            headers = {FOLDER_HEADER: folder.identity()}
         except FileNotFoundError:
             token = None
         except OSError as error:
@@ -102,7 +103,7 @@ class Client:
         if token is None:
             raise Unavailable(f"start the node first: hivewise node --config {path}")
         client = cls(url, token)
-        client._target.look_up = partial(_follow, client._target, folder)
+        client._target.look_up = partial(_follow, client._target, folder, headers)
         return client
 
     @property
@@ -402,9 +403,10 @@ class Client:
         raise _ERRORS.get(response.status, Unavailable)(failure.error)
 
 
-def _follow(target: Target, folder: Folder) -> dict[str, str]:
+def _follow(target: Target, folder: Folder, headers: dict[str, str]) -> dict[str, str]:
     """A file that cannot be read just now leaves what was last read."""
     with suppress(OSError, Unavailable):
+        headers[FOLDER_HEADER] = folder.identity()
         target.url = folder.url()
         target.token = folder.read_token() or target.token
-    return {FOLDER_HEADER: folder.identity()}
+    return headers

@@ -1,5 +1,6 @@
 """What an app sends arrives exactly, or is refused quickly with the cause."""
 
+import asyncio
 import datetime as dt
 import gzip
 import json
@@ -13,6 +14,7 @@ from hypothesis import strategies as st
 from hivewise import BadRequest, Observation
 from hivewise.api.encoding import encode
 from hivewise.node.http import bodies
+from hivewise.node.http.server import MAX_UPLOADS
 from tests.client.town import http, trips
 
 ONE = {"segment": 2, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61.5}
@@ -152,3 +154,44 @@ async def test_trips_on_a_road_that_the_map_lacks_are_kept_until_it_has_it(town,
         map.write("101,101,102,10100,0,100,30\n")
     await client.reload()
     assert [shared.segment for shared in await client.shared()] == [1, 2, 101]
+
+
+@pytest.mark.parametrize("before", [0, 1, 1000])
+@pytest.mark.parametrize("id", ["a", "a,b"])
+async def test_an_observation_with_a_repeated_key_is_refused(box, before, id):
+    node, client = box
+    rows = [json.dumps(ONE | {"id": f"{id}{n}"}) for n in range(before + 1000)]
+
+    def post():
+        return http(f"{node.api}/v1/observations", "POST", node.token, data=f"[{','.join(rows)}]")
+
+    rows.insert(before, '{"segment": 5, ' + json.dumps(ONE)[1:])
+    status, said = await post()
+    assert status == 400 and f"object {before}: 'segment' is given twice" in said["error"]
+    assert (await client.status()).observations == 6
+    del rows[before]
+    assert (await post())[1]["stored"] == len(rows)
+
+
+async def test_a_control_of_unknown_length_waits_for_no_upload(box, monkeypatch):
+    node, _ = box
+    observe, waiting, free = node.device.observe, asyncio.Semaphore(0), asyncio.Event()
+
+    async def behind_an_erase(*args):
+        waiting.release()
+        await free.wait()
+        return await observe(*args)
+
+    def chunked(method, path, body):
+        return http(f"{node.api}/v1/{path}", method, node.token, json=body, chunked=True)
+
+    monkeypatch.setattr(node.device, "observe", behind_an_erase)
+    uploads = asyncio.gather(*(chunked("POST", "observations", [ONE]) for _ in range(MAX_UPLOADS)))
+    try:
+        for _ in range(MAX_UPLOADS):
+            await waiting.acquire()
+        _, controls = await asyncio.wait_for(chunked("PATCH", "controls", {"suspended": True}), 10)
+        assert controls["suspended"]
+    finally:
+        free.set()
+        await uploads

@@ -98,9 +98,13 @@ def _refusal(response: bytes) -> str:
 class Asker:
     """For the loop on which it is made."""
 
-    def __init__(self, target: Target, margin_s: float) -> None:
+    def __init__(self, target: Target, margin_s: float, owner: Callable[[], object]) -> None:
+        """`owner` is a weak reference to what closes this once it is garbage."""
         self.failure: HivewiseError | None = None
         """Why the latest attempt to connect failed."""
+        self._owner = owner
+        self._kept: object = None
+        """The owner, while a question is pending."""
         self._target = target
         self._margin_s = margin_s
         self._random = Random()
@@ -115,10 +119,12 @@ class Asker:
         self._endings = endings.of_this_loop()
         self._in_callback = False
         self._heard_at = -inf
-        self._owed_at = inf
-        """When the node must next have spoken, given what was asked since it last did."""
+        self._waited_from = inf
+        """When the node was first called on, since it last spoke."""
+        self._silent_at = inf
+        """When it first let a deadline pass, since then."""
         self._unheard = 0
-        """Questions asked since that time passed."""
+        """Questions asked after that."""
 
     def submit(
         self,
@@ -135,7 +141,7 @@ class Asker:
         now = time.monotonic()
         query_id = self._random.getrandbits(_ID_BITS)
         due = now if due is None else due
-        if self._connection is not None and now > self._owed_at + CONNECT_S:
+        if self._connection is not None and now > self._silent_at + CONNECT_S:
             self._connection.transport.abort()  # the far machine may be gone for good
             self._give_up()
         ends = self._endings.when(now, due, deadline_ms, self._margin_s)
@@ -154,10 +160,10 @@ class Asker:
             stream.Ask(query_id, segment, hour, weather, date, left_s, hop_limit, explain, now)
         )
         ending = endings.Ending(query_id, now, due, deadline_ms, done, self._expire)
+        if not self._pending:
+            self._kept = self._owner()
         self._pending[query_id] = ending
         self._endings.add(ends, ending)
-        if ends < self._owed_at:
-            self._owed_at = ends
 
     async def connect(self) -> None:
         if self._connection is None:
@@ -183,7 +189,7 @@ class Asker:
             return "timeout"
         if now < self._reconnect_at:
             return "unavailable"
-        if now > self._owed_at:
+        if now >= self._silent_at:
             self._unheard += 1
             if self._unheard > MAX_UNHEARD:
                 return "unavailable"
@@ -192,11 +198,12 @@ class Asker:
     def _flush(self) -> None:
         if not self._unsent:
             return
+        now = time.monotonic()
+        self._waited_from = min(self._waited_from, now)
         if self._connection is None:
             self._start_connecting()
             return
         asks, self._unsent = self._unsent, []
-        now = time.monotonic()
         sent = now if self._connection.shares_clock else None
         is_near = self._connection.is_near
         away_s = 0.0 if is_near else self._target.round_trip_s()
@@ -236,6 +243,7 @@ class Asker:
             self.failure = Unavailable(f"cannot reach a node at {target.url}: {cause}")
         else:
             self.failure, self._connection = None, connection
+            self._forget_silence()
             if round_trip_s is not None:
                 self._saw_round_trip(connection, round_trip_s)
         if self._connection is None:
@@ -254,13 +262,16 @@ class Asker:
     def _give_up(self) -> None:
         """A question is never sent twice: the node may have passed the first copy on."""
         self._connection = None
-        self._owed_at, self._unheard = inf, 0
+        self._forget_silence()
         self._unsent = []
         for query_id in list(self._pending):
             self._end(Reply(query_id, "refusal", [], "unavailable"), time.monotonic())
 
+    def _forget_silence(self) -> None:
+        self._waited_from, self._silent_at, self._unheard = inf, inf, 0
+
     def _replied(self, items: list[Reply | float]) -> None:
-        self._owed_at, self._unheard = inf, 0
+        self._forget_silence()
         now = self._heard_at = time.monotonic()
         lag_s = 0.0
         for item in items:
@@ -279,6 +290,8 @@ class Asker:
         if (pending := self._pending.pop(reply.id, None)) is None:
             return
         pending.pending = False
+        if not self._pending:
+            self._kept = None
         self._throttle.replied(now, now - pending.asked > SLOW_S or reply.reason == "timeout")
         if (routed := reply.routed) is not None:
             reply.id, reply.routed = routed[0], None
@@ -301,7 +314,12 @@ class Asker:
             self._in_callback = was_in
 
     def _expire(self, query_id: int) -> None:
-        """A node that has spoken since it was asked is up, and only lost the race with us."""
-        asked = self._pending[query_id].asked
+        """A node that has spoken since it was asked is up, and only lost the race with us.
+
+        Nor is it silent on a question that spent most of its time unsent.
+        """
+        now, asked = time.monotonic(), self._pending[query_id].asked
+        if self._heard_at <= asked and self._waited_from < (asked + now) / 2:
+            self._silent_at = min(self._silent_at, now)
         reason: Reason = "timeout" if self._heard_at > asked else "unavailable"
-        self._end(Reply(query_id, "refusal", [], reason), time.monotonic())
+        self._end(Reply(query_id, "refusal", [], reason), now)

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import weakref
 from collections import defaultdict
 from collections.abc import AsyncGenerator
 from contextlib import suppress
@@ -19,7 +20,7 @@ CALLS_OF_A_KIND: Final = 100
 
 class Line:
     def __init__(self, target: Target, margin_s: float) -> None:
-        self.asker = Asker(target, margin_s)
+        self.asker = Asker(target, margin_s, weakref.ref(self))
         self.places: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(CALLS_OF_A_KIND)
         )

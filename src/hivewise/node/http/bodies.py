@@ -20,7 +20,19 @@ MAX_OBJECT_CHARS: Final = 64 << 10
 SILENCE_S: Final = 10.0
 
 _SPACE: Final = re.compile(r"[ \t\r\n]*")
-_DECODE: Final = json.JSONDecoder().raw_decode
+
+
+def without_repeats(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    """A decoder keeps the last of two, so half of a filter or a control would be dropped."""
+    fields = {}
+    for key, value in pairs:
+        if key in fields:
+            raise BadRequest(f"{key[:40]!r} is given twice")
+        fields[key] = value
+    return fields
+
+
+_DECODE: Final = json.JSONDecoder(object_pairs_hook=without_repeats).raw_decode
 
 
 async def pieces(request: web.Request, limit: int) -> AsyncIterator[bytes]:
@@ -112,12 +124,16 @@ class _Array:
             elif mark == "{" and not tried_usual:
                 tried_usual, end = True, text.rfind("}") + 1
                 with suppress(ValueError, RecursionError):  # also if that brace ends no object
-                    if items := self._usual(f"[{text[at:end]}]"):
+                    items = self._usual(f"[{text[at:end]}]")
+                    # A comma to spare may be that of a repeated key, which `usual` would drop.
+                    if text.count(",", at, end) < sum(map(len, items)):
                         at, self._count, self._expected = end, self._count + len(items), ",]"
                         yield from items
             elif mark == "{":
                 try:
                     fields, at = _DECODE(text, at)
+                except BadRequest as error:
+                    raise ValueError(f"object {self._count}: {error}") from None
                 except (ValueError, RecursionError) as error:  # or the next piece completes it
                     cause = getattr(error, "msg", error)
                     self._fault = f"object {self._count} is not valid JSON ({cause})"

@@ -37,6 +37,7 @@ from hivewise.node.http import bodies
 from hivewise.node.runtime.planning import plan
 
 MAX_OBSERVATIONS: Final = 100_000
+SHORT_BODY_BYTES: Final = 64 << 10
 
 
 class Upload(NamedTuple):
@@ -75,7 +76,7 @@ class Call(NamedTuple):
     public: bool = False
     """Whether the ask-only token allows it, and so another machine may make it."""
     documented_as: Any = None
-    max_body_bytes: int = 64 << 10
+    max_body_bytes: int = SHORT_BODY_BYTES
 
 
 async def ask(device: Device, question: Question, arrived: float, by_rider: bool = False) -> Reply:

@@ -27,7 +27,7 @@ from hivewise.node.config import ConfigError, PublicApi, join_address, split_add
 from hivewise.node.device import Device
 from hivewise.node.folder import Folder
 from hivewise.node.http import bodies, metrics, openapi
-from hivewise.node.http.calls import CALLS, Call, Upload, read_upload
+from hivewise.node.http.calls import CALLS, SHORT_BODY_BYTES, Call, Upload, read_upload
 from hivewise.node.http.connections import Connection, Listener
 from hivewise.node.http.deadline import arrival
 from hivewise.node.http.proxies import is_proxied
@@ -230,7 +230,7 @@ def tls_context(public: PublicApi) -> ssl.SSLContext:
 
 
 def _is_upload(call: Call, request: web.Request) -> bool:
-    if call.public or not request.body_exists:
+    if call.max_body_bytes <= SHORT_BODY_BYTES or not request.body_exists:
         return False
     size = None if "Content-Encoding" in request.headers else request.content_length
     return size is None or size > bodies.PIECE_BYTES
@@ -257,7 +257,7 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
         body = b"".join([piece async for piece in bodies.pieces(request, call.max_body_bytes)])
         body = body.removeprefix(codecs.BOM_UTF8)
         if not call.public:
-            json.loads(body, object_pairs_hook=_check_keys)
+            json.loads(body, object_pairs_hook=bodies.without_repeats)
         if "segments" in getattr(call.takes, "__struct_fields__", ()):
             body = _with_numbered_segments(body, device.city)
         return msgspec.json.decode(body, type=call.takes)
@@ -265,15 +265,6 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
         raise
     except (ValueError, RecursionError) as error:
         raise BadRequest(str(error)) from None
-
-
-def _check_keys(pairs: list[tuple[str, object]]) -> None:
-    """A decoder keeps the last of two, so half of a filter or a control would be dropped."""
-    seen = set()
-    for key, _ in pairs:
-        if key in seen:
-            raise ValueError(f"{key[:40]!r} is given twice")
-        seen.add(key)
 
 
 def _from_query(request: web.Request, kind: Any) -> object:
