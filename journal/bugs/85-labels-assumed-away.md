@@ -19,7 +19,7 @@
 **Cause.** In each, those who vouch see just what they would see if a packet had been lost, or a phone or a box switched off, with no
 better offer anywhere. The beacon case needs no other cut beneath it.
 
-**Fix.** None. Four were built, and none was kept.
+**Fix.** None. Seven were built, and none was kept.
 
 **Cost.** None.
 
@@ -31,6 +31,9 @@ better offer anywhere. The beacon case needs no other cut beneath it.
 | One hub of 403 | A hub that leaves again within 5 s of its return is a break for all | `python -m spec` passes, with such moments at 403 hubs. But among 104 boxes, one in a crash loop (up for 3 s, down for 5) had 20 of 20 good answers labelled, against none. It would label a city for as long as it looped. Only its notice of a restart tells the two apart, and that takes 16 s to reach 4,000 hubs. Undone. |
 | One box of 102 | Phones always ping every missing hub in their rosters | The story passes. But a roster has 100 hubs, so in a city of 4,000 it would find one such box in 40. Each phone would have to ping every dead box. Not kept. |
 | A disk image is rolled back | Every start of a phone is a break | The story passes. After an ordinary restart 400 of 400 good answers are then labelled, against none. A node that starts with its app would label nearly all. Not kept. |
+| Heavy loss | Whoever dialled a link resends every 20 ms | At 99% loss no seed of ten lacks a label, against all ten, for 1,277 packets in the grace against 56. At 99.9%, seven do. In `bench.triggers --small`, half-busy boxes no longer come back from `restart-all`. Not kept. |
+| Blocked from each home | After 3 s with no acknowledgement, a phone dials every hub in its roster and gives each its summary | With 12 or 19 of 20 hubs blocked in turn, no label is missing. But slow hubs look the same, and half-busy boxes no longer come back from `restart-all` or `outage`. Not kept. |
+| Cuts between beacons | Beacons come at random times | The story passes, only because its cuts keep the old rhythm. With a cut that lets just the home's packets through, 20 of 20 labels are missing. Not kept. |
 
 The contract excuses the last two. No narrower rule catches a rollback. The phone has the same disk, clock and packets as one that was switched off
 when the image was taken, and the hubs heard nothing from either.
@@ -46,8 +49,8 @@ something be heard every 10 s, and label the city for two minutes whenever one o
   is in the asker's reach throughout. For its packets to share those moments it must send without pause.
 - *Short cuts in a row.* That same run is one. A rule that sends more often sees cuts of 3 s, but not those between its own packets.
 - *Blocked from each home.* Each hub is blocked as the expert first sends to it, and one that it has not tried keeps it in reach. To leave none, it must send
-  to every hub in the city within the grace, and it knows 100. For a list of under 100 this is no proof: the phone could give its summary to all of them at once.
-  That was not built.
+  to every hub in the city within the grace, and it knows 100. For a list of under 100 this is no proof: the phone can give its summary to all of them at once,
+  at the price that the table shows.
 
 Killing an expert's homes in turn, four or six of 20, showed no missing label: with six the answers were labelled. It takes blocks.
 
