@@ -105,7 +105,7 @@ def summary(games: list[Game]) -> str:
     ]
     for issue, count in sorted(sum((game.known for game in games), Counter[str]()).items()):
         its = [str(game.schedule.seed) for game in games if issue in game.known]
-        lines.append(f"known issue, {issue}: {count} in {len(its)}: {' '.join(its[:_SEEDS_SHOWN])}")
+        lines.append(f"known issue {issue}: {count} in {len(its)}: {' '.join(its[:_SEEDS_SHOWN])}")
     return "\n".join(lines)
 
 

@@ -21,8 +21,25 @@ def test_a_supposed_cut_excuses_only_the_missing_labels_of_the_device_that_it_pa
         run.publish(expert, 0.9, at_s=1, road=road)
         run.ask(20, run.offer("d", 0.3, road=road), road=road)
     left = breaches(run)
-    assert left.excuse_cuts(cut("b", 0, 30), [LABEL]) == {LABEL: 1}
+    assert left.excuse_unheard({"b": cut("b", 0, 30)}) == {LABEL: 1}
     assert "c offered 0.9" in left.findings()[LABEL]["examples"][0]
+
+
+@pytest.mark.parametrize(("struck", "excused"), [("b", {LABEL: 1}), ("a", {}), ("a b", {LABEL: 1})])
+def test_only_the_expert_s_own_link_excuses_a_missing_label(run, struck, excused):
+    run.observe("b", 3)
+    run.publish("b", 0.9, at_s=15)
+    run.ask(27, run.offer("d", 0.3))
+    left = breaches(run)
+    assert left.excuse_unheard({name: cut(name, 14, 28) for name in struck.split()}) == excused
+    assert left.findings()[LABEL]["count"] == (not excused)
+
+
+def test_an_expert_s_earlier_loss_does_not_make_the_asker_s_an_excuse(run):
+    run.observe("b", 3)
+    run.publish("b", 0.9, at_s=15)
+    run.ask(27, run.offer("d", 0.3))
+    assert not breaches(run).excuse_unheard({"a": cut("a", 14, 28), "b": cut("b", 0, 5)})
 
 
 @pytest.mark.parametrize(("others", "excused"), [(5, {PERIOD: 1}), (15, {})])
@@ -32,5 +49,5 @@ def test_a_supposed_cut_does_not_hide_other_poor_answers_in_its_period(run, othe
         run.ask(1 + n / 10, poor if n < others else good, "timeout")
         run.ask(1 + n / 10, poor, "timeout", asker="d")
     left = breaches(run)
-    assert left.excuse_cuts(cut("d", 0, 30), [PERIOD]) == excused
+    assert left.excuse_cuts(cut("d", 0, 30)) == excused
     assert left.findings()[PERIOD]["count"] == (not excused)

@@ -162,6 +162,28 @@ def test_an_ask_that_outlived_its_query_explains_a_young_repeat(run, fault, reac
 
 
 @pytest.mark.parametrize(
+    ("answered_by", "reached", "at_s", "label", "warned"),
+    [
+        ("c", "c", 11, None, 1),
+        ("b", "b", 11, None, 1),
+        ("c", "c b", 11, None, 0),
+        ("c", "c b", 12, None, 1),
+        ("b", "b", 11, "timeout", 0),
+        ("b", "b", 11.6, "timeout", 1),
+    ],
+    ids=["unrelated", "its ask ended", "it did not", "long ago", "a lease", "one that ran out"],
+)
+def test_amid_a_fault_an_earlier_answer_explains_a_young_repeat_only_by_its_ask_or_its_lease(
+    run, answered_by, reached, at_s, label, warned
+):
+    answers = {name: run.offer(name, 0.8) for name in "bc"}
+    run.event(9, "pause", "d")
+    run.ask(10, answers[answered_by], visits=f"a {reached}")
+    run.ask(at_s, answers["b"], label, path="a fog", age_ms=40)
+    assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
+
+
+@pytest.mark.parametrize(
     ("spell", "other_zone", "warned"),
     [("0,9,c", 5, 0), ("0,9,c", 6, 1), ("0,3,c", 5, 1), ("6,9,c", 5, 1), ("0,9,d", 5, 1)],
     ids=["it joins the zones", "it does not", "earlier", "later", "a bystander's"],

@@ -42,7 +42,17 @@ def test_an_erase_may_leave_trips_waiting(run):
     run.publish("b", 0.5, at_s=6, count=3, seconds=59)
     run.observe("b", 1, at_s=8)
     run.publish("b", 0.6, at_s=8, count=3, seconds=62)
-    assert faults(run.check()) == {}
+    assert faults(report := run.check()) == {}
+    assert any("privacy of 1 steps after an erase" in what for what in report["unchecked"])
+
+
+@pytest.mark.parametrize(("count", "expected"), [(3, {}), (6, {"small_step": 1})])
+def test_a_change_with_no_new_trip_is_a_step_if_its_count_rises(run, count, expected):
+    run.observe("b", 5)
+    run.observe("b", 1, at_s=1)
+    run.publish("b", 0.5, at_s=1, count=3)
+    run.publish("b", 0.5, at_s=1.5, count=count, seconds=61)
+    assert faults(run.check()) == expected
 
 
 def test_a_real_node_s_records_withdraw_what_it_does_not_load_again(tmp_path):

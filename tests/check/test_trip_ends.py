@@ -28,7 +28,7 @@ def town():
 
 @pytest.fixture
 def play(tmp_path):
-    def play(world=None):
+    def play(world=None, erased_s=None):
         world, log = world or town(), RunLog(tmp_path)
         phones = [Phone(world, rider) for rider in range(len(world.devices))]
         log.info(RunInfo(world="world", hold_back=True, end_s=END_S))
@@ -36,6 +36,9 @@ def play(tmp_path):
         ReplyLog(tmp_path).close()
         names = Names({phone.name: [phone.name.encode()] for phone in phones})
         merge(tmp_path, 0.0, {p.name: p.disk.tapes for p in phones}, world=world, names=names)
+        if erased_s is not None:
+            rows = "".join(f"{erased_s},{phone.name},trip\n" for phone in phones)
+            (tmp_path / "erased.csv").write_text("at_s,device,id\n" + rows)
         report = check_run(tmp_path, world)
         findings = report["promises"]["privacy"] | report["warnings"]
         return {name for name, found in findings.items() if found["count"]}
@@ -50,6 +53,11 @@ def test_no_offer_is_demanded_of_withheld_ends_nor_of_a_shifted_hour(play):
 def test_a_phone_that_hides_no_end_is_caught(play, monkeypatch):
     monkeypatch.setattr(ends.Ends, "_hidden", lambda *_: ())
     assert "end_shown" in play()
+
+
+def test_a_later_erase_does_not_excuse_it(play, monkeypatch):
+    monkeypatch.setattr(ends.Ends, "_hidden", lambda *_: ())
+    assert "end_shown" in play(erased_s=END_S - 1)
 
 
 def test_one_that_hides_only_where_its_trips_begin_is_caught(play, monkeypatch):

@@ -107,6 +107,7 @@ def test_a_world_in_parts_is_judged_in_slices_though_a_machine_is_lost(tmp_path)
 
     report = judged("run")
     assert broken_promises(report) == {}
+    assert not [what for what in report["unchecked"] if "nearby" in what]
     calm, after = report["periods"]
     questions = [load_part(world, index).world.questions for index in (0, 1)]
     assert calm["asked"] >= sum((each.at_s < calm["to_s"] - 0.5).sum() for each in questions)

@@ -8,7 +8,7 @@ from hivewise.routing.peer import Peer
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.rosters import better_roster, edition_of, roster_of
 from tests.sim.poor_answers import ROAD, ask_for, town
-from tests.sim.town import any_seed, listen, named
+from tests.sim.town import any_seed, listen, named, vouched_for
 
 
 def knows_of(story, phone, box):
@@ -104,6 +104,25 @@ def test_a_new_roster_is_sent_to_each_phone_once(seed):
     story.load(["ann"], [ROAD], 1, 6 * GRACE_S)
     rosters = [one.roster for _, to, one in said if to == "ann" and isinstance(one, Advice)]
     assert 0 < len([one for one in rosters if one]) == len(set(rosters) - {b""})
+
+
+@any_seed
+@pytest.mark.parametrize("boxes", [8, pytest.param(104, marks=pytest.mark.long)])
+def test_a_phone_finds_a_former_home_that_has_moved_and_is_cut_off_from_the_others(seed, boxes):
+    story = town(seed, boxes=boxes)
+    ask_for(story, "bob", GRACE_S)
+    home = next(box for box in story.status("bob").neighbours if box not in ("f0", "f1", "f2"))
+    heal = story.sever(["bob"], [home])
+    story.move(home)
+    story.start(home)
+    ask_for(story, "bob", 3 * GRACE_S)
+    assert knows_of(story, "bob", home) and home not in story.status("bob").neighbours
+    story.sever([home], [name for name in story.devices if name not in (home, "bob")])
+    heal()
+    story.publish(home, {ROAD: 0.9})
+    ask_for(story, "bob", GRACE_S)
+    assert home in story.status("bob").neighbours
+    assert "low" not in vouched_for(ask_for(story, "bob", 5))
 
 
 def test_an_address_is_forgotten_only_on_the_word_of_a_hub_that_hears_that_box():

@@ -33,6 +33,14 @@ def test_a_late_start_is_excused_only_for_a_wiped_device_and_only_until_it_can_r
     assert not schedule.strands("wiped", 6, 14.9, ready_s=2.3)
 
 
+@pytest.mark.parametrize("kind", ["crash", "starve", "burst", "clock_step"])
+def test_a_seed_is_out_of_reach_only_if_it_is_cut_off_or_stopped(kind):
+    devices = [Device("f0", "fog", 5000), Device("p", "phone", 200, False)]
+    schedule = Schedule(0, devices, [Fault("wipe", 1, 1, ("p",)), Fault(kind, 1, 14, ("f0",))])
+    assert schedule.strands("p", 2, 10) == (kind == "crash")
+    assert schedule.strands("p", 2, 10, stalls=True) == (kind in ("crash", "starve"))
+
+
 def test_a_seed_that_was_wiped_on_an_island_is_no_way_to_join_until_it_can_have_been_told():
     devices = [Device(f"f{n}", "fog", 5000) for n in range(8)] + [Device("p", "phone", 200, False)]
 
@@ -126,10 +134,24 @@ def test_only_phones_with_nobody_to_dial_are_mute_and_only_for_that_long():
     assert not mute("p0", "p1", "f0")
 
 
+def test_phones_beside_a_box_that_they_have_not_heard_of_come_under_that_issue():
+    schedule = small_city(Fault("partition", 5, 40, ("p0", "f1")), Fault("add", 10, 0, ("f1",)))
+    assert not [*schedule.mute_phones()]
+    assert [event.at_s for event in schedule.mute_phones(beside_a_box=True)] == [10, 45]
+
+
+def test_maps_are_mixed_only_among_those_that_served_as_hubs():
+    def spells(*names):
+        return [*small_city(Fault("other_map", 5, 40, names)).mixed_maps(lambda *_: {"f0", "p1"})]
+
+    assert not spells("p0") and not spells("f0", "p1")
+    assert spells("f0") == spells("p1") == [(5, 45)]
+
+
 def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path):
     phones = tuple(f"p{n}" for n in range(8))
     schedule = small_city(Fault("partition", 5, 80, phones))
     run = schedule.play(tmp_path)
-    assert schedule.verdict(run) == ([], {"phones with nobody to dial: poor_stable_period": 1})
+    assert schedule.verdict(run) == ([], {"84, phones with nobody to dial: poor_stable_period": 1})
     unexcused = small_city(Fault("partition", 5, 80, (*phones, "f0"))).verdict(run)
     assert not unexcused.known and unexcused.wrong[0].startswith("poor_stable_period")

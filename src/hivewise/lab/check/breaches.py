@@ -1,7 +1,7 @@
 """A run's breaches one by one, so that each can be put down to a known issue or left standing."""
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -10,7 +10,6 @@ import numpy as np
 from hivewise.lab.check.findings import Findings, found, listed
 from hivewise.lab.check.labels import Labels
 from hivewise.lab.check.lookup import Bools
-from hivewise.lab.check.news import News
 from hivewise.lab.check.quality import poor_periods
 from hivewise.lab.check.run import Run
 from hivewise.lab.check.tally import Judge
@@ -18,59 +17,76 @@ from hivewise.lab.world import Event
 
 LABEL: Final = "missing_label"
 PERIOD: Final = "poor_stable_period"
-OUTDATED: Final = tuple(f"outdated_{what}" for what in ("stale", "consensus", "dispute", "nearby"))
 
 
-class _Replies:
-    """Those that fall short, by the kind of breach that they are or add to."""
-
-    def __init__(self, run: Run) -> None:
-        judge = Judge(run)
-        self.scores = scores = judge.scores
-        labels = Labels(run, judge.offers, scores, judge.journeys)
-        unlabelled, self.describe_label = labels.unlabelled()
-        news = News(run, judge.offers, scores).faults()
-        self.short = {LABEL: unlabelled, PERIOD: scores.low.copy()}
-        self.short |= {kind: news[kind] for kind in OUTDATED}
+def _labels(judge: Judge) -> Labels:
+    return Labels(judge.run, judge.offers, judge.scores, judge.journeys)
 
 
 class Breaches:
-    """Each excuse returns how many breaches of each kind it ended. It never adds a reply's."""
+    """Each excuse returns how many breaches it ended. It never adds a reply's."""
 
     def __init__(self, folder: Path) -> None:
-        self._run, self._supposed = Run(folder), list[Event]()
-        self._left = _Replies(self._run)
+        self._run = Run(folder)
+        self._judge = Judge(self._run)
+        self._labels = _labels(self._judge)
+        self._unlabelled, self._describe = self._labels.unlabelled()
+        self._low = self._judge.scores.low.copy()
+        self._supposed: list[Event] = []
+        self._cuts_of = defaultdict[str, list[Event]](list)
 
-    def excuse_cuts(self, cuts: Sequence[Event], kinds: Collection[str]) -> Counter[str]:
-        """The replies that would not fall short if these cuts, and all before, had happened."""
-        if not cuts or not any(self.findings()[kind]["count"] for kind in kinds):
+    def excuse_unheard(self, cuts_of: Mapping[str, Sequence[Event]]) -> Counter[str]:
+        """The labels that are missing only for offers which their own device's cuts would hide.
+
+        Such a cut excuses nothing where its device is the asker, a relay or the voucher.
+        """
+        for name, cuts in cuts_of.items():
+            self._cuts_of[name] += cuts
+        names = np.array(self._run.names)
+        left, _ = self._labels.unlabelled(experts=~np.isin(names, [*self._cuts_of]))
+        for name, cuts in self._cuts_of.items():
+            missed, _ = self._labels.unlabelled(experts=names == name)
+            if missed.any():
+                left |= missed & _labels(self._with(cuts)).unlabelled(experts=names == name)[0]
+        ended = int((self._unlabelled & ~left).sum())
+        self._unlabelled &= left
+        return +Counter({LABEL: ended})
+
+    def excuse_cuts(self, cuts: Sequence[Event]) -> Counter[str]:
+        """The answers that would not be poor if these cuts, and all before, had happened."""
+        if not cuts or not self._poor_periods():
             return Counter()
         self._supposed += cuts
-        otherwise = _Replies(Run(self._run.folder, supposed=self._supposed))
-        return self._excuse({kind: ~otherwise.short[kind] for kind in kinds})
+        return self._excuse_poor(~self._with(self._supposed).scores.low)
 
-    def excuse_poor_answers(self, spells: Iterable[tuple[float, float]]) -> Counter[str]:
-        due_s = self._left.scores.asked.due_s
+    def excuse_spells(self, spells: Iterable[tuple[float, float]]) -> Counter[str]:
+        """The poor answers from one time to another."""
+        due_s = self._judge.scores.asked.due_s
         during = np.zeros(len(due_s), bool)
         for from_s, to_s in spells:
             during |= (from_s <= due_s) & (due_s < to_s)
-        return self._excuse({PERIOD: during})
+        return self._excuse_poor(during)
 
-    def _excuse(self, replies: dict[str, Bools]) -> Counter[str]:
-        ended, periods = Counter[str](), self._poor_periods().keys()
-        for kind, excused in replies.items():
-            ended[kind] = int((self._left.short[kind] & excused).sum())
-            self._left.short[kind] &= ~excused
-        ended[PERIOD] = len(periods - self._poor_periods().keys())
-        return +ended
+    def hubs_during(self, from_s: float, to_s: float) -> set[str]:
+        size = len(self._run.names)
+        window = np.full(size, from_s), np.full(size, to_s)
+        served = self._judge.journeys.links.hubs.meets(np.arange(size), *window)
+        return {self._run.names[device] for device in np.flatnonzero(served)}
+
+    def _with(self, cuts: Sequence[Event]) -> Judge:
+        return Judge(Run(self._run.folder, supposed=cuts))
+
+    def _excuse_poor(self, excused: Bools) -> Counter[str]:
+        periods = self._poor_periods().keys()
+        self._low &= ~excused
+        return +Counter({PERIOD: len(periods - self._poor_periods().keys())})
 
     def _poor_periods(self) -> dict[int, str]:
-        return poor_periods(self._run, self._left.scores, self._left.short[PERIOD])
+        return poor_periods(self._run, self._judge.scores, self._low)
 
     def findings(self) -> Findings:
         """Those that nothing has excused."""
-        left = self._left
-        return {kind: found(left.short[kind], left.scores.describe) for kind in OUTDATED} | {
-            LABEL: found(left.short[LABEL], left.describe_label),
+        return {
+            LABEL: found(self._unlabelled, self._describe),
             PERIOD: listed([*self._poor_periods().values()]),
         }

@@ -62,9 +62,13 @@ class Labels:
         return found(*self.unlabelled(grace_s, idle_askers, exception))
 
     def unlabelled(
-        self, grace_s: float = GRACE_S, idle_askers: bool = False, exception: bool = True
+        self,
+        grace_s: float = GRACE_S,
+        idle_askers: bool = False,
+        exception: bool = True,
+        experts: Bools | None = None,
     ) -> tuple[Bools, Callable[[int], str]]:
-        """Which replies lack a label, and a way to describe one."""
+        """Which replies lack a label, by all offers or by the `experts`', and words for one."""
         reach = self.small_groups.spans if exception else self._run.timeline.reach.spans
         scores, suspects, names = self._scores, self._suspects, self._run.names
         answer, witness, as_asker = (column.to_numpy() for column in self._witnesses)
@@ -75,6 +79,8 @@ class Labels:
             pairs, rows = ranges(first[places], end[places])
             claims = _Claims(answer[rows], offered[pairs], witness[rows], as_asker[rows])
             upheld = self._upheld(claims, reach, grace_s, idle_askers)
+            if experts is not None:
+                upheld = upheld[experts[self._offers.device[claims.offer[upheld]]]]
             knew[places[pairs[upheld]]] = claims.witness[upheld]
             return knew[places] >= 0
 

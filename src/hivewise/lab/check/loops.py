@@ -18,6 +18,7 @@ from hivewise.lab.check.findings import EXAMPLES, Finding, Findings, found
 from hivewise.lab.check.links import Links
 from hivewise.lab.check.lookup import Bools, History
 from hivewise.lab.check.maps import other_zones, read_maps
+from hivewise.lab.check.repeats import LEASE_S
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, HOP_LIMIT, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.citylinks import PAGING_S, PHONE_LOSS, RADIO_WAKE_S
@@ -32,8 +33,6 @@ _HELD_UP_S: Final = PAGING_S + RADIO_WAKE_S
 _LOST_ASKS: Final = 2 * PHONE_LOSS
 """The share of packets that is lost between two phones."""
 _BY_CHANCE: Final = 0.001
-_MOST_TRACED: Final = 10
-"""Stragglers are rare, so any further young repeats count."""
 
 
 class Journeys:
@@ -153,11 +152,14 @@ class Journeys:
         scores, rows = self._scores, np.flatnonzero(among)
         zones = self._run.zones(scores.asked.context) if zones is None else zones
         questions = History(zones, scores.asked.due_s)
-        troubled = self._run.timeline.stable_period(from_s[rows], to_s[rows]) < 0
-        held_up_s = _HELD_UP_S * (troubled | (self._run.info.links == "mobile"))
-        before = questions.count(zones[rows], from_s[rows] - DEADLINE_S - held_up_s - CLOCK_ERROR_S)
+        before = questions.count(zones[rows], from_s[rows] - DEADLINE_S - CLOCK_ERROR_S)
         among[rows] = questions.count(zones[rows], to_s[rows] + CLOCK_ERROR_S) - before == 1
         return among
+
+    def _may_be_held_up(self, from_s: Floats, to_s: Floats) -> Bools:
+        """Whether packets may wait between these times, for a fault or for an idle radio."""
+        troubled: Bools = self._run.timeline.stable_period(from_s, to_s) < 0
+        return troubled | (self._run.info.links == "mobile")
 
     def _unasked_stale(self) -> Finding:
         """Stale answers with no sign that their expert, though in reach, was asked.
@@ -172,7 +174,9 @@ class Journeys:
         judged[rows] = timeline.reach.throughout(askers, nodes, due_s, heard_by_s) & (
             timeline.running_since(nodes, due_s, heard_by_s) < np.inf
         )
-        judged = self._alone(judged, scores.asked.due_s, scores.column("replied_s"))
+        # It may have waited for an earlier question's ask, which its expert records as that one's.
+        from_s, to_s = scores.asked.due_s, np.nan_to_num(scores.column("replied_s"))
+        judged = self._alone(judged, from_s - _HELD_UP_S * self._may_be_held_up(from_s, to_s), to_s)
         unasked = judged & ~self._node_recorded
         chance = bdtrc(unasked.sum() - 1, judged.sum(), _LOST_ASKS)
         return found(unasked & (chance < _BY_CHANCE), scores.describe)
@@ -187,25 +191,44 @@ class Journeys:
         young = (scores.age_s > 0) & (scores.age_s < scores.wait_s)
         unexplained = self._from_afar & young & ~self._node_recorded
         window = scores.asked.due_s - scores.age_s, scores.column("replied_s") - scores.age_s
-        alone = self._alone(unexplained, *window)
+        alone = self._unprompted(unexplained, window, self._run.zones(scores.asked.context))
         for met, zones in self._other_maps() if alone.any() else ():
-            alone &= ~met | self._alone(alone & met, *window, zones)
-        for row in np.flatnonzero(alone)[:_MOST_TRACED]:
-            alone[row] = not self._joined_a_straggler(int(row))
+            alone &= ~met | self._unprompted(alone & met, window, zones)
         return found(alone, scores.describe)
 
-    def _joined_a_straggler(self, row: int) -> bool:
-        """Whether a question about its zone, asked just before amid a fault, ended with no answer
-        and yet reached its expert. That ask was under way after its query had ended.
+    def _unprompted(self, among: Bools, window: tuple[Floats, Floats], zones: Ints) -> Bools:
+        """Those whose expert's ask no other question about the zone can have led to.
+
+        One that had ended can only where packets may be held up, and in two ways. Its ask outlived
+        it. Or it began a lease, which was renewed while this one waited for a better expert.
         """
         scores, due_s = self._scores, self._scores.asked.due_s
-        zones, before_s = self._run.zones(scores.asked.context), due_s[row] - due_s
-        near = (before_s > 0) & (before_s < DEADLINE_S + 2 * _HELD_UP_S) & (zones == zones[row])
-        timed_out = (scores.replies["reason"] == "timeout").fill_null(False).to_numpy()
-        rows = np.flatnonzero(near & timed_out & ~scores.answered)
-        rows = rows[self._run.timeline.stable_period(due_s[rows], due_s[rows]) < 0]
-        recorded = self.visits.filter(pl.col("device") == scores.node[row])["query"]
-        return bool(scores.replies["id"].hash().gather(rows).is_in(recorded.implode()).any())
+        alone = self._alone(among, *window, zones)
+        if alone.any():
+            held_up = self._may_be_held_up(due_s, due_s + DEADLINE_S)
+            alone[self._after_stragglers(alone, held_up, zones)] = False
+            waited = alone & held_up & scores.labelled
+            alone &= ~waited
+            alone |= self._alone(waited, due_s - LEASE_S, window[1], zones)
+        return alone
+
+    def _after_stragglers(self, among: Bools, held_up: Bools, zones: Ints) -> Ints:
+        """Those just after a question that reached their expert, but ended without its answer."""
+        scores = self._scores
+        asked = pl.DataFrame({"zone": zones, "due_s": scores.asked.due_s, "node": scores.node})
+        # One that timed out may also have been held up on its way to the keeper.
+        waits = 1 + scores.says("reason", "timeout")
+        asked = asked.with_row_index("row").with_columns(
+            query=scores.replies["id"].hash(),
+            until_s=scores.asked.due_s + DEADLINE_S + waits * _HELD_UP_S,
+        )
+        reached = asked.filter(held_up).join(self.visits, on="query")
+        stragglers = reached.filter(pl.col("device") != pl.col("node")).select(
+            "zone", node="device", from_s="due_s", to_s="until_s"
+        )
+        pairs = asked.filter(among).join(stragglers, on=["zone", "node"])
+        rows: Ints = pairs.filter(pl.col("due_s").is_between("from_s", "to_s"))["row"].to_numpy()
+        return rows
 
     def _other_maps(self) -> Iterator[tuple[Bools, Ints]]:
         """For each other map, the replies that met a device with it, and every question's zone."""

@@ -8,8 +8,8 @@ import polars as pl
 
 from hivewise.lab.check.lookup import Bools, History, search, take
 from hivewise.lab.check.offers import Offers
-from hivewise.lab.check.panels import Said, can_give
-from hivewise.lab.check.run import CLOCK_ERROR_S, Run
+from hivewise.lab.check.panels import OPINIONS, Said, can_give
+from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS, Floats, Ints
@@ -18,6 +18,8 @@ NEWS_S: Final = 10.0
 NO_OFFERS: Final = "no recorded offers give them"
 _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
+_CHANCES: Final = 3
+"""In so many different seconds a hub must have replied without an opinion, and never with it."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
 
 
@@ -112,6 +114,64 @@ class News:
         size = len(scores.stale)
         return {kind: np.bincount(rows, minlength=size) > 0 for kind, rows in found.items()}
 
+    def unpooled(self) -> Bools:
+        """The replies of a hub that goes on leaving a new offer out of its consensus.
+
+        No reply need wait for an opinion, so a few may lack one. But the first has it fetched.
+        """
+        scores, unpooled = self._scores, np.zeros(len(self._answers), bool)
+        due = self._due_opinions()
+        due = due.with_columns(
+            voucher=scores.replies["vouched_by"].gather(due["reply"]),
+            second=scores.asked.due_s[due["reply"].to_numpy()] // 1,
+        )
+        chances = due.group_by("offer", "voucher").agg("reply", seconds=pl.col("second").n_unique())
+        for offer, _, replies, _ in chances.filter(pl.col("seconds") >= _CHANCES).iter_rows():
+            unpooled[replies] |= not any(self._may_pool(reply, offer) for reply in replies[::-1])
+        return unpooled
+
+    def _due_opinions(self) -> pl.DataFrame:
+        """Each unlabelled `reply`, and each of its context's best four `offer`s that is news.
+
+        That was published in the run, and has had its 10 s in a stable period.
+        """
+        offers, scores, timeline = self._offers, self._scores, self._run.timeline
+        due_s, askers, contexts = scores.asked
+        since_s = due_s - NEWS_S - _TELLING_S
+        judged = scores.says("degraded", "false") & (scores.column("consensus_experts") > 0)
+        judged &= (self._answers >= 0) & np.isin(contexts, offers.context[offers.at_s > 0])
+        replies = np.flatnonzero(
+            judged & (timeline.stable_period(since_s, due_s + DEADLINE_S) >= 0)
+        )
+        places, rows = offers.standing(scores.asked.only(replies))
+        replies, devices = replies[places], offers.device[rows]
+        is_due = (offers.at_s[rows] > 0) & (offers.at_s[rows] < since_s[replies])
+        is_due &= devices != scores.node[replies]
+        is_due &= timeline.reach.throughout(askers[replies], devices, *[due_s[replies]] * 2)
+        pairs = pl.DataFrame({"reply": replies, "offer": rows, "by": offers.confidence[rows]})
+        is_best = pl.col("by").rank("max", descending=True).over("reply") <= 1 + OPINIONS
+        return pairs.filter(is_best & pl.Series(is_due)).drop("by")
+
+    def _may_pool(self, reply: int, offer: int) -> bool:
+        answer, scores = int(self._answers[reply]), self._scores
+        pooled = tuple(scores.replies[column][reply] for column in _POOLED)
+        rows = self._others(answer, reply)
+        rows = rows[scores.asked.due_s[reply] <= self._told_s[rows] + NEWS_S]
+        estimate = self._offers.estimate
+        return self._gives(Said(estimate(answer), pooled, False, estimate(offer)), rows)
+
+    def _others(self, offer: int, reply: int) -> Ints:
+        """All that other devices had offered for that context by the time of that reply."""
+        offers = self._offers
+        first, end = (
+            search(offers.context, offers.context[[offer]], side)[0] for side in ("left", "right")
+        )
+        rows = np.arange(first, end)
+        is_other = offers.device[rows] != offers.device[offer]
+        by_then = offers.at_s[rows] <= self._scores.column("replied_s")[reply] + CLOCK_ERROR_S
+        others: Ints = rows[is_other & by_then & (offers.confidence[rows] > 0)]
+        return others
+
     def _nearby(self) -> pl.DataFrame:
         """Each `reply` that has a nearby answer, its `offer`, and whether it is `disputed`."""
         run, scores, file = self._run, self._scores, "nearby.csv"
@@ -146,14 +206,7 @@ class News:
         for offer, is_disputed, its, *pooled in alike.select(
             "offer", "disputed", "reply", *_POOLED
         ).iter_rows():
-            first, end = (
-                search(offers.context, offers.context[[offer]], side)[0]
-                for side in ("left", "right")
-            )
-            rows = np.arange(first, end)
-            is_other = offers.device[rows] != offers.device[offer]
-            by_then = offers.at_s[rows] <= scores.column("replied_s")[its[0]] + CLOCK_ERROR_S
-            rows = rows[is_other & by_then & (offers.confidence[rows] > 0)]
+            rows = self._others(offer, its[0])
             reply = Said(
                 offers.estimate(offer), None if pooled[0] is None else tuple(pooled), is_disputed
             )

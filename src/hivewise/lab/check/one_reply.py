@@ -16,7 +16,7 @@ from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores
 
 
-def check(run: Run, offers: Offers, scores: Scores) -> Findings:
+def check(run: Run, offers: Offers, scores: Scores, news: News) -> Findings:
     replied = scores.reply_count > 0
     faults = {
         "missing": ~replied,
@@ -26,7 +26,7 @@ def check(run: Run, offers: Offers, scores: Scores) -> Findings:
         "unvouched": scores.says("degraded", "false") & ~_is_vouched(run, scores),
         "false_tags": scores.answered & ~_truly_tagged(offers, scores),
         **repeats.faults(run, offers, scores),
-        **News(run, offers, scores).faults(),
+        **news.faults(),
     }
     findings = {name: found(rows, scores.describe) for name, rows in faults.items()}
     return findings | {"reused_version": _reused_versions(run, offers)}

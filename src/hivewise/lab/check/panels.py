@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate
 
-_OPINIONS: Final = 3
+OPINIONS: Final = 3
 _TRIED: Final = 24
 """Only so many of the most confident offers are tried. A keeper holds far fewer."""
 
@@ -19,11 +19,13 @@ class Said(NamedTuple):
     pooled: tuple[float, ...] | None
     """The consensus's `seconds`, `low_s`, `high_s` and `experts`. A nearby answer shows none."""
     disputed: bool
+    heard: Estimate | None = None
+    """An opinion that must be among those weighed."""
 
 
 def can_give(said: Said, others: Iterable[Estimate]) -> bool:
     copies = Counter(others)
-    ranked = sorted((one for one in copies for _ in range(min(copies[one], _OPINIONS))), key=_rank)
+    ranked = sorted((one for one in copies for _ in range(min(copies[one], OPINIONS))), key=_rank)
     return _can_give(said, tuple(ranked[:_TRIED]))
 
 
@@ -34,6 +36,8 @@ def _rank(one: Estimate) -> tuple[float, ...]:
 @lru_cache(maxsize=4096)
 def _can_give(said: Said, ranked: Sequence[Estimate]) -> bool:
     for panel in _panels(said, ranked):
+        if said.heard in ranked and said.heard not in panel[1:]:
+            continue
         pooled, _, disputed = weigh(panel)
         figures = pooled.seconds, pooled.low_s, pooled.high_s, pooled.experts
         if disputed == said.disputed and said.pooled in (None, figures):
@@ -45,7 +49,7 @@ def _panels(said: Said, ranked: Sequence[Estimate]) -> Iterator[list[Estimate]]:
     """The likeliest first. The answer leads, unless it has outvoted another that did."""
     yield [said.answer]
     for last, one in enumerate(ranked):
-        for size in range(_OPINIONS):
+        for size in range(OPINIONS):
             for before in combinations(ranked[:last], size):
                 others = [*before, one]
                 yield [said.answer, *others]

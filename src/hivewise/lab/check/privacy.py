@@ -34,16 +34,22 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     undone = _after_losses(run, offers, observed, rows)
     least = np.where(undone, offers.count[rows], least)
     chains = np.cumsum(undone | ~continues(holdings), dtype=np.int64)
-    # A change with no new observation comes from a new day.
-    fading = continues(holdings) & continues(held)
+    # A change with no new observation comes from a new day, unless it shows a higher count.
+    counts = offers.count[rows]
+    fading = continues(holdings) & continues(held) & ~(counts > np.roll(counts, 1))
     small = _small_steps(chains, held, least, fading)
     findings = {"too_few": found(held < ENOUGH, describe), "small_step": found(small, describe)}
+    if steps := int((undone & continues(holdings)).sum()):
+        run.unchecked.append(
+            f"privacy of {steps:,} steps after an erase or a restore, which may be of one trip"
+            " (known issue 88)"
+        )
     if run.info.hold_back:
         free = held - observed.waiting(holdings, offers.at_s[rows]).clip(min=0)
         early = (free < np.fmax(least, ENOUGH)) | _small_steps(chains, free, least, fading)
         findings["early_step"] = found(early & ~small & (held >= ENOUGH), describe)
         findings |= observed.held_back.timing(offers)
-        findings |= observed.ends.leaks(offers, observed.erased["device"].unique().to_numpy())
+        findings |= observed.ends.leaks(offers, observed.erased)
     if run.needs("sent_answers.csv", "privacy of the messages sent"):
         opaque = run.read("opaque.csv", {"device": str, "message": str}).rows()
         findings |= {

@@ -17,9 +17,10 @@ import numpy as np
 import polars as pl
 
 from hivewise.lab.check import durability, knowledge, network, one_reply, quality, service, stalls
-from hivewise.lab.check.findings import EXAMPLES, Finding, Findings
+from hivewise.lab.check.findings import EXAMPLES, Finding, Findings, found
 from hivewise.lab.check.lookup import Section, mean, percentile, share
 from hivewise.lab.check.loops import Journeys
+from hivewise.lab.check.news import News
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import CheckError, Run
 from hivewise.lab.check.scoring import Scores
@@ -69,11 +70,13 @@ class Judge:
     def tally(self, index: int = 0, slices: int = 1) -> Tally:
         run, offers, scores, journeys = self.run, self.offers, self.scores, self.journeys
         quality_findings, missing_labels = quality.check(run, offers, scores, journeys)
+        news = News(run, offers, scores)
+        unpooled = found(news.unpooled(), scores.describe)
         findings = {
-            "one_reply": one_reply.check(run, offers, scores),
+            "one_reply": one_reply.check(run, offers, scores, news),
             "loops": journeys.check(),
             "quality": quality_findings,
-            "warnings": journeys.warnings(),
+            "warnings": journeys.warnings() | {"unpooled_offer": unpooled},
         }
         served, errors = network.served(run, journeys), knowledge.errors(scores)
         return Tally(

@@ -109,19 +109,27 @@ class TripEnds:
         within = self._apart_m(end, road) <= FURTHEST_M + self._length_m[end] / 2
         return np.isin(np.arange(len(devices)), pairs["index"].to_numpy()[within])
 
-    def leaks(self, offers: Offers, erasing: Ints) -> Findings:
-        """`erasing` are the devices that erased trips, whose ends may have gone with them."""
+    def leaks(self, offers: Offers, erased: pl.DataFrame) -> Findings:
+        """A device's ends may go with the trips that it has `erased`, so are judged until then."""
         run, ends = self._run, self._sure_ends()
-        ends = ends.filter(~pl.col("device").is_in(erasing.tolist()))
+        first = erased.group_by("device").agg(erased_s=pl.col("at_s").min() - OFFER_WITHIN_S)
+        ends = ends.join(first, on="device", how="left", maintain_order="left")
+        ends = ends.with_columns(pl.col("erased_s").fill_null(np.inf))
+        if len(first):
+            run.unchecked.append(
+                f"the ends of {len(first):,} devices' trips, after they erased some"
+            )
         columns = {"device": offers.device, "road": offers.context // SLOTS}
         disk = offers.holding % run.timeline.most_disks
         shown = pl.DataFrame({**columns, "disk": disk, "until_s": offers.until_s})
+        shown = shown.with_columns(from_s=offers.at_s)
         shown = shown.with_row_index("offer").filter(offers.confidence > 0)
 
         def on_offer(road: str) -> pl.DataFrame:
             keys = ["device", "disk"]
             both = ends.join(shown, left_on=[*keys, road], right_on=[*keys, "road"])
-            return both.filter(pl.col("until_s") > pl.col("hidden_s"))
+            from_s = pl.max_horizontal("from_s", "hidden_s")
+            return both.filter(pl.col("until_s") > pl.col("hidden_s"), from_s < pl.col("erased_s"))
 
         def describe(row: int) -> str:
             return run.describe(offers.device[row], offers.context[row], offers.at_s[row])

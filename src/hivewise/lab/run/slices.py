@@ -39,6 +39,7 @@ from hivewise.model.citymap import CityMap
 _NUMBER_BITS: Final = 32
 _SLICE_BITS: Final = 10
 _MACHINE_FILE: Final = "machine.json"
+_REPLY: Final = ["question", "replied_s"]
 _FOR_ALL: Final = ("events", "stalls")
 _OF_DEVICES: Final = ("snapshots.jsonl", "load.csv", "cores.csv")
 """These are not about any zone. Each machine's go to the slice of its own number."""
@@ -108,7 +109,9 @@ def cut(world_dir: Path, recipe: Recipe, plan: Plan, machine: int, out: Path) ->
 
     deal("questions", pl.read_parquet(out / "questions.parquet"), by_segment)
     deal("offers", read("offers"), by_segment)
-    deal("replies", read("replies"), by_id)
+    deal("replies", replies := read("replies"), by_id)
+    deal("nearby", read("nearby").join(replies.select(*_REPLY, "id", "path"), on=_REPLY), by_id)
+    del replies
     deal("visits", visits := read("visits"), by_id)
     visited = visits.select("device", slice=by_id).unique()
     deal("link_changes", read("link_changes").join(visited, on="device"), pl.col("slice"))
@@ -196,9 +199,10 @@ def _join(
     for seen in (visited.join(questions.select("question", "segment"), on="question"), offers):
         resolver.expect(seen.select("device", pl.col("segment").cast(pl.Int64)))
     del offers, visits
-    replies = table("replies")
-    rows = np.searchsorted(questions["question"], replies["question"].cast(pl.Int64))
-    resolver.resolve(replies.with_columns(question=rows)).write_csv(run / "replies.csv")
+    for name in ("replies", "nearby"):
+        said = table(name)
+        rows = np.searchsorted(questions["question"], said["question"].cast(pl.Int64))
+        resolver.resolve(said.with_columns(question=rows)).write_csv(run / f"{name}.csv")
     return world, lost
 
 

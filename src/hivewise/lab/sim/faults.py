@@ -113,9 +113,7 @@ class Fault:
         struck = (one in self.names) + (other in self.names)
         if self.kind in _BLOCKS:
             return struck == 1 and (one in self.others or other in self.others)
-        if self.kind in ("other_map", "surge"):
-            return False
-        return struck == 1 if self.kind == "partition" else struck > 0
+        return struck == 1 if self.kind == "partition" else self.stops and struck > 0
 
     def events(self) -> Iterator[Event]:
         if self.kind not in _EVENTS:
@@ -129,12 +127,6 @@ class Fault:
             for at_s, action in zip((self.at_s, self.end_s), _EVENTS[self.kind], strict=True):
                 if action is not None:
                     yield Event(at_s, action, names)
-
-    def as_cuts(self) -> Iterator[Event]:
-        """Each device cut off alone. Its old offers are still known, but not its new ones."""
-        for name in self.names:
-            yield Event(self.at_s, "partition", (name,))
-            yield Event(self.end_s, "heal", (name,))
 
     def inject(self, city: City, usual: Conditions | None) -> None:
         """Schedule the part of this fault that is not among the world's events."""

@@ -54,8 +54,6 @@ _SURGED_CAPACITY: Final = 400
 """Of all the boxes together, where there is a surge, so that it takes few questions."""
 _BUSY_START_S: Final = 0.3, 8.0
 """The longest stall of a box that is busy as the city starts, and how long that goes on."""
-_OF_REACH: Final = LABEL, PERIOD
-"""The breaches that come of missing a better answer."""
 
 
 class Verdict(NamedTuple):
@@ -209,25 +207,34 @@ class Schedule:
                 if ended and fault.kind not in ("roam", "clock_step"):  # these take no time
                     yield fault.end_s, f"end_{fault.kind}", ended
 
-    def _as_cuts(self, kind: str) -> list[Event]:
-        return [cut for fault in self.happening if fault.kind == kind for cut in fault.as_cuts()]
+    def lossy_links(self) -> dict[str, list[Event]]:
+        """Each device whose link loses most packets, as if it were cut off for that long."""
+        cuts = defaultdict[str, list[Event]](list)
+        for fault in (fault for fault in self.happening if fault.kind == "burst"):
+            for name in fault.names:
+                cuts[name] += _alone(name, fault.at_s, fault.end_s)
+        return cuts
 
-    def mixed_maps(self) -> Iterator[tuple[float, float]]:
-        """When some hubs have a map that another has not."""
-        hubs = {device.name for device in self.devices if device.dialable}
-        for fault in self.happening:
-            if fault.kind == "other_map" and 0 < len(hubs & {*fault.names}) < len(hubs):
+    def mixed_maps(
+        self, hubs_during: Callable[[float, float], set[str]]
+    ) -> Iterator[tuple[float, float]]:
+        """When some of those that served as hubs have a map that another has not."""
+        for fault in (fault for fault in self.happening if fault.kind == "other_map"):
+            hubs = hubs_during(fault.at_s, fault.end_s)
+            if 0 < len(hubs & {*fault.names}) < len(hubs):
                 yield fault.at_s, fault.end_s
 
-    def mute_phones(self) -> Iterator[Event]:
-        """A phone on a side where it knows nobody who can be dialled, as if it were alone there."""
+    def mute_phones(self, beside_a_box: bool = False) -> Iterator[Event]:
+        """A phone on a side where it knows nobody who can be dialled, as if it were alone there.
+
+        Either that side has no fog box, or it has some that the phone cannot have heard of.
+        """
         turns_s = sorted({at_s for f in self.happening for at_s in (f.at_s, f.end_s)})
         for from_s, to_s in pairwise(turns_s):
-            for name in self._mute_at(from_s):
-                yield Event(from_s, "partition", (name,))
-                yield Event(to_s, "heal", (name,))
+            for name in self._mute_at(from_s, beside_a_box):
+                yield from _alone(name, from_s, to_s)
 
-    def _mute_at(self, at_s: float) -> Iterator[str]:
+    def _mute_at(self, at_s: float, beside_a_box: bool) -> Iterator[str]:
         faults = [fault for fault in self.happening if fault.span_s[0] <= at_s < fault.span_s[1]]
         cuts = [fault.names for fault in faults if fault.kind == "partition"]
         stopped = {name for fault in faults if fault.stops for name in fault.names}
@@ -235,11 +242,12 @@ class Schedule:
         for device in self.devices:
             if device.name not in stopped:
                 sides[tuple(device.name in cut for cut in cuts)].append(device)
-        for side in (side for side in sides.values() if len(side) > 1):
-            hubs = [device.name for device in side if device.dialable]
-            for phone in (device.name for device in side if not device.dialable):
-                if all(self.heard_of_at(hub, phone, at_s) > at_s for hub in hubs):
-                    yield phone
+        for side in sides.values():
+            if len(side) > 1 and any(device.kind == "fog" for device in side) == beside_a_box:
+                hubs = [device.name for device in side if device.dialable]
+                for phone in (device.name for device in side if not device.dialable):
+                    if all(self.heard_of_at(hub, phone, at_s) > at_s for hub in hubs):
+                        yield phone
 
     def heard_of_at(self, box: str, phone: str, at_s: float) -> float:
         """When an earlier hub can first have told a phone the address that a box has at `at_s`."""
@@ -285,7 +293,7 @@ class Schedule:
         parts = report["warnings"], *report["promises"].values()
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
         findings["late_ready"] = self._late_without_cause(Run(run), known)
-        if any(findings[kind]["count"] for kind in _OF_REACH):
+        if any(findings[kind]["count"] for kind in (LABEL, PERIOD)):
             findings |= self._without_cause(Breaches(run), known)
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
@@ -302,18 +310,22 @@ class Schedule:
         return Verdict(wrong, known)
 
     def _without_cause(self, breaches: Breaches, known: Counter[str]) -> Findings:
-        """An issue accounts for a reply that would be right if those whom it parts were cut off."""
-        for issue, excuse in {
-            "heavy loss": partial(breaches.excuse_cuts, self._as_cuts("burst"), _OF_REACH),
-            "a box that a phone has not heard of": partial(
-                breaches.excuse_cuts, [*self.unknown_ways()], _OF_REACH
+        """Each issue has its number in the README, and accounts for no more than its line there."""
+        unheard_of, ways = "86, a box that a phone has not heard of", [*self.unknown_ways()]
+        ways_of = {
+            way.devices[0]: [w for w in ways if w.devices[0] == way.devices[0]] for way in ways
+        }
+        for issue, ended in (
+            ("85, heavy loss at an expert", breaches.excuse_unheard(self.lossy_links())),
+            (unheard_of, breaches.excuse_unheard(ways_of)),
+            (unheard_of, breaches.excuse_cuts([*ways, *self.mute_phones(beside_a_box=True)])),
+            ("84, phones with nobody to dial", breaches.excuse_cuts([*self.mute_phones()])),
+            (
+                "84, hubs on different maps",
+                breaches.excuse_spells(self.mixed_maps(breaches.hubs_during)),
             ),
-            "phones with nobody to dial": partial(
-                breaches.excuse_cuts, [*self.mute_phones()], [PERIOD]
-            ),
-            "hubs on different maps": partial(breaches.excuse_poor_answers, self.mixed_maps()),
-        }.items():
-            known.update({f"{issue}: {kind}": count for kind, count in excuse().items()})
+        ):
+            known.update({f"{issue}: {kind}": count for kind, count in ended.items()})
         return breaches.findings()
 
     def _late_without_cause(self, run: Run, known: Counter[str]) -> Finding:
@@ -328,17 +340,22 @@ class Schedule:
                 for f in self.happening
                 if f.end_s > start.from_s and to_s <= f.end_s + READY_WITHIN_S
             ):
-                known["a stalled process: late_ready"] += 1
+                known["87, a stalled process: late_ready"] += 1
             elif self.strands(name, start.from_s, to_s, ready_s):
-                known["a new device with no seed in reach: late_ready"] += 1
+                known["79, a new device with no seed in reach: late_ready"] += 1
+            elif self.strands(name, start.from_s, to_s, ready_s, stalls=True):
+                known["87, a stall between a new device and its seeds: late_ready"] += 1
             else:
                 late.append(describe_start(run, start))
         return listed(late)
 
-    def strands(self, name: str, from_s: float, to_s: float, ready_s: float = -inf) -> bool:
+    def strands(
+        self, name: str, from_s: float, to_s: float, ready_s: float = -inf, stalls: bool = False
+    ) -> bool:
         """Whether a device was new or wiped, and then had no seed in reach for long enough to join.
 
         It knows nobody else, so it must not say that it is ready. `ready_s` is when it last did.
+        With `stalls`, a seed is out of reach too while either of the two gets no processor time.
         """
         wipes = (f for f in self.happening if f.kind in ("wipe", "add") and name in f.names)
         wiped_s = max((wipe.end_s for wipe in wipes if wipe.end_s < from_s + 1e-3), default=None)
@@ -348,6 +365,8 @@ class Schedule:
         seeds = seeds_of([device for device in self.devices if device.name not in late])
         for seed in (seed for seed in seeds if seed != name):
             cuts = [f.span_s for f in self.happening if f.separates(name, seed)]
+            starved = (f for f in self.happening if stalls and f.kind == "starve")
+            cuts += [f.span_s for f in starved if name in f.names or seed in f.names]
             reached_s = wiped_s
             for cut_s, healed_s in [*sorted([*cuts, *self._knows_no_quorum(seed)]), (to_s, to_s)]:
                 if min(cut_s, to_s) - reached_s > READY_WITHIN_S:
@@ -364,6 +383,10 @@ class Schedule:
                 during = cut.is_cut and cut.at_s <= wipe.end_s < cut.end_s
                 if during and 4 * len(side) <= len(boxes) and side <= {*wipe.names}:
                     yield wipe.end_s, cut.end_s
+
+
+def _alone(name: str, from_s: float, to_s: float) -> list[Event]:
+    return [Event(from_s, "partition", (name,)), Event(to_s, "heal", (name,))]
 
 
 def _first_contact(faults: Sequence[Fault], one: str, other: str, from_s: float) -> float:
