@@ -1,5 +1,7 @@
 """A phone that could have been told of a new or moved box finds it when no other is in reach."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.messages import Advice, Advise, Roster, encode
@@ -107,7 +109,7 @@ def test_a_new_roster_is_sent_to_each_phone_once(seed):
 
 
 @any_seed
-@pytest.mark.parametrize("boxes", [8, pytest.param(104, marks=pytest.mark.long)])
+@pytest.mark.parametrize("boxes", [20, pytest.param(104, marks=pytest.mark.long)])
 def test_a_phone_finds_a_former_home_that_has_moved_and_is_cut_off_from_the_others(seed, boxes):
     story = town(seed, boxes=boxes)
     ask_for(story, "bob", GRACE_S)

@@ -156,7 +156,7 @@ def _cores(extra: Section, from_s: float, to_s: float) -> Section | None:
 
 def _joined(several: Iterable[dict[str, Findings]]) -> dict[str, Findings]:
     joined = defaultdict[str, Findings](dict)
-    for promise, findings in (each for found in several for each in found.items()):
+    for promise, findings in (each for some in several for each in some.items()):
         for name, finding in findings.items():
             so_far = joined[promise].setdefault(name, Finding(count=0, examples=[]))
             so_far["count"] += finding["count"]
