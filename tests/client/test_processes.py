@@ -201,7 +201,8 @@ async def test_a_route_of_red_lights_takes_as_long_as_it_really_does(town):
         for at in mornings(40):
             await phone.observe(Observation(road, at, "clear", drive()) for road in daily)
     await assert_covered(daily)
-    assert await phones[0].erase(since=(day := mornings(40)[0].date()), until=day) == len(daily)
+    first, second, *_ = mornings(40)
+    assert await phones[0].erase(since=first, until=second) == len(daily)
     await assert_covered(daily)
     for phone in phones:
         await phone.observe(
