@@ -24,3 +24,5 @@ readers corrupted it within seconds. With the second lock, the same run kept all
 **Test.** `tests/store/test_losses.py::test_an_app_may_copy_its_own_store_and_another_program_read_it`, and
 the two after it. `reader_unlinks_log` passes on an installed build. `embedded_backup_unlocks` copies a
 `-wal`, which no longer exists; it passes when it copies every file of the store.
+`tests/client/test_processes.py::test_an_app_that_copies_its_store_loses_nothing_to_a_reader_and_a_kill` does that
+on real processes. 0.5.0 fails it, with 1 trip of 101.

@@ -24,3 +24,5 @@ that after the commit, which leaves trips neither refused nor safe.
 **Test.** `tests/store/test_losses.py::test_no_file_beside_the_store_matters_after_a_kill`. `wal_bit_flip`
 needs a `-wal`; a version that spoils every file beside the store, and accepts no warning, finds all 1,200.
 Counts also stayed true through 454 kills, I/O errors and full disks at the steps of a commit or an erase.
+On real processes that version is `tests/client/test_processes.py::test_no_trip_rests_on_a_file_beside_the_store_after_a_kill`.
+0.5.0 fails it, with 160 of 1,200.

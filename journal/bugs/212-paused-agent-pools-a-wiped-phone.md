@@ -19,3 +19,4 @@ out of contact with itself. It had not yet finished probing the phone's old link
 **Test.**
 `tests/sim/test_new_runs.py::test_an_agent_that_wakes_from_a_long_pause_pools_no_opinion_of_a_wiped_phone`. It was
 seen only in the simulator.
+A second reader saw a test fail with the doubt taken out. The same commit changed no older test. Its test of the standbys' turns fails if every turn is as long as the first.

@@ -16,3 +16,4 @@ stayed unresolved there, and so counted as another device's.
 **What failed.** Nothing.
 
 **Test.** `tests/check/test_traces.py::test_an_alias_is_resolved_wherever_it_is_met_first`.
+A second reader saw a test fail with the two passes made one, in 6 of 6 runs. No older test changed.

@@ -18,3 +18,4 @@ since a damaged list may name a page in use. An erase that finds no trips scrubs
 **What failed.** Nothing.
 
 **Test.** `tests/store/test_scrub.py`.
+A second reader saw a test fail with the blanking of free pages taken out, and another without the check of the file. The older tests only gained cases.

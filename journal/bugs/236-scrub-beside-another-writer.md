@@ -17,3 +17,4 @@ looked.
 **What failed.** Nothing.
 
 **Test.** `tests/store/test_scrub.py::test_no_other_program_commits_while_the_file_is_blanked`.
+A second reader saw a test fail with the lock taken out. The older fixture changed only to pass an open file.

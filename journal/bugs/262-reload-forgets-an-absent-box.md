@@ -16,3 +16,4 @@ questions were refused.
 **What failed.** Nothing. A restart still forgets it, as bug 195 says.
 
 **Test.** `tests/client/test_other_calendars.py::test_a_box_that_is_away_still_breaks_a_tie`.
+A second reader saw a test fail with the record kept by the router again. The older test only gained lines.

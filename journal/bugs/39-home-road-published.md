@@ -32,3 +32,6 @@ was cut short would have left false ends for good.
 `test_the_ends_stay_hidden_however_long_the_tunnel`,
 `test_a_trip_whose_legs_all_have_its_time_of_departure_has_ends_and_no_shift` (which replaces the case that
 asserted the fault). `tests/store/test_held_trips.py` has two more.
+On real processes those two are `tests/client/test_processes.py::test_a_route_of_red_lights_takes_as_long_as_it_really_does` and the
+test after it. They guard against faults of 0.4.0, so 0.5.0 passes them. 0.4.0 fails both: its route holds 19% of trips, and it
+gives 71 s for 100.

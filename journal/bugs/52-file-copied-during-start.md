@@ -23,3 +23,5 @@ revocation.
 it. Its
 script passed on an installed build. It waits for a `-shm` file, which the store no longer makes. A copy that
 waits until the node has the store open passes, and fails on 0.5.0.
+The project's own is `tests/client/test_processes.py::test_a_revocation_that_is_copied_in_while_a_box_opens_its_store_is_obeyed`,
+which also fails on 0.5.0.

@@ -29,6 +29,6 @@ not called by a new box. The digest has 16 bits, so one move in 65,536 goes unno
 
 **What failed.** Nothing.
 
-**Test.** `tests/sim/test_rosters.py`. The last row has none. In `tests/known/test_missing_labels.py`, expected to fail:
+**Test.** `tests/sim/test_rosters.py`. Its test of a former home, which fails without that fix, is for the last row. In `tests/known/test_missing_labels.py`, expected to fail:
 `test_a_box_is_added_while_a_phone_is_blocked_from_all_the_others` and `test_a_box_moves_while_a_phone_is_blocked_from_all_the_others`.
 They pass if the box is added before the cut, or keeps its address.
