@@ -60,3 +60,24 @@ def test_ids_that_all_shift_by_one_are_not_taken_for_a_new_origin():
     street = [Segment(n, n, n + 1, 500.0 * n, 0.0, 400.0 + 3 * n, 36.0) for n in range(40)]
     new = [replace(r, segment=n + 1, from_node=n + 1, to_node=n + 2) for n, r in enumerate(street)]
     assert not MapChange(CityMap(new), [Place(False, road) for road in street]).is_redrawn
+
+
+STREET = [Segment(10 * n, n, n + 1, 500.0 * n, 0.0, 400.0 + 9 * n, 36.0) for n in range(20)]
+MAIN = STREET[5]
+SERVICE = replace(MAIN, segment=49, y=15.0, length_m=MAIN.length_m + 3)
+MISLEADING = {
+    "it closes, and shifted ids give the service road its id": [
+        replace(r, segment=r.segment + 1) for r in (*STREET, SERVICE) if r is not MAIN
+    ],
+    "a survey gives the service road its place and length": [
+        replace(r, y=r.y - (15 if r.from_node == 5 else r.from_node % 7), length_m=r.length_m - 3)
+        for r in (*STREET, SERVICE)
+    ],
+}
+
+
+@pytest.mark.parametrize("case", MISLEADING)
+def test_a_service_road_between_the_same_junctions_is_not_taken_for_the_main_one(case):
+    change = MapChange(CityMap(MISLEADING[case]), [Place(False, road) for road in STREET])
+    kept = [road for road in MISLEADING[case] if road.segment == 50 and "survey" in case]
+    assert change.find(Place(False, MAIN)) == next(iter(kept), None)

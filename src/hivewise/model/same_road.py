@@ -27,6 +27,8 @@ from hivewise.model.citymap import CityMap, Segment, distance_m, junctions
 _RESURVEY_M: Final = 25
 _RESURVEY_SHARE: Final = 0.05
 _ROUNDING_M: Final = 2
+_WHOLE_METRES_M: Final = 0.5
+"""What rounding alone may do to a length."""
 _NEXT_ROAD_M: Final = 500
 _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
@@ -239,11 +241,13 @@ class MapChange:
         copies = [s for s in alike if place.is_copied_by(s)]
         # A new id is believed only for a copy, as a service road runs beside a main one.
         joined = [s for s in copies if junctions(s) == junctions(road)]
-        if joined and not self.renames_junctions:
+        # A survey may put one of two such roads where the other was, or give it that one's length.
+        is_chance = sum(s in alike for s in self._joining(road)) > 1 and self._is_surveyed
+        if joined and not (self.renames_junctions or is_chance):
             exact = [s for s in joined if (s.x, s.y, s.length_m) == (road.x, road.y, road.length_m)]
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
-        if named is None:
+        if named is None or self._renumbers_roads:
             return None if exactly else self._alone_between(place, alike)
         is_traded = junctions(named) == turned and self.runs_like(place, named) > 0
         if junctions(named) == junctions(road) or is_traded:
@@ -266,12 +270,7 @@ class MapChange:
             return None
         rivals = [s for s in alike if set(junctions(s)) != set(junctions(place.road))]
         is_nearest = all(place.away_m(s) > place.away_m(joining[0]) for s in rivals)
-        return joining[0] if is_nearest and self._is_exported_anew else None
-
-    @cached_property
-    def _is_exported_anew(self) -> bool:
-        """Whether most roads have kept their junctions, but not their ids or their exact places."""
-        return self._mostly(lambda mark: self._is_joined(mark) and not self.unchanged(mark))
+        return joining[0] if is_nearest and (self._renumbers_roads or self._is_surveyed) else None
 
     def bears_out(self, place: Place, segment: int) -> Segment | None:
         """A segment that was once taken for this road, if nothing on the map speaks against it."""
@@ -304,7 +303,28 @@ class MapChange:
 
     @cached_property
     def keeps_ids(self) -> bool:
-        return self._mostly(self._is_named)
+        return self._mostly(self._is_named) and not self._renumbers_roads
+
+    @cached_property
+    def _renumbers_roads(self) -> bool:
+        """Whether most roads are still between their junctions, but under other ids."""
+
+        def has_new_id(mark: Place) -> bool:
+            ids = [s.segment for s in self._joining(mark.road) if self._is_at(mark, s)]
+            return bool(ids) and mark.road.segment not in ids
+
+        return self._mostly(has_new_id)
+
+    @cached_property
+    def _is_surveyed(self) -> bool:
+        """Whether most roads are still between their junctions, but were measured again."""
+
+        def is_measured_again(mark: Place) -> bool:
+            copies = filter(mark.is_copied_by, self._joining(mark.road))
+            kept = any(abs(s.length_m - mark.road.length_m) <= _WHOLE_METRES_M for s in copies)
+            return self._is_joined(mark) and not kept
+
+        return self._mostly(is_measured_again)
 
     def _mostly(self, holds: Callable[[Place], bool]) -> bool:
         return 2 * sum(holds(self.carried(mark)) for mark in self._landmarks) > len(self._landmarks)
