@@ -202,7 +202,8 @@ class MapChange:
 
         `exactly` is for a road whose ids are too old to bear out one that is merely like it.
         """
-        found = self.unchanged(place) or self._suggested(place, exactly)
+        same = None if self._renumbers_roads else self.unchanged(place)
+        found = same or self._suggested(place, exactly)
         return found and self.facing(place, found)
 
     def facing(self, place: Place, found: Segment) -> Segment | None:
