@@ -271,7 +271,8 @@ class MapChange:
             return None
         rivals = [s for s in alike if set(junctions(s)) != set(junctions(place.road))]
         is_nearest = all(place.away_m(s) > place.away_m(joining[0]) for s in rivals)
-        return joining[0] if is_nearest and (self._renumbers_roads or self._is_surveyed) else None
+        is_anew = (self._renumbers_roads or self._is_surveyed) and not self.renames_junctions
+        return joining[0] if is_nearest and is_anew else None
 
     def bears_out(self, place: Place, segment: int) -> Segment | None:
         """A segment that was once taken for this road, if nothing on the map speaks against it."""
@@ -318,14 +319,14 @@ class MapChange:
 
     @cached_property
     def _is_surveyed(self) -> bool:
-        """Whether most roads are still between their junctions, but were measured again."""
+        """Whether most of the roads that are still between their junctions were measured again."""
 
-        def is_measured_again(mark: Place) -> bool:
+        def is_as_it_was(mark: Place) -> bool:
             copies = filter(mark.is_copied_by, self._joining(mark.road))
-            kept = any(abs(s.length_m - mark.road.length_m) <= _WHOLE_METRES_M for s in copies)
-            return self._is_joined(mark) and not kept
+            return any(abs(s.length_m - mark.road.length_m) <= _WHOLE_METRES_M for s in copies)
 
-        return self._mostly(is_measured_again)
+        joined = list(filter(self._is_joined, map(self.carried, self._landmarks)))
+        return 2 * sum(map(is_as_it_was, joined)) < len(joined)
 
     def _mostly(self, holds: Callable[[Place], bool]) -> bool:
         return 2 * sum(holds(self.carried(mark)) for mark in self._landmarks) > len(self._landmarks)
