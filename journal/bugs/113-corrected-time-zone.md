@@ -12,14 +12,14 @@
 **Fix.** A trip that comes with an offset keeps one, and is put on the city's clock whenever it is read. The store
 lists the zones that it has had. Under a new one it learns the model again, and looks for an arriving trip by each.
 Trips that waited for a step go on waiting, and a waiting erase keeps to the clock by which it was given.
+A file's equal rows are numbered by the city's clock, so in the hour that autumn repeats two zones number them
+differently. Stored trips of that hour are numbered again before they are matched.
 
 **Cost.** Up to three bytes for each such trip, and one more look-up for each former zone. Neither was timed. Earlier releases
 kept no offsets, so nothing can tell which of their trips had one, and those stay where they are.
 
-**What failed.** Two rows with no id that are exactly equal but for being an hour apart, in the hour that autumn
-repeats under just one of the two zones, are numbered differently by each. One is then stored again. That showed in
-2 of 150 random runs of imports, maps and zones, half of them on that night. Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
+**What failed.** Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
 would no longer match an old copy of the store.
 
-**Test.** `tests/store/test_time_zones.py`, whose last test is expected to fail, and
+**Test.** `tests/store/test_time_zones.py` and
 `tests/store/test_clock_changes.py::test_trips_with_offsets_follow_a_corrected_time_zone`.

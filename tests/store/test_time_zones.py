@@ -107,10 +107,19 @@ def test_a_sourced_log_with_no_ids_is_stored_once_after_its_road_has_a_new_id(st
     assert observe(store, UTC, rows=4, segment=21, source="van") == Receipt(1, 3, known=[0, 1, 2])
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: equal rows are numbered by the city's clock")
-def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(start, tmp_path):
-    rows = (f"1,2026-10-25T0{hour}:20:00Z,rain,60\n" for hour in (0, 1))
-    (path := tmp_path / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(rows))
-    for zone in (UTC, ZONE):
-        (store := start(zone=zone)).add([[o for _, o in read_rows(path, None, zone, source="van")]])
-    assert store.count == 2
+@pytest.mark.parametrize("source", ["van", None])
+@pytest.mark.parametrize("zones", [(UTC, ZONE, UTC), (ZONE, UTC, THIRD, ZONE)], ids=len)
+@pytest.mark.parametrize("hours", [(0, 1), (0, 1, 1), (0, 0, 1), (1,)], ids=str)
+def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(
+    start, tmp_path, source, zones, hours
+):
+    def observe(zone, hours):
+        rows = (f"1,2026-10-25T0{hour}:20:00Z,rain,60\n" for hour in hours)
+        (path := tmp_path / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(rows))
+        store = start(zone=zone)
+        for _, o in read_rows(path, None, zone, source=source):  # as if a long file were cut here
+            assert not store.add([[o]])[0][0].conflict
+        return store.count
+
+    assert {observe(zone, hours) for zone in zones} == {len(hours)}
+    assert {observe(zone, (*hours, 1)) for zone in zones[::-1]} == {len(hours) + 1}

@@ -36,6 +36,13 @@ def on_clock(time: datetime, zone: tzinfo) -> datetime:
     return time
 
 
+def moments_like(time: datetime, zone: tzinfo) -> list[datetime]:
+    """The moment, and any other at which the zone's clock shows the same, as autumn repeats it."""
+    moment = time.replace(tzinfo=time.tzinfo or zone)
+    first, second = (time.replace(tzinfo=zone, fold=fold) for fold in (0, 1))
+    return [moment] if first.utcoffset() == second.utcoffset() else [moment, first, second]
+
+
 def zones_named(names: Iterable[str]) -> list[tzinfo]:
     """Those that this machine still knows."""
     zones: list[tzinfo] = []

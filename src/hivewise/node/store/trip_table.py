@@ -24,7 +24,7 @@ from msgspec.structs import astuple, replace
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation, row_name, row_text
-from hivewise.node.store.clocks import clock_of, offset_of, on_clock
+from hivewise.node.store.clocks import clock_of, moments_like, offset_of, on_clock
 from hivewise.node.store.database import KEY_TABLES, Database, Row
 from hivewise.node.store.roads import RoadKey, Roads
 
@@ -147,6 +147,8 @@ class TripTable:
         known = [
             (trip, self._as_sent_again(trip)) for trip in self._with_keys(keys) if trip.content()
         ]
+        if self.former_zones:
+            _number_again(known, [self.zone, *self.former_zones])
         for batch in batches if former else ():
             self._drop_coincidences(known, batch)
         admission = _Admission(known, self.last_number())
@@ -161,8 +163,8 @@ class TripTable:
 
     def _forms(self, o: Observation, former_ids: Iterable[int]) -> list[Observation]:
         """As it is, and as it may have been stored under an earlier map or zone."""
-        moment = o.time.replace(tzinfo=o.time.tzinfo or self.zone)
-        times = [o.time, *(on_clock(moment, zone) for zone in self.former_zones)]
+        moments = moments_like(o.time, self.zone) if self.former_zones else []
+        times = [o.time, *(on_clock(at, zone) for at in moments for zone in self.former_zones)]
         return [replace(o, segment=id, time=at) for id in (o.segment, *former_ids) for at in times]
 
     def _as_sent_again(self, trip: Trip) -> dict[bytes, str | None]:
@@ -375,6 +377,34 @@ class _Admission:
             place += 1
         self._taken[content, label] = place
         return equal[place] if place < len(equal) else None
+
+
+def _number_again(known: list[_Known], zones: Sequence[tzinfo]) -> None:
+    """A file's equal rows are numbered by the city's clock, on which autumn repeats an hour.
+
+    So trips of that hour which another zone numbered take the lowest numbers that are free.
+    """
+
+    def is_misnumbered(trip: Trip) -> bool:
+        time = trip.observation().time
+        is_moved = trip.clock not in (None, clock_of(time))
+        return is_moved and any(len(moments_like(on_clock(time, z), z)) > 1 for z in zones)
+
+    taken: set[tuple[bytes, str, str]] = set()
+
+    def number(content: bytes, series: str, own: str | None) -> str:
+        free = own or next(n for n in map(str, count(1)) if (content, series, n) not in taken)
+        taken.add((content, series, free))
+        return free
+
+    for anew, _, trip, ids in sorted((is_misnumbered(t), t.number, t, ids) for t, ids in known):
+        if trip.repeat:
+            content = Trip.of(trip.observation()).content()
+            trip.repeat = int(number(content, "", None if anew else str(trip.repeat)))
+        for content, id in ids.items():
+            if id and _MADE_NAME.search(id):
+                series, own = id.rsplit("/", 1)
+                ids[content] = f"{series}/{number(content, series, None if anew else own)}"
 
 
 def put_trips(database: Database, trips: Collection[Trip], key_table: str) -> None:
