@@ -5,7 +5,7 @@ import pytest
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ask, AskReply, Summary
 from hivewise.routing.packing import confidences
-from hivewise.routing.params import FULL_MESH, GRACE_S, PRESENT_S, REFRESH_S
+from hivewise.routing.params import FULL_MESH, GRACE_S, KEEPERS, PRESENT_S, REFRESH_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named
 
@@ -196,3 +196,20 @@ def test_a_box_that_restarts_with_a_lower_offer_is_asked_as_before(seed, offer):
     story.publish("expert", {ROAD: offer})
     story.run(15)
     assert {one.node for one in story.load(["rider"], [ROAD], 2, 30)} == {"expert"}
+
+
+@pytest.mark.parametrize("offers", [(0.75, 0.5, 0), (0.5, 0.75, 0), (0.75, 0.5, 0.2)])
+def test_a_box_that_restarts_twice_corrects_both_of_its_old_offers(seed, offers):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(5))
+    story.fog("expert", {ROAD: offers[0]})
+    story.phone("ann", {ROAD: 0.3})
+    story.phone("rider", relay=False)
+    story.settle()
+    for offer in offers[1:]:
+        story.start("expert")
+        story.publish("expert", {ROAD: offer})
+        story.run(15)
+    asked = story.load(["rider"], [ROAD], 2, 30)
+    assert {one.node for one in asked} == {"ann"}
+    assert sum(one.degraded for one in asked) <= KEEPERS  # each may have one ask refused

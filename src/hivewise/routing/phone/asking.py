@@ -110,6 +110,8 @@ class Asking:
         if way is None or not way.link.usable:
             return False
         if not question.in_time(way):
+            if not question.ways:  # unsent questions cannot show that the link is quick again
+                way.link.probe()
             self.finish(question, question.or_best(refusal("timeout")))
             return True
         relays = any(way is home.elsewhere for home in homes)

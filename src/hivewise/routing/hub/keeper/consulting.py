@@ -51,10 +51,13 @@ def _has_restarted(holding: Holding, minus: int, row: Row) -> bool:
 
 
 def _follow_restart(holding: Holding, row: Row | None) -> None:
-    """Has its asks go to the run of its device that was last reported here."""
+    """Has its asks go to the run of its device that was last reported here.
+
+    A run with no entry was named by the device itself, in refusing an ask to one of these.
+    """
     name = holding.expert.name
     runs = [one for _, _, one in (row.entries if row else ()) if one.expert.name == name]
-    if len(runs) > 1:
+    if len(runs) > 1 and any(one.expert.incarnation == holding.expert.run for one in runs):
         latest = max(runs, key=lambda one: (one.expert.present, one.told_at))
         holding.expert.run = latest.expert.run
 
@@ -164,8 +167,11 @@ class Consulting:
         best = max(row.may_hide(self._agenda.now), have)
         alone = not query.may_ask and not query.visited  # its own app asks this node alone
         entries = row.entries or self._worth_asking(row)
+        heard: tuple[str, ...] = ()
         for minus, _, holding in entries:
             expert, offered = holding.expert, -minus
+            if expert.name in heard:
+                continue  # its answer corrects the offers of all its runs
             if query.known is not None and self._is_known(expert, query):
                 continue  # its answer corrects its offer
             if have >= _TIE * offered:
@@ -191,7 +197,7 @@ class Consulting:
                     break
                 continue  # it is idle, late or lost, so a runner-up is asked too
             delivered = thousandths(held)  # it corrects the offer, for as long as it is fresh
-            best = max(best, delivered)
+            best, heard = max(best, delivered), (*heard, expert.name)
             if delivered > have:
                 answer, source, have = held, holding, delivered
         if not near(have, hope):
