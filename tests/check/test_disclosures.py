@@ -58,7 +58,9 @@ PLAIN = {
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
     "Working": "id",
-    "Hello": "map layout revocations capacity address willing list_number member dating leading",
+    "Hello": "map layout revocations capacity address willing list_number member dating leading "
+    "clock",
+    "ZoneClock": "day digest",  # of the config's time zone
     "Dating": "zone weekend holidays",  # from the config
     "Member": "seat term name version address capacity alias_key standbys map",
     "Revoked": "items",

@@ -7,10 +7,12 @@ from functools import partial
 from zoneinfo import ZoneInfo
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise import Observation, embed
 from hivewise.node.config import load_config
 from hivewise.node.runtime.assembly import serve
+from hivewise.node.runtime.calendars import Calendars
 from hivewise.routing import other_calendars
 from tests.client.town import MONDAY, answered, eventually, trips
 
@@ -195,6 +197,31 @@ async def test_no_answer_waits_for_a_large_model_to_be_gone_over(town, monkeypat
     assert (await ask(expert, 1, MONDAY, hop_limit=0)).outcome == "refusal"
 
 
+@pytest.mark.source
+async def test_a_large_publication_is_gone_over_in_turns(town, monkeypatch):
+    def misleads(self, context):
+        if not turns or turns[-1] is None:
+            turns.append(0)
+            asyncio.get_running_loop().call_soon(turns.append, None)
+        turns[-1] += 1
+        return judge(self, context)
+
+    async def all_judged():
+        return sum(filter(None, turns)) >= 40
+
+    turns, judge = [], Calendars.misleads
+    monkeypatch.setattr(other_calendars, "_A_TURN", 4)
+    box, join = await boxes(town, 1)
+    _, expert = await town.start("expert", **join, holidays=(FRIDAY,))
+    await warned(expert, "holidays")
+    monkeypatch.setattr(Calendars, "misleads", misleads)
+    await expert.observe([replace(t, segment=s) for s in range(3, 43) for t in rush(FRIDAY, 8)])
+    await eventually(all_judged)
+    assert max(filter(None, turns)) <= 8
+    for segment in (3, 42):
+        assert (await ask(box, segment, SUNDAY)).outcome == "refusal"
+
+
 @pytest.mark.parametrize(
     "other",
     [{"time_zone": "Europe/Berlin"}, {"holidays": (TUESDAY,)}, {"holidays": (FRIDAY,)}],
@@ -207,6 +234,25 @@ async def test_a_difference_that_changes_no_answer_costs_none(town, other):
     await answered(box, 1)
     await answered(expert, 2)
     assert bool((await expert.status()).warnings) == ("holidays" in other)
+
+
+@pytest.mark.source
+@pytest.mark.parametrize(("zone", "is_alias"), [("Europe/Berlin", True), ("Europe/Lisbon", False)])
+async def test_a_phone_knows_its_own_clock_under_a_new_name(town, monkeypatch, zone, is_alias):
+    def renamed(self, hello):
+        tell(self, hello)
+        hello.dating = replace(hello.dating, zone="Europe/Renamed")
+
+    tell = other_calendars.OtherCalendars.tell
+    monkeypatch.setattr(other_calendars.OtherCalendars, "tell", renamed)
+    box, join = await boxes(town, 1)
+    _, expert = await town.start("expert", **join, time_zone=zone)
+    await expert.observe(trips(1))
+    if is_alias:
+        await answered(expert, 2)
+        await answered(box, 1)
+    else:
+        await warned(expert, "time_zone")
 
 
 async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer(town):

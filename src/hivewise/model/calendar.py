@@ -25,6 +25,14 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False)
         return (ordinal - 1) % 7 in self.weekend or ordinal in self.holidays
 
 
+class ZoneClock(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a time zone does, for a node that does not know its name."""
+
+    day: Annotated[int, msgspec.Meta(ge=400, le=date.max.toordinal() - 400)]
+    digest: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+    """Of its offsets, from a year before that day to a year after."""
+
+
 class Calendar(msgspec.Struct, frozen=True):
     """Two that mean the same are equal, so a stored one shows whether the config has changed."""
 

@@ -9,7 +9,7 @@ import msgspec
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address, Wire
-from hivewise.model.calendar import Dating
+from hivewise.model.calendar import Dating, ZoneClock
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
@@ -122,6 +122,12 @@ class Dates(Protocol):
     own: Dating
     boxes: dict[str, Dating]
     """The other boxes', as each was last heard. It outlasts a new map and a restart."""
+
+    def clock(self) -> ZoneClock:
+        """That of its own zone."""
+
+    def is_alias(self, zone: str, clock: ZoneClock) -> bool:
+        """Whether that is a name which it does not know for its own clock."""
 
     def note(self, box: str, dating: Dating) -> None:
         """Puts it among `boxes`."""

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Meta
 
 from hivewise.model.aliases import ALIAS_MARK
-from hivewise.model.calendar import Dating
+from hivewise.model.calendar import Dating, ZoneClock
 from hivewise.model.citymap import ZONES
 from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
@@ -316,7 +316,9 @@ class Hello(Message, tag=6):
     member: Member | None = None
     dating: Dating | None = None
     leading: Annotated[tuple[Dating, ...], Meta(max_length=MAX_LEADING)] = ()
-    """From a hub: its own, and the commonest among the hubs unless that is its own alone."""
+    """From a hub: its own, and the winners of the hubs' vote unless that is its own alone."""
+    clock: ZoneClock | None = None
+    """Of the zone in its `dating`."""
 
 
 class Landmarks(Message, tag=52):

@@ -119,7 +119,7 @@ class Links:
             settings.address, self.willing, host.hubs.current.number, self.member,
         )  # fmt: skip
         if self.member is not None:
-            hello.dating, hello.leading = self.calendars.own, self.calendars.leading
+            self.calendars.tell(hello)
         return hello
 
     def _compare_calendars(self, link: Neighbour) -> None:

@@ -8,6 +8,8 @@ evenly split is refused.
 from collections.abc import Callable, Iterable
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.calendar import Dating
 from hivewise.model.context import Context
 from hivewise.routing.interface import Dates, Host
@@ -26,15 +28,19 @@ class OtherCalendars:
         self._is_box = host.settings.kind == "fog"
         self._hubs: dict[Neighbour, Hello] = {}
         self._list = host.hubs
-        self.own = None if host.dates is None else host.dates.own
         self.leading: tuple[Dating, ...] = ()
         """Empty if this node's own leads alone."""
         self.withheld: set[Context] = set()
         self.on_change: Callable[[list[Context]], None] = lambda contexts: None
-        self._unreviewed: list[Context] = []
+        self._unreviewed: dict[Context, None] = {}
         if host.dates is not None:
             host.dates.follow(())
             self._follow(host.dates, self._leading(host.dates, self._is_box))
+
+    def tell(self, hello: Hello) -> None:
+        """For a hub's greeting."""
+        if (dates := self._dates) is not None:
+            hello.dating, hello.leading, hello.clock = dates.own, self.leading, dates.clock()
 
     def heard(self, link: Neighbour, is_hub: bool) -> bool:
         """After a link's greeting or its end. Returns whether `leading` has changed."""
@@ -42,9 +48,9 @@ class OtherCalendars:
             return False
         self._hubs.pop(link, None)
         if link.open and link.member is not None and link.hello and link.hello.dating:
-            self._hubs[link] = link.hello
-            if self._is_box and link.session.role == "fog":
-                self._dates.note(link.name, link.hello.dating)
+            hello = self._hubs[link] = _in_known_names(link.hello, self._dates)
+            if hello.dating and self._is_box and link.session.role == "fog":
+                self._dates.note(link.name, hello.dating)
         return self._follow(self._dates, self._leading(self._dates, is_hub))
 
     def _follow(self, dates: Dates, leading: tuple[Dating, ...]) -> bool:
@@ -52,9 +58,7 @@ class OtherCalendars:
             return False
         self.leading = leading
         dates.follow(leading)
-        if not self._unreviewed:
-            self._agenda.at(self._agenda.now, self._go_over)
-        self._unreviewed = list(self._model.estimates)
+        self._put_off(self._model.estimates)
         return True
 
     def _leading(self, dates: Dates, is_hub: bool) -> tuple[Dating, ...]:
@@ -83,11 +87,23 @@ class OtherCalendars:
 
     def withholds(self, context: Context) -> bool:
         """A large model takes seconds to go over, and no answer may wait for that."""
-        if self._unreviewed and self._dates is not None:
+        if context in self._unreviewed and self._dates is not None:
             return self._dates.misleads(context)
         return context in self.withheld
 
-    def review(self, contexts: Iterable[Context]) -> list[Context]:
+    def published(self, contexts: list[Context]) -> None:
+        """These have changed. Any beyond one turn's worth may be on offer until their turn."""
+        self._review(contexts[:_A_TURN])
+        if self.leading or self.withheld:
+            self._put_off(contexts[_A_TURN:])
+
+    def _put_off(self, contexts: Iterable[Context]) -> None:
+        was_idle = not self._unreviewed
+        self._unreviewed.update(dict.fromkeys(contexts))
+        if was_idle and self._unreviewed:
+            self._agenda.at(self._agenda.now, self._go_over)
+
+    def _review(self, contexts: Iterable[Context]) -> list[Context]:
         """Returns those that are now withheld and were not, or the other way round."""
         dates, withheld = self._dates, self.withheld
         if dates is None or not (self.leading or withheld):
@@ -97,8 +113,20 @@ class OtherCalendars:
         return changed
 
     def _go_over(self) -> None:
-        some, self._unreviewed = self._unreviewed[:_A_TURN], self._unreviewed[_A_TURN:]
+        some = [self._unreviewed.popitem()[0] for _ in range(min(_A_TURN, len(self._unreviewed)))]
         if self._unreviewed:
             self._agenda.at(self._agenda.now + _PAUSE_S, self._go_over)
-        if changed := self.review(some):
+        if changed := self._review(some):
             self.on_change(changed)
+
+
+def _in_known_names(hello: Hello, dates: Dates) -> Hello:
+    """Zones are renamed now and then, and a phone's list of them may be older than its hub's."""
+    theirs = hello.dating
+    if theirs is None or hello.clock is None or not dates.is_alias(theirs.zone, hello.clock):
+        return hello
+    dating, *leading = [
+        replace(one, zone=dates.own.zone) if one.zone == theirs.zone else one
+        for one in (theirs, *hello.leading)
+    ]
+    return replace(hello, dating=dating, leading=tuple(leading))

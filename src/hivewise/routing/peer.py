@@ -259,7 +259,7 @@ class Peer:
 
     def published(self, contexts: Iterable[Context]) -> None:
         contexts = list(contexts)
-        self.links.calendars.review(contexts)
+        self.links.calendars.published(contexts)
         self._offer(contexts)
 
     def _withhold(self, contexts: list[Context]) -> None:

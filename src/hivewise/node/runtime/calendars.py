@@ -5,11 +5,12 @@ from collections.abc import Callable
 from datetime import date, datetime, time, timedelta
 from functools import lru_cache, partial
 from typing import Final
+from zlib import crc32
 from zoneinfo import ZoneInfo
 
 import msgspec
 
-from hivewise.model.calendar import DAY_NAMES, Calendar, Dating
+from hivewise.model.calendar import DAY_NAMES, Calendar, Dating, ZoneClock
 from hivewise.model.context import Context
 from hivewise.model.other_days import rests_on
 from hivewise.node.config import Config
@@ -41,6 +42,12 @@ class Calendars:
 
     def save(self) -> bytes:
         return msgspec.msgpack.encode(self.boxes)
+
+    def clock(self) -> ZoneClock:
+        return _clock(self.own.zone, self.today().toordinal())
+
+    def is_alias(self, zone: str, clock: ZoneClock) -> bool:
+        return _zone(zone) is None and _clock(self.own.zone, clock.day) == clock
 
     def note(self, box: str, dating: Dating) -> None:
         if self.boxes.get(box) != dating:
@@ -107,11 +114,13 @@ def _clocks_differ(own: Dating, other: Dating, day: int) -> bool:
 
 
 @lru_cache(64)
-def _clock(zone: str, today: int) -> tuple[tuple[timedelta | None, ...], ...]:
+def _clock(zone: str, today: int) -> ZoneClock:
     """The same for two zones that agree from a year ago to a year ahead."""
-    return tuple(tuple(_offsets(zone, day)) for day in range(today - 364, today + 365, 7))
+    weeks = [_offsets(zone, day) for day in range(today - 364, today + 365, 7)]
+    return ZoneClock(today, crc32(msgspec.msgpack.encode(weeks)))
 
 
+@lru_cache(64)
 def _zone(name: str) -> ZoneInfo | None:
     try:
         return ZoneInfo(name)
