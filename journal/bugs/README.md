@@ -79,7 +79,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [61](61-lost-experts-refuse-the-road.md) | Lost experts had a road refused, and hid `nearby` | fixed |
 | [62](62-false-answer-at-a-box-s-address.md) | Whatever answered pings at a missing box's address made phones label without end | fixed |
 | [63](63-first-box-needed.md) | A network that had grown needed its first box for ever | partly fixed |
-| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | partly fixed |
+| [64](64-best-confidence-and-short-leases.md) | Labels lacked `best_confidence`, and disputed answers ignored `lease_ms` | fixed |
 | [65](65-summary-too-large-to-deliver.md) | A box with 760,000 contexts never delivered them | fixed |
 | [66](66-uplink-fails-over.md) | A node with two uplinks was cut off for good when one went down | fixed |
 | [67](67-dead-lan-mutes-the-box.md) | A LAN that lost its link muted the whole box | fixed |
@@ -131,7 +131,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
 | [112](112-other-calendar-or-zone.md) | Nothing noticed a node with another `time_zone`, `weekend` or `holidays` | fixed |
 | [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | partly fixed |
-| [114](114-past-holiday.md) | A past holiday moved two answers by one trip | partly fixed |
+| [114](114-past-holiday.md) | A past holiday moved two answers by one trip | fixed |
 | [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
 | [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
@@ -155,7 +155,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [135](135-large-erase-on-a-full-disk.md) | On a full disk, an erase of thousands of roads failed | fixed |
 | [136](136-hole-in-the-fingerprints.md) | A later erase hid that earlier fingerprints were gone | fixed |
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
-| [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | partly fixed |
+| [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | fixed |
 | [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
 | [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | fixed |
 | [141](141-one-way-road-match.md) | A road matched from the old map to the new but not back, and hubs vouched past its expert | fixed |
@@ -194,7 +194,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [175](175-moved-onto-a-full-disk.md) | A folder that was moved onto a full disk stopped sharing after an erase had waited | fixed |
 | [176](176-erase-with-no-stamp.md) | With a new folder and new credentials, an old store undid an erase | fixed |
 | [177](177-upgrade-with-a-new-map.md) | An upgrade that came with a new map set every trip aside | partly fixed |
-| [178](178-two-maps-on-a-full-disk.md) | Two maps on a full disk, and then a restart, set every trip aside | open |
+| [178](178-two-maps-on-a-full-disk.md) | Two maps on a full disk, and then a restart, set every trip aside | fixed |
 | [180](180-queue-in-a-long-history.md) | A queue was taken for walks once a device had 65 days of trips | fixed |
 | [181](181-clock-weeks-ahead.md) | Trips from a clock that was weeks ahead hid a change | fixed |
 | [182](182-three-riders-excused-by-luck.md) | Three riders were each excused by the same luck | fixed |
@@ -246,12 +246,27 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | partly fixed |
 | [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
 | [252](252-walker-with-long-waits.md) | Walks are published if the walker's waits average over 2 minutes | open |
-| [253](253-second-calendar-and-new-map.md) | A future holiday that comes with an added road moves answers by one trip | open |
-| [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | partly fixed |
+| [253](253-second-calendar-and-new-map.md) | A future holiday that comes with an added road moves answers by one trip | fixed |
+| [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | fixed |
 | [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
 | [262](262-reload-forgets-an-absent-box.md) | A new map forgot the absent box that broke a tie of calendars | fixed |
 | [263](263-only-box-restored-before-late-boxes.md) | A restore of the only box undid the fix for boxes that are installed late | fixed |
+| [270](270-new-origin-and-new-junction-ids.md) | A new origin with new junction ids lost every road | fixed |
+| [271](271-service-road-taken-for-the-main-one.md) | A service road between the same junctions was taken for the main one | fixed |
 | [285](285-a-receipt-had-a-field-that-apps-did-not-expect.md) | A receipt had a field that apps did not expect | fixed |
 | [286](286-an-erase-damaged-a-store-with-auto-vacuum.md) | An erase damaged a store on which `auto_vacuum` was set | fixed |
+| [287](287-rows-were-taken-for-another-roads-trips.md) | After new ids, a road's rows were dropped as repeats of another road's trips | fixed |
+| [288](288-a-source-given-between-two-maps-counted-twice.md) | A log that got its source between two maps with new ids counted twice | fixed |
+| [289](289-a-large-commit-was-held-whole-in-memory.md) | A large commit was held whole in memory | fixed |
+| [290](290-a-column-of-text-was-taken-for-a-measure.md) | Short rows were refused under a column named `district` or `account` | fixed |
+| [291](291-ids-written-as-fractions-counted-twice.md) | An export that wrote its ids as `1.0` counted every trip twice | fixed |
+| [340](340-app-gives-up-its-rights.md) | A client stopped working once its app gave up its rights | fixed |
+| [341](341-short-deadline-in-a-burst.md) | One short deadline in a burst had the rest refused unsent | fixed |
+| [342](342-question-of-a-dropped-client.md) | A question was refused if the app dropped its client | fixed |
+| [343](343-observation-with-a-repeated-key.md) | An observation with a repeated key was stored | fixed |
+| [344](344-chunked-suspension-waits.md) | A suspension with a chunked body waited for a long erase | fixed |
 | [355](355-wrong-box-leads-alone.md) | With the other boxes down, one box with wrong settings set the city's calendar | fixed |
 | [356](356-harmless-differences-split-the-vote.md) | Harmless differences split the boxes' vote on the calendar | fixed |
+| [357](357-zone-name-that-a-phone-lacks.md) | A phone that did not know the boxes' name for its own clock withheld everything | fixed |
+| [358](358-odd-calendar-stalls-a-box.md) | A box whose calendar differed stalled on each large publication | fixed |
+| [359](359-new-authority-during-the-upgrade.md) | The upgrade's steps did not say to leave the authority alone | fixed |
