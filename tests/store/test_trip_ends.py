@@ -223,6 +223,31 @@ def test_ends_follow_their_roads_to_other_ids(phone):
     assert roads_of(store) == {59 - road for road in before}
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda road: replace(road, segment=road.segment + 1000),
+        lambda road: replace(road, segment=road.segment + 1),
+        lambda road: replace(road, length_m=road.length_m + 1),
+    ],
+    ids=["new ids", "shifted ids", "surveyed"],
+)
+def test_passes_of_one_road_under_two_maps_are_no_trip(phone, change):
+    (store := phone()).add([drive([10] * 3, MORNING, 60)])
+    store.set_map(city := CityMap(map(change, STREET.segments.values())))
+    now = change(STREET.segments[10]).segment
+    store.add([drive([now] * 3, MORNING + timedelta(seconds=30), 60)])
+    assert not store.withheld() and not phone(city).withheld()
+    assert not phone(CityMap(r for n, r in city.segments.items() if n != now))._stored.hidden_ends
+
+
+def test_a_trip_goes_on_by_the_road_that_has_taken_over_an_id(phone):
+    (store := phone()).add([drive([12, 11], MORNING)])
+    store.set_map(CityMap(replace(r, segment=n + 1) for n, r in STREET.segments.items()))
+    store.add([drive([11], MORNING + timedelta(seconds=60))])
+    assert {11, 13} <= {road.segment for road in store.withheld()}
+
+
 def test_the_rider_alone_has_the_withheld_figures(phone):
     (store := phone(hide_ends=False)).add([COMMUTES])
     home, middle, figures = COMMUTES[0].context, COMMUTES[15].context, shown(store)

@@ -192,7 +192,8 @@ class Ends:
             return False
         road, next_road = city.segments[leg[1]], city.segments[next_leg[1]]
         between_m = city.distance_m(next_road, road.x, road.y) - next_road.length_m / 2
-        return leg[1] != next_leg[1] and between_m - road.length_m / 2 <= _FASTEST_M_S * apart_s
+        is_another = road.segment != next_road.segment
+        return is_another and between_m - road.length_m / 2 <= _FASTEST_M_S * apart_s
 
     def _cut_off(self, end: Driven, loose: list[Driven], outermost: list[Driven]) -> list[Driven]:
         """The loose legs round a trip's end, and round what may be its real end."""

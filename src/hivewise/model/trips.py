@@ -57,9 +57,9 @@ def find_pieces(legs: Iterable[Driven], roads: Mapping[int, Segment]) -> list[Tr
         together = list(group)
         for leg in together if len(together) == 1 else _in_order(together, roads, waiting_at):
             road = roads[leg[1]]
-            if trip := _taker(waiting_at[road.from_node], leg, road.from_node):
+            if trip := _taker(waiting_at[road.from_node], leg, road.from_node, roads):
                 trip.destination = road.to_node
-            elif trip := _taker(waiting_at[road.to_node], leg, road.to_node):
+            elif trip := _taker(waiting_at[road.to_node], leg, road.to_node, roads):
                 trip.destination = road.from_node
             else:
                 found.append(trip := Trip(road.from_node, road.to_node))
@@ -69,14 +69,16 @@ def find_pieces(legs: Iterable[Driven], roads: Mapping[int, Segment]) -> list[Tr
     return found
 
 
-def _taker(waiting: list[Trip], leg: Driven, junction: int) -> Trip | None:
+def _taker(
+    waiting: list[Trip], leg: Driven, junction: int, roads: Mapping[int, Segment]
+) -> Trip | None:
     """The trip that goes on from a junction by this leg. One road twice is two observations."""
     waiting[:] = [trip for trip in waiting[-_MOST_AT_ONCE:] if trip.waits(junction, leg[0])]
     if len(waiting) > 1:  # the one that arrived first, since the other may still be in a jam
         waiting.sort(key=lambda trip: trip.legs[-1][0] + trip.legs[-1][2])
     for trip in waiting:
         is_ahead = junction == trip.destination
-        if trip.legs[-1 if is_ahead else 0][1] != leg[1]:
+        if roads[trip.legs[-1 if is_ahead else 0][1]].segment != roads[leg[1]].segment:
             waiting.remove(trip)
             if not is_ahead:
                 trip.legs.reverse()

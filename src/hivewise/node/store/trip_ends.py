@@ -21,16 +21,21 @@ from hivewise.node.store.trip_table import Trip
 
 
 class _AsDriven:
-    """A map of the roads as their trips found them, under ids of its own. Implements `Streets`."""
+    """A map of the roads as their trips found them, under ids of its own. Implements `Streets`.
+
+    A road that was driven under several maps has an entry for each, all with one `segment`.
+    """
 
     def __init__(self, roads: Roads, zone: tzinfo) -> None:
         self.segments: dict[int, Segment] = {}
         self._roads, self._zone = roads, zone
         self._keys: dict[int, RoadKey] = {}
-        self._in_degrees: set[int] = set()
+        self._in_degrees: set[Segment] = set()
+        self._names: dict[Segment, int] = {}
+        """By the road as it was last seen."""
 
     def distance_m(self, segment: Segment, x: float, y: float) -> float:
-        return distance_m(segment, x, y, segment.segment in self._in_degrees)
+        return distance_m(segment, x, y, segment in self._in_degrees)
 
     def legs(self, trips: Iterable[Trip]) -> Iterator[tuple[int, Driven]]:
         sound = [(_id(trip.road), trip) for trip in trips if trip.content()]
@@ -39,8 +44,9 @@ class _AsDriven:
             self._keys |= new
             for id, key in new.items():
                 if row := rows.get(key):
-                    self.segments[id] = replace(row.road, segment=id)
-                    self._in_degrees |= {id} if row.geographic else set()
+                    name = self._names.setdefault(row.places[0].road, id)
+                    self.segments[id] = road = replace(row.road, segment=name)
+                    self._in_degrees |= {road} if row.geographic else set()
         for id, trip in sound:
             starts_s, _, seconds = driven(trip.observation(), self._zone)
             yield trip.number, (starts_s, id, seconds)
