@@ -31,7 +31,7 @@ def offers_at(world: World, at_s: float) -> Offers:
     offers: Offers = defaultdict(dict)
     for device, rows in enumerate(seen.by_device(len(world.devices))):
         if world.devices[device].name not in stopped:
-            model = Model.from_history(seen[rows].samples(), world.today)
+            model = Model.from_history(seen[rows].samples(), world.today, roads=world.city.segments)
             for context, estimate in model.estimates.items():
                 offers[context][device] = estimate
     return dict(offers)

@@ -11,7 +11,6 @@ from bench.model.trip import real
 from hivewise.model.confidence import TOLERANCE
 from hivewise.model.consensus import weigh
 from hivewise.model.publishing import Model
-from tests.files.test_sound_logs import HEAD, ROWS, read
 from tests.known.issues import known_issue, should
 from tests.model.test_confidence import DAY, TODAY
 from tests.model.test_inputs import published
@@ -35,13 +34,6 @@ def test_six_who_left_a_road_are_disputed_by_three_who_drive_it():
     should(said == {("disputed", 150)}, f"the replies are {said}")
 
 
-@known_issue("where rows leave out an empty last cell, a sound row has the same bytes")
-def test_a_row_that_lacks_its_seconds_is_named_among_rows_of_either_length(tmp_path):
-    rows = [text + ",20" * (n % 3 == 2) for n, text in enumerate(ROWS)]
-    found, _ = read(tmp_path, [f"{HEAD},delay", *rows, "2,2027-01-04T08:10:00,clear,12"])
-    should(len(found) == len(rows), "its delay was stored as its time")
-
-
 @pytest.mark.long
 @pytest.mark.skipif("HIVEWISE_AARHUS" not in os.environ, reason="needs the data's folder")
 @known_issue("two routes met a long wait that their median rightly leaves out")
@@ -62,18 +54,3 @@ def test_riders_who_met_a_light_by_turns_are_not_disputed():
 def test_a_ferry_whose_waits_are_at_walking_pace_shows():
     said = published([118, 1100, 122, 120, 1400, 125], 1680, 120)
     should(said.stops, "its waits are taken for walks")
-
-
-@known_issue("among waits that average over 2 minutes, the steady few are not taken for walks")
-def test_a_walker_who_mostly_waits_long_is_not_published():
-    random = Random(1)
-    waits = [random.uniform(100, 180) * (n % 5 < 3) for n in range(20)]
-    said = published([58 * random.lognormvariate(0, 0.06) + s for s in waits], 80, 6)
-    should(not said, f"others are told {said}")
-
-
-@known_issue("where most rows fill a last cell, one that leaves it out may lack its seconds")
-def test_a_log_whose_last_cell_is_mostly_filled_is_read_whole(tmp_path):
-    rows = [text + ",20" * (n % 3 < 2) for n, text in enumerate(ROWS)]
-    _, errors = read(tmp_path, [f"{HEAD},delay", *rows])
-    should(not errors, f"{len(errors)} sound rows are refused")

@@ -237,6 +237,32 @@ def test_no_figures_that_a_peer_can_send_break_the_pool(estimates):
     assert 0 <= pooled.low_s <= pooled.seconds <= pooled.high_s and isfinite(pooled.high_s)
 
 
+@pytest.mark.parametrize(("riders", "rides"), [(4, 6), (2, 8), (4, 8), (2, 12)])
+def test_riders_who_met_one_light_more_or_less_often_are_seldom_disputed(riders, rides):
+    random = Random(rides)
+
+    def rider():
+        waits_s = [random.uniform(70, 110) * (random.random() < 0.5) for _ in range(rides)]
+        return commuted([45 * random.lognormvariate(0, 0.1) + wait_s for wait_s in waits_s])
+
+    panels = [
+        sorted([rider() for _ in range(riders)], key=lambda one: -one.confidence)
+        for _ in range(400)
+    ]
+    assert sum(weigh(panel)[2] for panel in panels) <= 2
+
+
+def test_a_rider_who_met_both_red_and_green_reconciles_those_who_met_one():
+    green, red = (commuted(trips(4, seconds, 0.03)) for seconds in (45, 135))
+    both = commuted(trips(6, 45, 0.1) + trips(6, 135, 0.1))
+    assert not weigh([red, green, green, both])[2]
+
+
+def test_experts_who_are_unsure_themselves_dispute_nobody():
+    assert not weigh([expert(5, 3, 0.9), expert(40, 3, 1.2), expert(40, 3, 1.2)])[2]
+    assert weigh([expert(5, 3, 0.9), expert(40), expert(40)])[2]
+
+
 def test_two_riders_who_had_green_on_their_few_trips_do_not_outvote_a_box():
     box, lucky = commuted(trips(40, 4, 0.1) + trips(56, 44, 0.2)), commuted(trips(4, 4, 0.1))
     pooled, reply, disputed = weigh([box, lucky, lucky])

@@ -196,11 +196,12 @@ def test_trips_on_a_road_that_is_off_the_map_make_no_step():
     assert model.cells[away].waiting == 3
 
 
+@pytest.mark.parametrize("waits_s", [(40, 90), (100, 180), (120, 300)])
 @pytest.mark.parametrize("share", [0.2, 0.6, 0.7])
-def test_a_walker_who_waits_at_the_lights_is_not_published(share):
+def test_a_walker_who_waits_at_the_lights_is_not_published(share, waits_s):
     random = Random(1)
     for _ in range(30):
-        waits = [random.uniform(40, 90) * (n < 20 * share) for n in range(20)]
+        waits = [random.uniform(*waits_s) * (n < 20 * share) for n in range(20)]
         random.shuffle(waits)
         assert not published([58 * random.lognormvariate(0, 0.06) + s for s in waits], 80, 6)
 

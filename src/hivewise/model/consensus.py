@@ -6,7 +6,7 @@ the measurements behind the limits.
 """
 
 from collections.abc import Sequence
-from math import e, exp, fsum, inf, log, pi, sqrt
+from math import e, exp, fsum, inf, log, pi, prod, sqrt
 from typing import Final
 
 from msgspec.structs import astuple, replace
@@ -53,6 +53,8 @@ class _Opinion:
         self.low: float = low
         self.high: float = high
         self.doubt: float = min(max(error, _ERRORS[0]), _ERRORS[1]) ** 2
+        self.own_doubt: float = max(error, _ERRORS[0]) ** 2
+        """With no cap: doubt does not excuse an expert, but it does weaken its word on others."""
         self.idle: int = idle_of(estimate)
         self.fade: float = 0.5 ** (self.idle * PERIOD_DAYS / HALF_LIFE_DAYS)
         self.count: int = min(max(estimate.count, 1), COUNTS[-1])
@@ -60,6 +62,8 @@ class _Opinion:
         self.stops: Stops | None = stops if stops is not None and is_sound(stops) else None
         self.alike: int = 1
         """The riders of few trips who say much the same, itself included."""
+        self.lucky_by: set[int] = set()
+        """The places of the experts among whose trips its few may lie by luck."""
         # The same three times, of the trips that met no stop.
         self.moving: float = time
         self.below: float = time - low
@@ -86,6 +90,7 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     few = [o for o in opinions if o.count < _ENOUGH_TRIPS and o.stops is None]
     for one in few:
         one.alike = sum([abs(one.time - other.time) < TWO_AGAINST[1] for other in few])
+        one.lucky_by = {n for n, other in enumerate(opinions) if _may_be_luck(one, other)}
     voters = [opinion for opinion in opinions if not _outdated(opinion, opinions)]
     rivals = _agreed_against(first, voters)
     contradicted = bool(rivals) or _outvoted(first, voters)
@@ -119,23 +124,36 @@ def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
     """1 if `other` says that `one` is far too slow, -1 if far too quick, and otherwise 0."""
     errors, least = limits
     gap = one.time - other.time
-    if abs(gap) <= max(errors * sqrt(one.doubt + other.doubt), least):
+    if abs(gap) <= max(errors * sqrt(one.doubt + other.own_doubt), least):
         return 0
     # Where about half of the trips stop, the median falls among the quick or the slow by chance.
     # And a rider with few trips may have met the one kind only.
-    if _explains(other, one) or (_explains(one, other) and _may_be_luck(other, one)):
+    if _explains(other, one) or _may_be_luck(other, one) or one.lucky_by & other.lucky_by:
         return 0
     return 1 if gap > 0 else -1
 
 
 def _may_be_luck(rider: _Opinion, one: _Opinion) -> bool:
-    """Whether a rider may have met only one kind of that one's trips, on the road as it is now."""
-    if one.stops is None or not rider.count < _ENOUGH_TRIPS <= one.count or _is_newer(rider, one):
+    """Whether chance may have given them such different shares of stops, on the road as it is."""
+    if one.stops is None or not _explains(one, rider) or _is_newer(rider, one):
         return False
-    is_quick = _stopped_share(rider, one.stops) < 0.5
-    share = 1 - one.stops.share if is_quick else one.stops.share
+    share = rider.stops.share if rider.stops else round(_stopped_share(rider, one.stops))
+    usual = one.stops.share
+    if share > usual:
+        share, usual = 1 - share, 1 - usual
+    chance = _chance_of_at_most(round(share * rider.count), rider.count, usual, one.count)
     # For several riders to have had such luck, it must be far commoner.
-    return bool(share**rider.count >= _LEAST_LUCK * rider.alike**2)
+    return chance >= _LEAST_LUCK * rider.alike**2
+
+
+def _chance_of_at_most(met: int, trips: int, share: float, known: int) -> float:
+    """That so few of these trips are of a kind that had this share of the `known` ones."""
+    hits, misses = share * known + 0.5, (1 - share) * known + 0.5
+    total = chance = prod([(misses + n) / (hits + misses + n) for n in range(trips)])
+    for n in range(met):  # the terms of the beta-binomial distribution
+        chance *= (trips - n) * (hits + n) / ((n + 1) * (misses + trips - n - 1))
+        total += chance
+    return total
 
 
 def _is_newer(other: _Opinion, one: _Opinion) -> bool:
@@ -158,7 +176,7 @@ def _is_apart(one: _Opinion, opinions: list[_Opinion]) -> bool:
     others = [other for other in opinions if other is not one]
     times = sorted(other.time for other in others)
     middle = (times[(len(times) - 1) // 2] + times[len(times) // 2]) / 2
-    doubt = one.doubt + 1 / fsum([1 / other.doubt for other in others])
+    doubt = one.doubt + 1 / fsum([1 / other.own_doubt for other in others])
     errors, least = APART
     if one.count < _ENOUGH_TRIPS or one.stops is not None:
         # Among hundreds, some rider's few trips agree, or the slower of them look like stops.

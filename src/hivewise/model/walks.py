@@ -12,6 +12,7 @@ from hivewise.model.sifting import slowest_moving
 _WALKING_KMH: Final = (2.5, 8.0)
 _WALKING_PACE: Final = 3  # times the free-flow time, at least
 LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
+_WALKERS_WAIT_S: Final = 300  # the most that a walker waits to cross, on average
 _CLEAR_GAP: Final = 0.7  # in log time. It parts two groups even if one is too small to be fitted
 _REACH: Final = 2  # deviations above the mean, within which any group of walks lies
 
@@ -41,14 +42,14 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     slowest = ordered[gaps[-1]] if gaps else slowest_moving(ordered)
     quick = [trip for trip in trips if trip[1] <= slowest]
     slow = [trip for trip in trips if trip[1] > slowest]
-    waits_long = bool(slow) and _mean_s(slow) - _mean_s(quick) > LONGEST_LIGHT_S
+    wait_s = _mean_s(slow) - _mean_s(quick) if slow else 0.0
     if _are_walks(road, quick, [], each):
         # A walker stops at lights too. Among long waits, the few shortest only look like walks.
-        are_few = waits_long and 2 * evidence_of(quick).count < len(trips)
+        are_few = wait_s > _WALKERS_WAIT_S and 2 * evidence_of(quick).count < len(trips)
         return trips if are_few and not _are_walks(road, slow, [], each) else []
     if not slow:
         return trips
-    if waits_long:
+    if wait_s > LONGEST_LIGHT_S:
         return quick if _are_walks(road, slow, quick, each) else trips
     return [] if _are_walks(road, trips, [], each) else trips
 
