@@ -24,7 +24,7 @@ from hivewise.model.stops import (
     unseen_s,
     with_blind_legs,
 )
-from hivewise.model.walks import LONGEST_LIGHT_S
+from hivewise.model.walks import LONGEST_LIGHT_S, hides_a_light, walked_s
 
 SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.3, "fog": 1.1}
 """Rules of thumb, used only where nobody knows a leg in the trip's weather."""
@@ -56,6 +56,8 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     """How far its experts have too few trips to rule out stops."""
     quicker_s: float = 0.0
     """What it may save on average, if their few trips all stopped and others do not."""
+    walked_s: float = 0.0
+    """How far its stops may be too few, as others like them were taken for walks."""
 
     @property
     def deviation(self) -> float:
@@ -87,7 +89,8 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
         experts = reply.consensus.experts if reply.consensus else 1
         if times.stops:
             count = max(reply.count or 0, STEP)
-            times = replace(times, unseen_s=unseen_s(times.stops, count, experts))
+            more_s = unseen_s(times.stops, count, experts)
+            times = replace(times, unseen_s=more_s, walked_s=walked_s(segment, times.stops, count))
         elif blind := blindness(reply.count or 0, experts):
             delay_s = max(times.seconds - _HELD_UP * segment.free_flow_s, 0)
             times = replace(times, blind=blind, quicker_s=blind * _MAY_BE_QUICK * delay_s)
@@ -99,7 +102,8 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
         if (seconds := _moved(dry_s, other, slot, guess_s)) and not _is_jam(times, other, slot):
             deviation = math.hypot(times.deviation, NEARBY_DEVIATION)
             return Times("nearby", *_around(seconds, deviation), stops=times.stops)
-    return Times("free_flow", *_around(guess_s * slower, FREE_FLOW_DEVIATION))
+    guess = _around(guess_s * slower, FREE_FLOW_DEVIATION)
+    return Times("free_flow", *guess, blind=float(hides_a_light(segment)))
 
 
 def pace_of(slot: int) -> float:
@@ -123,8 +127,9 @@ def between(own: Times, other: Times, weight: float) -> Times:
     degraded = own.degraded or other.degraded
     blind = (1 - weight) * own.blind + weight * other.blind
     less_s = (1 - weight) * own.quicker_s + weight * other.quicker_s
+    hidden_s = (1 - weight) * own.walked_s + weight * other.walked_s
     times = Times(
-        own.source, seconds, low_s, high_s, vouched, None, more_s, degraded, blind, less_s
+        own.source, seconds, low_s, high_s, vouched, None, more_s, degraded, blind, less_s, hidden_s
     )
     parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
     if not parts:
@@ -149,8 +154,9 @@ def widened(
 ) -> tuple[float, float, float]:
     """A median and its interval as they are given out, allowing for what few trips cannot show."""
     seconds, low_s, high_s = times_s
-    if any(blind := [leg.blind for leg in legs]):
-        high_s = with_blind_legs(seconds, high_s, blind)
+    blind = [leg.blind for leg in legs]
+    high_s = with_blind_legs(seconds, high_s, blind, [leg.walked_s for leg in legs])
+    if any(blind):
         # With nearly no trips left above the interval, more may lie below it.
         low_s *= (seconds / low_s) ** (_GIVEN_UP * sum(blind) / len(blind)) if low_s else 1
         quicker_s = [leg.quicker_s for leg in legs]

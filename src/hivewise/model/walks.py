@@ -4,6 +4,7 @@ from math import exp, sqrt
 from typing import Final
 
 from hivewise.model.citymap import Segment
+from hivewise.model.estimate import Stops
 from hivewise.model.history import Trip
 from hivewise.model.moments import evidence_of
 from hivewise.model.posterior import STEP, Evidence
@@ -12,6 +13,7 @@ from hivewise.model.sifting import slowest_moving
 _WALKING_KMH: Final = (2.5, 8.0)
 _WALKING_PACE: Final = 3  # times the free-flow time, at least
 LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
+_RED_S: Final = 40  # an ordinary wait at a light
 _WALKERS_WAIT_S: Final = 300  # the most that a walker waits to cross, on average
 _CLEAR_GAP: Final = 0.7  # in log time. It parts two groups even if one is too small to be fitted
 _REACH: Final = 2  # deviations above the mean, within which any group of walks lies
@@ -52,6 +54,22 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     if wait_s > LONGEST_LIGHT_S:
         return quick if _are_walks(road, slow, quick, each) else trips
     return [] if _are_walks(road, trips, [], each) else trips
+
+
+def hides_a_light(road: Segment) -> bool:
+    """Whether it is so short that riders who mostly meet red are taken for walkers."""
+    return _is_walking_pace(road, road.free_flow_s + _RED_S)
+
+
+def walked_s(road: Segment, stops: Stops, count: int) -> float:
+    """A wait, times how far other riders' waits like it may have been taken for walks.
+
+    Nothing tells a few of them from walks, so those that are published are too few.
+    """
+    waits_s = [stops.wait_s + side * stops.wait_deviation_s for side in (-1, 0, 1)]
+    if any(s > LONGEST_LIGHT_S and _is_walking_pace(road, stops.moving_s + s) for s in waits_s):
+        return stops.wait_s * min(2 * STEP / count, 1)
+    return 0.0
 
 
 def _is_walking_pace(road: Segment, seconds: float) -> bool:
