@@ -198,14 +198,15 @@ async def test_a_route_of_lights_and_a_ferry_takes_a_time_that_real_trips_take(f
     )
 
 
-async def covered(road, riders, days, legs):
+async def covered(road, riders, days, legs, mapped=False):
     """The share of real trips in the intervals of routes over such roads."""
     random, offered = Random(riders), defaultdict(list)
     city = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(100)]
     contexts = [context_of(leg.segment, slot_of("weekday", 8, "clear")) for leg in city]
+    roads = {leg.segment: leg for leg in city if mapped}
     for _ in range(riders):
         samples = [(c, DAY - ago, road.drive(random)) for c in contexts for ago in range(days)]
-        for context, estimate in Model.from_history(samples, TODAY).estimates.items():
+        for context, estimate in Model.from_history(samples, TODAY, roads=roads).estimates.items():
             offered[context].append(estimate)
     ask_all = Oracle(offered).ask_all
     routes = [random.sample(city, legs) for _ in range(30)]
@@ -225,12 +226,30 @@ async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(r
     assert 0.77 < await covered(Road(40, 0, (0, 0)), riders, days, legs=1) < 0.9
 
 
+@pytest.mark.parametrize(
+    ("name", "riders", "days", "legs"),
+    [
+        ("a ferry", 4, 8, 1),
+        ("a ferry", 4, 8, 20),
+        ("a ferry", 20, 6, 20),
+        ("a crossing", 4, 6, 20),
+        ("a light, 2 in 3", 1, 4, 1),
+    ],
+)
+async def test_a_route_allows_for_waits_that_riders_took_for_walks(name, riders, days, legs):
+    assert await covered(ROADS_WITH_STOPS[name], riders, days, legs, mapped=True) > 0.7
+
+
+async def test_a_short_route_allows_for_a_crossing_that_four_trips_cannot_show():
+    assert await covered(ROADS_WITH_STOPS["a crossing"], 4, 4, legs=3) > 0.7
+
+
 UNSEEN = pytest.mark.xfail(strict=True, reason="known issue: a lone long wait does not count")
 
 
 @pytest.mark.parametrize(
     ("riders", "days", "legs"),
-    [(20, 7, 1), (20, 7, 5), pytest.param(20, 7, 20, marks=UNSEEN)]
+    [(20, 7, 1), (20, 7, 5), (20, 7, 20)]
     + [pytest.param(n, 4, legs, marks=UNSEEN) for n in (1, 4, 20) for legs in (1, 5, 20)],
 )
 async def test_a_route_allows_for_ferries_that_riders_of_few_trips_missed(riders, days, legs):

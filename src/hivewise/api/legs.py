@@ -34,7 +34,10 @@ FREE_FLOW_DEVIATION: Final = 0.35
 _HELD_UP: Final = 2  # times the free-flow time, beyond which a time may hold a stop
 _MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few trips all stopped
 _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
-_GIVEN_UP: Final = 0.2  # of the reach below the median, by legs that are widened above it
+_GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
+# Times a leg's `walked_s`: what its mean delay may lack, and how far above that a slow trip lies.
+_WALKED_MEAN: Final = 0.4
+_WALKED_REACH: Final = 1.2
 _FERRY: Final = 5  # times the moving time, which with a long wait is more than a rush adds
 
 
@@ -89,8 +92,9 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
         experts = reply.consensus.experts if reply.consensus else 1
         if times.stops:
             count = max(reply.count or 0, STEP)
-            more_s = unseen_s(times.stops, count, experts)
-            times = replace(times, unseen_s=more_s, walked_s=walked_s(segment, times.stops, count))
+            hidden_s = walked_s(segment, times.stops, count)
+            more_s = unseen_s(times.stops, count, experts) + _WALKED_MEAN * hidden_s
+            times = replace(times, unseen_s=more_s, walked_s=hidden_s)
         elif blind := blindness(reply.count or 0, experts):
             delay_s = max(times.seconds - _HELD_UP * segment.free_flow_s, 0)
             times = replace(times, blind=blind, quicker_s=blind * _MAY_BE_QUICK * delay_s)
@@ -154,9 +158,10 @@ def widened(
 ) -> tuple[float, float, float]:
     """A median and its interval as they are given out, allowing for what few trips cannot show."""
     seconds, low_s, high_s = times_s
-    blind = [leg.blind for leg in legs]
-    high_s = with_blind_legs(seconds, high_s, blind, [leg.walked_s for leg in legs])
-    if any(blind):
+    if hidden_s := [_WALKED_REACH * leg.walked_s for leg in legs if leg.walked_s]:
+        high_s = seconds + math.hypot(high_s - seconds, *hidden_s)
+    if any(blind := [leg.blind for leg in legs]):
+        high_s = with_blind_legs(seconds, high_s, blind)
         # With nearly no trips left above the interval, more may lie below it.
         low_s *= (seconds / low_s) ** (_GIVEN_UP * sum(blind) / len(blind)) if low_s else 1
         quicker_s = [leg.quicker_s for leg in legs]

@@ -5,7 +5,7 @@ Their times are a mixture of two log-normal groups, one that keeps moving and on
 
 from collections.abc import Sequence
 from functools import lru_cache
-from math import erf, exp, fsum, log, sqrt
+from math import erf, exp, fsum, hypot, log, sqrt
 from typing import Final, TypeAlias
 
 from msgspec.structs import replace
@@ -27,7 +27,6 @@ _LUCK: Final = 0.45  # standard errors by which experts picked from many have wa
 _LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the rest widens it
 _BLINDNESS: Final = {3: (1.0, 1.0), 6: (0.8, 0.0)}  # by count, of a sole expert and of several
 _ORDINARY_DELAY_S: Final = (12.0, 45.0)  # its mean, and how far above that one trip in ten lies
-_WALKED: Final = (0.5, 0.8)  # the same, as shares of a wait that riders may have taken for a walk
 
 _Group: TypeAlias = tuple[float, float, float]
 """A share of the trips, with the mean and the deviation of their log times."""
@@ -170,7 +169,7 @@ def unseen_s(stops: Stops, count: int, experts: int) -> float:
         hidden = 0  # among so many trips, a stop shows
     variance = max(_square(stops) - (stops.share * stops.wait_s) ** 2, 0.0)
     luck_s = _LUCK * sqrt(variance / count) if experts >= _MOST_EXPERTS else 0.0
-    return max(hidden * one_s, luck_s)
+    return hypot(hidden * one_s, luck_s)
 
 
 def blindness(count: int, experts: int) -> float:
@@ -181,18 +180,11 @@ def blindness(count: int, experts: int) -> float:
     return _BLINDNESS.get(count, (0.0, 0.0))[experts > 1]
 
 
-def with_blind_legs(
-    seconds: float, high_s: float, blind: Sequence[float], walked_s: Sequence[float]
-) -> float:
-    """The high end of an interval, if each leg may have an ordinary light or crossing.
-
-    Or more waits than it shows, of those that look like walks.
-    """
-    more_s, reach_s = 0.0, high_s - seconds
-    for (mean, reach), legs in (_ORDINARY_DELAY_S, blind), (_WALKED, walked_s):
-        more_s += mean * fsum(legs)
-        reach_s = sqrt(reach_s**2 + reach**2 * fsum(one * one for one in legs))
-    return seconds + more_s + reach_s
+def with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> float:
+    """The high end of an interval, if each leg may have an ordinary light or crossing."""
+    mean_s, deviation_s = _ORDINARY_DELAY_S
+    variance = deviation_s**2 * fsum(one * one for one in blind)
+    return seconds + mean_s * fsum(blind) + sqrt((high_s - seconds) ** 2 + variance)
 
 
 def hidden_share(share: float, count: int) -> float:
