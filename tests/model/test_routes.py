@@ -232,8 +232,8 @@ async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(r
         ("a ferry", 4, 8, 1),
         ("a ferry", 4, 8, 20),
         ("a ferry", 20, 6, 20),
-        ("a crossing", 4, 6, 20),
-        ("a light, 2 in 3", 1, 4, 1),
+        ("a crossing", 20, 7, 20),
+        ("a light, 2 in 3", 1, 4, 20),
     ],
 )
 async def test_a_route_allows_for_waits_that_riders_took_for_walks(name, riders, days, legs):

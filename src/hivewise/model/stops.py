@@ -5,7 +5,7 @@ Their times are a mixture of two log-normal groups, one that keeps moving and on
 
 from collections.abc import Sequence
 from functools import lru_cache
-from math import erf, exp, fsum, hypot, log, sqrt
+from math import erf, exp, fsum, log, sqrt
 from typing import Final, TypeAlias
 
 from msgspec.structs import replace
@@ -169,7 +169,7 @@ def unseen_s(stops: Stops, count: int, experts: int) -> float:
         hidden = 0  # among so many trips, a stop shows
     variance = max(_square(stops) - (stops.share * stops.wait_s) ** 2, 0.0)
     luck_s = _LUCK * sqrt(variance / count) if experts >= _MOST_EXPERTS else 0.0
-    return hypot(hidden * one_s, luck_s)
+    return max(hidden * one_s, luck_s)
 
 
 def blindness(count: int, experts: int) -> float:
