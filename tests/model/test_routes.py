@@ -233,11 +233,16 @@ async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(r
         ("a ferry", 4, 8, 20),
         ("a ferry", 20, 6, 20),
         ("a crossing", 20, 7, 20),
-        ("a light, 2 in 3", 1, 4, 20),
     ],
 )
 async def test_a_route_allows_for_waits_that_riders_took_for_walks(name, riders, days, legs):
     assert await covered(ROADS_WITH_STOPS[name], riders, days, legs, mapped=True) > 0.7
+
+
+async def test_an_unknown_road_may_be_one_whose_red_light_was_taken_for_walks():
+    short = await ask_trip([Segment(0, 0, 1, 0, 0, 56, 4)], at(3), "clear", Oracle({}).ask_all)
+    long = await ask_trip(ROUTE[:1], at(3), "clear", Oracle({}).ask_all)
+    assert short.seconds == 4 and short.high_s > 44 and long.high_s < 2 * long.seconds
 
 
 async def test_a_short_route_allows_for_a_crossing_that_four_trips_cannot_show():
