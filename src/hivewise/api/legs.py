@@ -24,13 +24,13 @@ from hivewise.model.stops import (
     unseen_s,
     with_blind_legs,
 )
-from hivewise.model.walks import LONGEST_LIGHT_S, hides_a_light, walked_s
+from hivewise.model.walks import LONGEST_LIGHT_S, hidden_light_s, walked_s
 
 SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.3, "fog": 1.1}
 """Rules of thumb, used only where nobody knows a leg in the trip's weather."""
 # How far off a filled leg is taken to be, in log time.
 NEARBY_DEVIATION: Final = 0.15
-FREE_FLOW_DEVIATION: Final = 0.35
+FREE_FLOW_DEVIATION: Final = 0.34
 _HELD_UP: Final = 2  # times the free-flow time, beyond which a time may hold a stop
 _MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few trips all stopped
 _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
@@ -60,7 +60,7 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     quicker_s: float = 0.0
     """What it may save on average, if their few trips all stopped and others do not."""
     walked_s: float = 0.0
-    """How far its stops may be too few, as others like them were taken for walks."""
+    """A wait that it may show too seldom, as riders took it for a walk."""
 
     @property
     def deviation(self) -> float:
@@ -107,7 +107,7 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
             deviation = math.hypot(times.deviation, NEARBY_DEVIATION)
             return Times("nearby", *_around(seconds, deviation), stops=times.stops)
     guess = _around(guess_s * slower, FREE_FLOW_DEVIATION)
-    return Times("free_flow", *guess, blind=float(hides_a_light(segment)))
+    return Times("free_flow", *guess, walked_s=hidden_light_s(segment))
 
 
 def pace_of(slot: int) -> float:

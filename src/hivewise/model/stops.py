@@ -26,7 +26,8 @@ _MOST_EXPERTS: Final = 4  # in a consensus, so that more riders may know the roa
 _LUCK: Final = 0.45  # standard errors by which experts picked from many have waited too little
 _LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the rest widens it
 _BLINDNESS: Final = {3: (1.0, 1.0), 6: (0.8, 0.0)}  # by count, of a sole expert and of several
-_ORDINARY_DELAY_S: Final = (12.0, 45.0)  # its mean, and how far above that one trip in ten lies
+_ORDINARY_DELAY_S: Final = (12.0, 32.0)  # its mean, and how far above that one trip in ten lies
+_ONE_CROSSING: Final = (45.0, 4)  # how far on each of so few legs, where one long wait decides it
 
 _Group: TypeAlias = tuple[float, float, float]
 """A share of the trips, with the mean and the deviation of their log times."""
@@ -183,7 +184,8 @@ def blindness(count: int, experts: int) -> float:
 def with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> float:
     """The high end of an interval, if each leg may have an ordinary light or crossing."""
     mean_s, deviation_s = _ORDINARY_DELAY_S
-    variance = deviation_s**2 * fsum(one * one for one in blind)
+    legs, (further_s, few) = fsum(one * one for one in blind), _ONE_CROSSING
+    variance = max(deviation_s**2 * legs, further_s**2 * min(legs, few))
     return seconds + mean_s * fsum(blind) + sqrt((high_s - seconds) ** 2 + variance)
 
 

@@ -13,8 +13,9 @@ from hivewise.model.sifting import slowest_moving
 _WALKING_KMH: Final = (2.5, 8.0)
 _WALKING_PACE: Final = 3  # times the free-flow time, at least
 LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
-_RED_S: Final = 40  # an ordinary wait at a light
+_RED_S: Final = 40.0  # an ordinary wait at a light
 _WALKERS_WAIT_S: Final = 300  # the most that a walker waits to cross, on average
+_WITH_TRIPS: Final = 0.75  # the power by which more trips take fewer waits for walks
 _CLEAR_GAP: Final = 0.7  # in log time. It parts two groups even if one is too small to be fitted
 _REACH: Final = 2  # deviations above the mean, within which any group of walks lies
 
@@ -56,9 +57,9 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     return [] if _are_walks(road, trips, [], each) else trips
 
 
-def hides_a_light(road: Segment) -> bool:
-    """Whether it is so short that riders who mostly meet red are taken for walkers."""
-    return _is_walking_pace(road, road.free_flow_s + _RED_S)
+def hidden_light_s(road: Segment) -> float:
+    """An ordinary red, if the road is so short that those who mostly meet one seem to walk."""
+    return _RED_S if _is_walking_pace(road, road.free_flow_s + _RED_S) else 0.0
 
 
 def walked_s(road: Segment, stops: Stops, count: int) -> float:
@@ -68,7 +69,7 @@ def walked_s(road: Segment, stops: Stops, count: int) -> float:
     """
     waits_s = [stops.wait_s + side * stops.wait_deviation_s for side in (-1, 0, 1)]
     if any(s > LONGEST_LIGHT_S and _is_walking_pace(road, stops.moving_s + s) for s in waits_s):
-        return stops.wait_s * min(2 * STEP / count, 1)
+        return stops.wait_s * min(2 * STEP / count, 1) ** _WITH_TRIPS
     return 0.0
 
 
