@@ -26,8 +26,8 @@ _MOST_EXPERTS: Final = 4  # in a consensus, so that more riders may know the roa
 _LUCK: Final = 0.45  # standard errors by which experts picked from many have waited too little
 _LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the rest widens it
 _BLINDNESS: Final = {3: (1.0, 1.0), 6: (0.8, 0.0)}  # by count, of a sole expert and of several
-_ORDINARY_DELAY_S: Final = (12.0, 32.0)  # its mean, and how far above that one trip in ten lies
-_ONE_CROSSING: Final = (45.0, 4)  # how far on each of so few legs, where one long wait decides it
+_ORDINARY_DELAY_S: Final = (10.0, 32.0)  # its mean, and how far above that one trip in ten lies
+_ONE_CROSSING: Final = (47.0, 4)  # how far on each of so few legs, where one long wait decides it
 
 _Group: TypeAlias = tuple[float, float, float]
 """A share of the trips, with the mean and the deviation of their log times."""
