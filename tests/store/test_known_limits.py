@@ -1,25 +1,10 @@
 """What a store has no record of."""
 
-from datetime import timedelta
-
 from hivewise.model.citymap import CityMap
 from hivewise.node.store.lost_cells import Groups
 from hivewise.node.store.roads import Roads
 from tests.known.issues import should, unless_spared
-from tests.store.trips import MORNING, ROAD, add, shown
-
-
-@unless_spared("nothing records that their dates were found false")
-def test_trips_from_a_clock_that_was_ahead_do_not_come_back(start, struck):
-    days = [day for n in range(92) if (day := MORNING + timedelta(n)).weekday() < 5]
-    for n, day in enumerate(days):
-        clock = day + timedelta(28 * (struck and 40 <= n < 48))
-        if n >= 39:
-            store = start(today=clock.date())
-        elif not n:
-            store = start(today=days[39].date())
-        add(store, (15 if n < 48 else 25) + n % 5 / 4 + n / 1000, time=clock)
-    should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
+from tests.store.trips import add, shown
 
 
 @unless_spared("release 0.5.0 kept no count of a lost road's waiting trips")

@@ -9,6 +9,7 @@ from hivewise.model.history import trips_of
 from hivewise.model.moments import is_a_step
 from hivewise.model.publishing import Cell, Model, Timed
 from hivewise.model.sifting import counted
+from hivewise.node.store.false_dates import SetBacks, true_day
 
 _SAMPLES_A_STEP: Final = 50_000
 
@@ -18,6 +19,7 @@ def relearn(
     samples: Iterable[tuple[int, Timed]],
     waiting: Mapping[Context, int],
     erased: Mapping[Context, Sequence[int]],
+    set_backs: SetBacks = (),
 ) -> dict[Context, int]:
     """Teaches an empty model numbered samples, oldest first. Returns what `ahead_of` finds.
 
@@ -34,6 +36,9 @@ def relearn(
         step.clear()
 
     for number, sample in samples:
+        if set_backs and (day := true_day(set_backs, number, sample[1])) != sample[1]:
+            ahead.update(ahead_of(model, [sample], ahead))
+            sample = sample[0], day, sample[2]
         if most := waiting.get(sample[0]):
             (kept := latest[sample[0]]).append((number, sample))
             if len(kept) > most:

@@ -11,6 +11,7 @@ from hivewise.model.holdback import HeldTrip
 from hivewise.node.store.cell_log import LogEnd
 from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import Database, StoreDamaged, sealed, unsealed
+from hivewise.node.store.false_dates import SetBacks
 from hivewise.node.store.freshness import formerly_held
 
 
@@ -43,6 +44,7 @@ class State(msgspec.Struct, frozen=True):
     """The city's, since the first trip with an offset. The cells were learned by the last."""
     line: int = 0
     """Copies of a store share it for as long as one only continues the other."""
+    set_backs: SetBacks = ()
 
     def save(self, database: Database) -> None:
         value = sealed(msgpack.encode(self))

@@ -30,6 +30,7 @@ from hivewise.model.rounding import REVISION
 from hivewise.node.store.cell_log import Cells, LogEnd, append_log, entries_of, read_log
 from hivewise.node.store.clocks import zones_named
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.false_dates import after_day_change, after_erase
 from hivewise.node.store.freshness import Freshness, uptime_s
 from hivewise.node.store.relearning import ahead_of, inherited, relearn, unmoved
 from hivewise.node.store.roads import Followed, RoadKey
@@ -68,6 +69,7 @@ class StoredModel:
         former_zones = zones_named(name for name in state.zones if name != str(zone))
         self.table = TripTable(database, city, zone, former_zones)
         self.roads = self.table.roads
+        self.state = self._with_set_backs(today)
         self.on_published: Callable[[Publication], None] = lambda _: None
         self._database, self._secret = database, state.wishes.secret
         self._saved: State | None = None
@@ -116,7 +118,8 @@ class StoredModel:
             stored = self._inherited(stored, followed, {split(c)[0] for c in stored})
         if (followed or not is_whole) and state.calendar != calendar and state.zones == zones:
             before = Model(today, private=private, roads=self.city.segments)
-            relearn(before, self._samples(self.table.scan(), self._held().keys()), waiting, {})
+            samples = self._samples(self.table.scan(), self._held().keys())
+            relearn(before, samples, waiting, {}, state.set_backs)
             stored = before.cells | stored  # what the old calendar gives on this map and release
         if state.zones != zones:
             for former in zones_named(state.zones[-1:]):
@@ -124,7 +127,7 @@ class StoredModel:
         self.state = replace(state, revision=REVISION, calendar=calendar, zones=zones)
         model = Model(today, private=private, roads=self.city.segments)
         samples = self._samples(self.table.scan(), self._held().keys())
-        self._relearn_on = relearn(model, samples, waiting, {})
+        self._relearn_on = relearn(model, samples, waiting, {}, state.set_backs)
         self._log_is_behind = True
         # Holidays are public, so a smaller step would also tell the date of the trip that moved.
         kept = unmoved(stored, model.cells)
@@ -230,7 +233,14 @@ class StoredModel:
         publication = self.model.review(
             today, self._next_version(), private=self._withheld(), renew_prior=renew_prior
         )
-        self._apply(_Change(replace(self.state, today=today), publication), saved=False)
+        state = replace(self._with_set_backs(today), today=today)
+        self._apply(_Change(state, publication), saved=False)
+
+    def _with_set_backs(self, today: date) -> State:
+        if (state := self.state).today == today:
+            return state
+        found = after_day_change(state.set_backs, state.today, today, self.table.last_number)
+        return replace(state, set_backs=found)
 
     def follow(self, city: CityMap) -> None:
         """Each trip counts for its road, under the id that this map gives it, or is set aside."""
@@ -344,7 +354,8 @@ class StoredModel:
             contexts |= self._contexts({split(c)[0] for c in latest} & set(state.by_old_calendar))
             if count:
                 state = replace(state, count=state.count - count)
-                state = replace(state, cut_loose=self._cut_loose(whole))
+                set_backs = after_erase(state.set_backs, self.table.last_number())
+                state = replace(state, cut_loose=self._cut_loose(whole), set_backs=set_backs)
                 contexts |= self._contexts(self._take_ends(self._find_ends(state)))
                 self.roads.drop_unused(roads)
             change = self._relearned(contexts, state, latest)
@@ -364,7 +375,7 @@ class StoredModel:
         cells = dict.fromkeys(self.model.cells)
         today, version = self.model.today, self._next_version()
         publication = self.model.review(today, version, replace=cells, renew_prior=True)
-        state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=())
+        state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
         self.ends = TripEnds(self._secret, self.roads, self._zone)
         self.review(self.model.today, self._private)
@@ -407,7 +418,8 @@ class StoredModel:
         wanted = ((n, sample) for n, sample in samples if sample[0] in contexts and n < first_new)
         if waiting is None:
             waiting = {context: self._waiting(context) for context in contexts}
-        ahead = dict.fromkeys(contexts, 0) | relearn(fresh, wanted, waiting, erased)
+        ahead = dict.fromkeys(contexts, 0)
+        ahead |= relearn(fresh, wanted, waiting, erased, state.set_backs)
         cells = {context: fresh.cells.get(context) for context in contexts}
         if kept := unmoved(former, fresh.cells):
             behind = {*state.by_old_calendar, *(split(context)[0] for context in kept)}
