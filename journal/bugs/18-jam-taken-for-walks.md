@@ -14,7 +14,8 @@ for one person. With one trip a day, a slow majority is dropped only if it is as
 under about 0.12.
 
 **Cost.** A rider who mostly walks a road at an uneven pace, and sometimes drives it, now publishes the walks as
-stops.
+stops. With 40 trips, 7 in 10 of them walks with a spread of 0.15, that is about 70% of such riders, and 0 to 1% in
+0.5.0. Those are the very trips of the queue that the test below must publish.
 
 **What failed.** With one trip a day, a queue that is steadier than 0.12 is still dropped, and no rule for one
 context can mend that. An observation is a road, a time and a duration. A rider who walks on four days in five

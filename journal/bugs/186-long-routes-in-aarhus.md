@@ -27,6 +27,12 @@ gives 11.42%, but `rush-hour` needs it, also for sole experts (seeds 705 to 710)
 Aarhus. Making the fade's median exact gave 11.748%, and 15.115% for two legs. Giving each leg its own unseen
 stops changed nothing. Asking three long waits of a ferry gave 11.728%, at the price that bug 81 gives.
 
+Those figures are of models with no map. With one, as nodes have, routes of 2, 5 and 10 legs err by 15.017, 12.059 and
+11.597%, against 15.127, 12.165 and 11.512% in 0.5.0. The gap for ten legs has a standard error of 0.13 points. With
+the other three weeks held out it is -0.10, -0.11 and +0.06. One road makes all of it: 0.5.0 withheld an evening's
+answer of 703 s there as walks, and the jam did not come again. Without the 32 routes over that road, ten legs err 0.11
+points less than in 0.5.0. To withhold it again would be fitting to one road, and would undo part of bug 18's fix.
+
 **Test.** `tests/model/test_routes.py`: `test_a_leg_moves_by_ratios_toward_an_hour_whose_trips_all_stopped` and
 `test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again`. The rest is expected to fail in
 `tests/known/test_model_limits.py`. The data is not in the repository, so that runs only if `HIVEWISE_AARHUS` names its folder.

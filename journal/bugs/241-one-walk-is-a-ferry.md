@@ -9,12 +9,12 @@
 
 **Cause.** The fix of bug 80 never asked whether the lone long trip was at walking pace.
 
-**Fix.** Such a trip sets no `long_wait`.
+**Fix.** `long_wait` is gone (80), so no lone long trip shows.
 
-**Cost.** A ferry's lone wait at walking pace is not flagged either (247). With four riders of four trips, that
+**Cost.** A ferry's lone wait at walking pace does not show either (247). With four riders of four trips, that
 takes the interval's cover from 85 to 62% over one such ferry, and from 98 to 2% over 20. Walks are far commoner
 than ferries.
 
 **What failed.** Nothing.
 
-**Test.** `tests/model/test_inputs.py::test_one_walk_is_no_long_wait`. Its script passes on an installed build.
+**Test.** `tests/model/test_inputs.py::test_one_walk_or_one_long_wait_does_not_show`.

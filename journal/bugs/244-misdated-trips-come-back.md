@@ -1,6 +1,6 @@
 # 244. Trips from a clock that was ahead turn an answer back when their dates come
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the model's later fixes
 
@@ -10,12 +10,14 @@
 **Cause.** A context is learned again when such dates come, in case the clock had been behind. Nothing records that
 they were found false.
 
-**Fix.** None yet. The store would have to keep a corrected date with each such trip, once later trips show that
-the days really passed.
+**Fix.** When the date goes back by over a week, the store notes its last trip's number and the new date
+(`node/store/false_dates.py`). Whenever those trips are learned again, they count as no later than that date. A leap
+forward of over a week drops the note, as the clock may have been behind.
 
-**Cost.** None.
+**Cost.** One more field in the store's state. It holds a date on which the clock was set back.
 
-**What failed.** No fix has been tried.
+**What failed.** Nothing, but two cases are left. A node that is off for over a week before the false dates have come
+looks like one whose clock was put right, and loses the note. And if an app gives false dates while the node's clock
+is right, there is no note.
 
-**Test.** `tests/store/test_known_limits.py::test_trips_from_a_clock_that_was_ahead_do_not_come_back`. It is
-expected to fail.
+**Test.** `tests/store/test_false_dates.py`. The case of a week off is an expected failure there.

@@ -36,12 +36,12 @@ def test_six_who_left_a_road_are_disputed_by_three_who_drive_it():
 
 @pytest.mark.long
 @pytest.mark.skipif("HIVEWISE_AARHUS" not in os.environ, reason="needs the data's folder")
-@known_issue("two routes met a long wait that their median rightly leaves out")
+@known_issue("one road's jam, which 0.5.0 took for walks, did not come again")
 async def test_routes_of_ten_legs_in_aarhus_err_no_more_than_in_0_5_0():
     folder = Path(os.environ["HIVEWISE_AARHUS"])
     errors = await real(folder / "observations.csv.gz", folder / "segments.csv")
-    assert errors[2] < 0.15108 and errors[5] < 0.12283
-    should(errors[10] < 0.11729, errors)
+    assert errors[2] < 0.15127 and errors[5] < 0.12166
+    should(errors[10] < 0.11513, errors)
 
 
 @known_issue("four trips show no stops, so red and green look like two different roads")
