@@ -30,12 +30,14 @@ def test_trips_from_a_clock_that_was_ahead_do_not_come_back(start, restarts):
 @unless_spared("a week off looks like a clock that was behind and is put right")
 def test_nor_do_they_after_the_node_was_off_for_over_a_week(start, struck):
     store = start(today=DAYS[39].date())
-    for n, day in enumerate(DAYS):
-        clock = day + timedelta(28 * (40 <= n < 48))
+    for n in range(90):
+        day = MORNING + timedelta(n // 5 * 7 + n % 5)
+        clock = day + timedelta(56 * (40 <= n < 48))
         if not (struck and 50 <= n < 56):
             store.tend(max(clock, DAYS[39]).date())
             drive(store, n, 15 if n < 48 else 25, clock)
-    should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
+        if n >= 75:
+            should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
 
 
 def test_dates_count_again_once_a_clock_that_was_behind_is_put_right(start):
