@@ -1,6 +1,6 @@
 """Tells walks from drives. A queue can be as slow as a walker, so the pace alone does not."""
 
-from math import exp, sqrt
+from math import exp, pow, sqrt
 from typing import Final
 
 from hivewise.model.citymap import Segment
@@ -69,7 +69,7 @@ def walked_s(road: Segment, stops: Stops, count: int) -> float:
     """
     waits_s = [stops.wait_s + side * stops.wait_deviation_s for side in (-1, 0, 1)]
     if any(s > LONGEST_LIGHT_S and _is_walking_pace(road, stops.moving_s + s) for s in waits_s):
-        return stops.wait_s * min(2 * STEP / count, 1) ** _WITH_TRIPS
+        return stops.wait_s * pow(min(2 * STEP / count, 1), _WITH_TRIPS)
     return 0.0
 
 
