@@ -142,7 +142,10 @@ class MapChange:
             for segment in self._near(place, _NEXT_ROAD_M / 2)
             if as_long(segment, place.road)
         }
-        return any(self._misses_at_most(len(missed), carried, block) for block in blocks)
+        # A map may simply lack the others, so a rival must also do as well by the shared ones.
+        shared = carried[: len(self._landmarks)]
+        tests = [(sum(not self.has_alike(p) for p in some), some) for some in (carried, shared)]
+        return any(all(self._misses_at_most(*test, block) for test in tests) for block in blocks)
 
     def _has_outline(self, places: list[Place]) -> bool:
         """Whether they reach as far as the map towards each corner, and no further."""
