@@ -19,6 +19,17 @@ def test_a_copy_that_is_held_up_while_its_expert_restarts_is_no_second_visit():
     assert story.ask("f0", road("p0")).visits == ["f0", "p0"]
 
 
+def test_a_copy_that_is_held_up_for_longer_than_any_deadline_is_no_second_visit():
+    story = town(fog=1, phones=1, links="none", relay=False, lease_s=0)
+    said = listen(story)
+    asked = story.ask("f0", road("p0"))
+    copy = next(one for _, _, one in said if isinstance(one, Ask) and one.query is not None)
+    story.load(["f0"], [road("p0")], 5, 12)
+    tell(story, "f0", "p0", copy)
+    story.run(1)
+    assert asked.visits == ["f0", "p0"]
+
+
 def test_a_home_that_has_just_restarted_carries_no_resend():
     story = town(fog=1, phones=1, links="none", relay=False)
     said = listen(story)

@@ -18,6 +18,8 @@ _ALIKE: Final = 7
 _LOOKED_AT_BYTES: Final = 1200
 _IN_FLIGHT_S: Final = 1.0
 """How much longer a resend may have been on its way than the first copy."""
+_CARRIED_S: Final = 3 * MAX_DEADLINE_S
+"""The least time for which an ask is remembered. A copy may be held up on each of three links."""
 
 
 class Answering:
@@ -63,7 +65,7 @@ class Answering:
         if self._may_have_had(ask):
             return False
         if now >= self._turn_at:
-            self._turn_at = now + MAX_DEADLINE_S
+            self._turn_at = now + _CARRIED_S
             self._carried.turn()
         self._carried.new[query_id] = True
         return self.admit(query_id ^ ask.salt, ASK)
