@@ -18,7 +18,7 @@ every keep-alive period. Nothing is refused. The first form of this left four ca
   `bench.network.dense`. Now every phone with an offer does. Nothing cheaper can work: a NAT lets nothing in to a phone that has long been
   silent, and a silent phone cannot know that the experts have left.
 - *The NAT remembers for under 18 s.* It gave the phone a new port, and the agent nudged the old one. A phone's nudge now carries a token,
-  a hash that is new with each summary. The agent notes the address that it came from, and nudges in reply if it wants that phone.
+  a hash that is good for one use, so that a replay moves nothing. The agent notes the address that it came from, and nudges in reply if it wants that phone.
 - *The agent has restarted.* It nudges in reply to any token that it does not know, so its resting phones call within one period.
 - *The recalled phone leaves too.* For as long as phones may rest under the old cut-off, a keeper now tells the agents again whenever the
   best offer that is present falls by over a tenth.
@@ -35,7 +35,7 @@ One case stays open: *the agent is dead too,* or cut off from the phone, which t
 
 A phone with no offer still sends nothing. `test_idle.py` held these phones to silences of two minutes, and now holds them to an expert's
 bytes and to their period. They also check in after `network_changed`. After a hub restarts, its resting phones call within 31 s at most, and not
-within 130 s. Someone who watches both of a phone's networks can match its token across a move, until that rest ends.
+within 130 s. An agent keeps ten tokens for each rest.
 
 **What failed.**
 

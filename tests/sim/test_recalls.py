@@ -146,3 +146,15 @@ def test_two_hubs_do_not_answer_each_other_s_nudges(seed):
     story.network.call(story.devices["f0"], lambda peer: peer.links.endpoint.nudged(forged, 1))
     story.run(1)
     assert sizes.count(NUDGE_BYTES) == 1
+
+
+def test_a_replayed_nudge_does_not_move_the_phone(seed):
+    story, heard = held_back(seed, [0.8], boxes=1, nat_s=60), []
+    endpoint = story.devices["f0"].router.links.endpoint
+    take = endpoint.on_nudge
+    endpoint.on_nudge = lambda by, token: (heard.append(token), take(by, token))
+    story.run_until(lambda: heard, 35)
+    story.network.call(story.devices["f0"], lambda _: take(story.devices["low"].address, heard[0]))
+    story.leave(*VANS)
+    story.run(3)
+    assert story.ask("f0", ROAD).node == "r0"

@@ -21,11 +21,14 @@ from hivewise.routing.packing import CONFIDENCE, confidences, mark_of, marked
 _MESSAGE_BYTES: Final = 1 << 16
 _DETOUR_WEIGHT: Final = 5000
 """An ask that came by way of a home weighs as much as a few contexts do."""
+_NUDGES: Final = 10
+"""So many of the shortest keep-alive periods fill a rest."""
 
 
-def rest_token(incarnation: int, version: int) -> int:
-    """Names a resting phone to the agent that has this summary, and to nobody else. Never 0."""
-    return int.from_bytes(blake2b(b"%d %d" % (incarnation, version), digest_size=8).digest()) | 1
+def rest_tokens(incarnation: int, ack: SummaryAck) -> list[int]:
+    """One for each nudge of a rest. They name the phone to its agent alone, and none is 0."""
+    words = [b"%d %d %d %d" % (incarnation, ack.version, ack.rest_ms, n) for n in range(_NUDGES)]
+    return [int.from_bytes(blake2b(word, digest_size=8).digest()) | 1 for word in words]
 
 
 class OwnSummary:

@@ -277,7 +277,7 @@ class Homes:
             heeded = self._trust.heeds(home.view.list_number)
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
             if home.is_agent and ack.rest_ms and self._agenda.now < self._summary.rest_until:
-                self._resting.begin(link.session.address, ack.version)
+                self._resting.begin(link.session.address, ack)
             self.placement.note_expertise()
             self.wake()
 

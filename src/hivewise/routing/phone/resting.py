@@ -10,23 +10,24 @@ from math import inf
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
+from hivewise.routing.messages import SummaryAck
 from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.watch import Watch
-from hivewise.routing.summary import OwnSummary, rest_token
+from hivewise.routing.summary import OwnSummary, rest_tokens
 
 
 class Resting:
-    __slots__ = ("_agent", "_host", "_recalled_at", "_summary", "_timer", "_token", "_watch")
+    __slots__ = ("_agent", "_host", "_recalled_at", "_summary", "_timer", "_tokens", "_watch")
 
     def __init__(self, host: Host, summary: OwnSummary, watch: Watch) -> None:
         self._host, self._summary, self._watch = host, summary, watch
         self._agent: Address | None = None
-        self._token = 0
+        self._tokens: list[int] = []
         self._timer: Timer | None = None
         self._recalled_at = -inf
 
-    def begin(self, agent: Address, version: int) -> None:
-        self._agent, self._token = agent, rest_token(self._summary.incarnation, version)
+    def begin(self, agent: Address, ack: SummaryAck) -> None:
+        self._agent, self._tokens = agent, rest_tokens(self._summary.incarnation, ack)
         self.stop()
         if any(self._summary.offers.values()):
             self._wait()
@@ -57,6 +58,7 @@ class Resting:
 
     def _nudge(self) -> None:
         self._timer = None
-        if self._agent is not None and self._host.agenda.now < self._summary.rest_until:
-            self._host.wire.nudge(self._agent, self._token)
+        resting = self._host.agenda.now < self._summary.rest_until
+        if self._agent is not None and resting and self._tokens:
+            self._host.wire.nudge(self._agent, self._tokens.pop(0))
             self._wait()

@@ -305,9 +305,9 @@ class Agent:
             turn_s = self._phase * _CALL_S + r.incarnation % 64 / 64 * _CALLING_S
             rest_s = max(as_of + REST_S - (as_of + REST_S - turn_s) % _CALL_S - now, 0.0)
         if r.link is not None and not (zones and zones == r.acked):
-            r.link.send(m.SummaryAck(r.version, zones, int(rest_s * 1000)))
+            r.link.send(ack := m.SummaryAck(r.version, zones, int(rest_s * 1000)))
             if rest_s:
-                self.recalls.rests(r, now + rest_s, r.link.session.address)
+                self.recalls.rests(r, ack, r.link.session.address)
         r.acked = zones
 
     def _is_settled(self, r: Registration, given_up: int) -> bool:

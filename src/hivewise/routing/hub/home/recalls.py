@@ -14,8 +14,8 @@ from hivewise.links.wire import Address
 from hivewise.model.context import Context
 from hivewise.routing.hub.home.registration import Registration
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import unpack
-from hivewise.routing.summary import rest_token
+from hivewise.routing.messages import SummaryAck, unpack
+from hivewise.routing.summary import rest_tokens
 
 _ROUNDS: Final = 6
 _ROUND_S: Final = 1.5
@@ -25,25 +25,33 @@ _ROUND_S: Final = 1.5
 class Recalls:
     def __init__(self, host: Host, registered: Mapping[str, Registration]) -> None:
         self._agenda, self._wire, self._registered = host.agenda, host.wire, registered
-        self._resting: dict[int, Registration] = {}
-        """By their tokens."""
+        self._expected: dict[int, tuple[Registration, int, float]] = {}
+        """By their tokens, whose nudges they will be, their numbers, and when that rest ends."""
+        self._numbered = 0
 
-    def rests(self, r: Registration, until: float, address: Address) -> None:
-        r.rests_until, r.address, r.recalled = until, address, False
-        self._resting[rest_token(r.incarnation, r.version)] = r
+    def rests(self, r: Registration, ack: SummaryAck, address: Address) -> None:
+        r.rests_until, r.address = self._agenda.now + ack.rest_ms / 1000, address
+        r.nudge, r.recalled = self._numbered, False
+        for token in rest_tokens(r.incarnation, ack):
+            self._numbered += 1
+            self._expected[token] = r, self._numbered, r.rests_until
 
     def forget_the_rested(self) -> None:
-        now = self._agenda.now
-        self._resting = {token: r for token, r in self._resting.items() if now < r.rests_until}
+        now, expected = self._agenda.now, self._expected
+        self._expected = {token: one for token, one in expected.items() if now < one[2]}
 
     def on_nudge(self, address: Address, token: int) -> None:
         """A phone that rests from before this hub's start must call, or it could not be recalled.
 
         A hub's own nudges have no token, so two hubs never answer each other.
         """
-        if (r := self._resting.get(token)) is not None:
-            r.address = address
-        if token and (r is None or r.recalled):
+        wanted = bool(token)
+        if token in self._expected:
+            r, number, _ = self._expected[token]
+            if number <= r.nudge:  # a replay must not move the phone
+                return
+            r.nudge, r.address, wanted = number, address, r.recalled
+        if wanted:
             self._wire.nudge(address, 0)
 
     def begin(self, phones: Iterable[Registration], zone: int, fallen: Set[Context]) -> None:

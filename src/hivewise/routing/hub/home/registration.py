@@ -40,8 +40,8 @@ class ZoneCutOffs:
 class Registration:
     __slots__ = (
         "acked", "address", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
-        "incarnation", "link", "lost_at", "name", "offers", "rebuilt", "recalled", "refreshed",
-        "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
+        "incarnation", "link", "lost_at", "name", "nudge", "offers", "rebuilt", "recalled",
+        "refreshed", "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -75,6 +75,8 @@ class Registration:
         self.rests_until = -inf
         self.address: Address | None = None
         """From which it last called or nudged, if it was given a rest."""
+        self.nudge = 0
+        """The number of its latest nudge. No earlier one counts."""
         self.recalled = False
         """Whether it has been nudged in that rest."""
 
