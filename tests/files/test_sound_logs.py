@@ -192,3 +192,28 @@ def test_a_further_header_may_start_with_any_column(tmp_path, first, second):
 def test_a_log_that_leaves_out_a_number_like_its_seconds_is_read_whole(tmp_path):
     rows = [text + ",70" * (n % 10 == 9) for n, text in enumerate(ROWS)]
     assert not read(tmp_path, [f"{HEAD},planned", *rows])[1]
+
+
+@pytest.mark.parametrize("commented", [[0], [3], [29], range(1, 30)], ids=str)
+@pytest.mark.parametrize("first", ["t{}", "{}", "van", "", "{:08x}-ab"])
+def test_a_row_that_is_commented_out_is_named(tmp_path, first, commented):
+    rows = [f"{'#' * (n in commented)}{first.format(n)},{row}" for n, row in enumerate(ROWS)]
+    found, errors = read(tmp_path, [f"vehicle,{HEAD}", *rows])
+    assert [error.line - 2 for error in errors] == [*commented]
+    assert len(found) == 30 - len(commented)
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd"),
+    [("#1", "#2"), ("van", "#N/A"), ("van", "#REF!"), ("", "#jam"), ("ok", "#12"), ("a", '"#b"')],
+)
+def test_a_first_cell_may_start_with_a_hash(tmp_path, usual, odd):
+    rows = [f"{usual if n % 5 else odd},{row}" for n, row in enumerate(ROWS)]
+    found, errors = read(tmp_path, [f"vehicle,{HEAD}", *rows])
+    assert (len(found), errors) == (30, [])
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a column whose cells start with # looks so")
+def test_a_log_whose_rows_are_all_commented_out_stores_none(tmp_path):
+    rows = [f"#t{n},{row}" for n, row in enumerate(ROWS)]
+    assert not read(tmp_path, [f"id,{HEAD}", *rows])[0]

@@ -85,3 +85,9 @@ def looks_cut(cell: str, above: Sequence[str]) -> bool:
         value, *others = (abs(float(text.replace(",", "."))) for text in (cell, *above))
         return _CUT_DIGIT * value < min(others)
     return len(set(map(len, above))) == 1
+
+
+def form_of(cell: str) -> str:
+    """What the cells of one column are likely to share: `t3` is like `van`, and unlike `N/A`."""
+    cell = cell.strip()
+    return "9" if cell.isdigit() else re.sub(r"\w+", "a", cell)

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
-from hivewise.files.rows import MANY_ROWS, Rows, is_only_short_one, looks_cut, looks_whole
+from hivewise.files.rows import MANY_ROWS, Rows, form_of, is_only_short_one, looks_cut, looks_whole
 from hivewise.files.short_rows import ShortRows
 
 _DELIMITERS: Final = ",;\t|"
@@ -101,6 +101,7 @@ def read_table(
         recent: deque[list[str]] = deque(maxlen=MANY_ROWS)
         earlier: deque[list[str]] = deque(maxlen=_NEARBY)
         survey: tuple[int, ShortRows] | None = None  # with the line up to which it holds
+        first_cells: tuple[int, set[str]] | None = None  # their forms, and likewise
 
         def is_header(row: list[str]) -> bool:
             return set(required) <= {column_name(cell[:64]) for cell in row}
@@ -109,12 +110,31 @@ def read_table(
             """Of a line that starts with #. An id, a note or #N/A may start so too."""
             if is_header(row):
                 return False  # that of a joined file
-            if not row[0].startswith("# "):
+            may_be_row = header[0] not in required and looks_whole(row, columns[0], needed)
+            if not (row[0].startswith("# ") or (may_be_row and is_commented_out(row))):
                 return not "".join(row[1:]).strip()
-            if header[0] not in required and looks_whole(row, columns[0], needed):
+            if may_be_row:
                 cause = f"{row[0][:40]!r} may start a comment or be a cell; delete or quote it"
                 on_error(FileError(path, rows.line, cause))
             return True
+
+        def is_commented_out(row: list[str]) -> bool:
+            """Whether it would start like other rows of a log, but for its #."""
+            nonlocal first_cells
+            if not may_be_cut:
+                return False
+            if first_cells is None or first_cells[0] < rows.line:
+                forms = {form_of(other[0]) for other in (*recent, *rows_below())}
+                first_cells = rows.line + _NEARBY // 2, forms
+            return form_of(row[0].lstrip("#")) in first_cells[1]
+
+        def rows_below() -> Iterator[list[str]]:
+            for one in lines.peek(_NEARBY):
+                other = next(csv.reader([one], delimiter=delimiter, skipinitialspace=True))
+                if looks_whole(other, columns[0], needed):
+                    yield other
+                elif is_header(other):
+                    return
 
         def check_finished(row: list[str]) -> None:
             last = len(row) - 1
@@ -130,13 +150,7 @@ def read_table(
         def may_have_slipped(row: list[str]) -> bool:
             nonlocal survey
             if survey is None or survey[0] < rows.line:
-                nearby = [*earlier, row]
-                for one in lines.peek(_NEARBY):
-                    other = next(csv.reader([one], delimiter=delimiter, skipinitialspace=True))
-                    if looks_whole(other, columns[0], needed):
-                        nearby.append(other)
-                    elif is_header(other):
-                        break
+                nearby = [*earlier, row, *rows_below()]
                 survey = rows.line + _NEARBY // 2, ShortRows(header, needed - 1, nearby)
             return survey[1].may_have_slipped(row)
 
@@ -170,7 +184,7 @@ def read_table(
                 needed = 1 + max(columns[: len(required)])
                 recent.clear()
                 earlier.clear()
-                survey = None
+                survey = first_cells = None
                 continue
             try:
                 if rows.is_unended and len(row) <= len(header):
