@@ -1,6 +1,6 @@
 # 287. After new ids, a road's rows were dropped as repeats of another road's trips
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the clients and the store
 
@@ -13,10 +13,13 @@ had the time and seconds of trips that the former road 6 had. 0.5.0 did the same
 better by the former ids than by the present ones, and in most of its rows up to the last that does. An erase's
 fingerprints also spare the equal trip of the other road.
 
-**Cost.** None measured. Rows are judged a call at a time, so a call whose few rows are all equal by chance is still
-taken for a repeat. A `--source` of its own keeps such a log apart.
+**Cost.** None measured.
+
+**What is left.** Rows are judged a call at a time, so a call whose few rows are all equal by chance is still taken
+for a repeat. It has the same bytes as a retry from before the change. A `--source` of its own keeps such a log apart.
 
 **What failed.** Nothing was undone. Never matching by a former id was not chosen: an old log that is imported again
 would then be stored on the wrong roads.
 
 **Test.** `tests/store/test_logs_and_new_ids.py`, the first three.
+`test_a_lone_row_is_no_repeat_of_the_road_that_once_had_its_id` is expected to fail.

@@ -76,3 +76,20 @@ def test_an_id_is_the_same_when_an_export_writes_it_as_a_fraction(start, source,
         store.add([[trip(60, id=source + id)]])
     assert store.count == 3
     assert erase(store, ids=[source + ids[erased]]).erased == 1
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a repeat of an old log has the same rows")
+def test_a_lone_row_is_no_repeat_of_the_road_that_once_had_its_id(start, city, observe):
+    observe(store := start(), SIXTH)
+    store.set_map(raised(city, 1))
+    assert observe(store, FIFTH[4:5]) == (1, 0)
+
+
+@pytest.mark.parametrize("ids", [("1.0", "van/1"), ("van/1", "1.0")])
+@pytest.mark.parametrize("erased", [0, 1])
+def test_a_log_may_change_both_its_source_and_the_form_of_its_ids(start, ids, erased):
+    store = start()
+    for id in (*ids, *ids, "10"):
+        store.add([[trip(60, id=id)]])
+    assert store.count == 2
+    assert erase(store, ids=[ids[erased]]).erased == 1

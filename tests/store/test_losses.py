@@ -9,7 +9,8 @@ from contextlib import closing
 
 import pytest
 
-from hivewise.node.store import tally
+from hivewise.model.areas import Area
+from hivewise.node.store import database, tally
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in
@@ -237,3 +238,18 @@ def test_trips_that_an_interrupted_erase_of_everything_took_are_no_loss(tmp_path
         tally.Tally(tmp_path).follow(emptied=0, total=total, line=1)
     assert not tally.Tally(tmp_path).follow(emptied=1, total=0, line=2)
     assert not tally.Tally(tmp_path).warnings
+
+
+@pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": Area(1000.0, 0, 10)}], ids=str)
+def test_an_erase_says_that_it_waits_for_a_program_that_has_locked_the_store(
+    start, data, monkeypatch, filters
+):
+    monkeypatch.setattr(database, "_READER_WAIT_S", 0)
+    add(store := start(), 55, 60, 65)
+    with closing(sqlite3.connect(data / FILE_NAME)) as other:
+        other.executescript("PRAGMA journal_mode = WAL; SELECT count(*) FROM trips")
+        with pytest.raises(StoreUnwritable, match="withheld, and will be erased"):
+            erase(store, **filters)
+        assert not shown(store) and store.delay
+    store.tend(TODAY)
+    assert (store.count, store.delay) == (0, None)

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from base64 import b64encode
 from contextlib import closing
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -261,6 +262,30 @@ def test_an_erase_that_a_store_missed_spares_the_trips_that_it_gets_later(phone,
     replace_store(data)
     erase(phone.start(), segments=[2])
     assert phone.put_back_store("tuesday").count == 3 and b"trip-1-55" in files_of(data)
+
+
+STILL_ERASED = pytest.mark.xfail(strict=True, reason="known issue: it is taken for an old copy")
+
+
+@pytest.mark.parametrize(
+    ("filters", "days_ahead", "left"),
+    [
+        ({"segments": [1]}, 0, 7),
+        ({"segments": [1]}, 400, 3),
+        pytest.param({"segments": [1]}, -1, 7, marks=STILL_ERASED),
+        pytest.param({}, 0, 7, marks=STILL_ERASED),
+    ],
+    ids=["fresh", "misdated", "backlog", "everything"],
+)
+def test_an_erase_is_not_done_again_on_a_store_that_ran_on_elsewhere(
+    phone, data, tmp_path, city, filters, days_ahead, left
+):
+    phone.back_up("new phone")
+    with closing(Store(tmp_path / "new phone/data", city, MORNING.date())) as elsewhere:
+        replace_store(data)
+        erase(phone.start(), **filters)
+        add(elsewhere, 70, time=datetime.now(UTC) + timedelta(days_ahead))
+    assert phone.put_back_store("new phone").count == left
 
 
 def test_a_suspension_that_was_lifted_does_not_come_back_with_a_restore(phone, tmp_path):

@@ -4,7 +4,7 @@ import shutil
 import sqlite3
 import struct
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import datetime, timedelta
 from random import Random
 from zoneinfo import ZoneInfo
@@ -165,6 +165,22 @@ def test_an_erase_on_a_full_disk_withdraws_at_once_and_finishes_later(store, sta
             add(store, 55)
     store.tend(TODAY)
     assert (store.count, store.delay) == (5, None) and b"trip-1-55" not in files_of(data)
+
+
+def test_many_areas_leave_room_for_an_erase_on_a_full_disk(store, start, data):
+    store.set_private_areas([Area(9000.0, 0, 10 + n / 7) for n in range(100)])
+    with files_limited_to((data / "controls.1").stat().st_size):
+        store.set_private_areas([*store.wishes.areas[1:], Area(9000.0, 0.1234567, 10)])
+        assert not store.unsaved
+        erase(store, ids=[trip(55).id, *map(str, range(2000))])
+    assert start().count == 5
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a full disk has no room for so long a list")
+def test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart(store, start):
+    with files_limited_to(CONTROLS_FIT), suppress(StoreUnwritable):
+        erase(store, ids=[trip(55).id, *(f"{n:040}" for n in range(1000))])
+    assert start().count == 5
 
 
 def test_erasing_everything_needs_no_room(store, start, data):

@@ -38,6 +38,7 @@ from hivewise.pki.disk import make_folder, sync_folder
 FINGERPRINT_BYTES: Final = 5
 """Enough to recognise an erased trip, and too few to list the trips from their fingerprints."""
 _PADDED_BYTES: Final = 32_768
+_BLOCK_BYTES: Final = 4096
 _Kept = TypeVar("_Kept")
 
 
@@ -175,13 +176,13 @@ class ControlFiles:
             key = self._sealed.keep(erasure, serial, key)
         return replace(self.wishes, erased_at=serial, key=key)
 
-    def take_up_missed(self, in_store: Wishes, version: int) -> None:
+    def take_up_missed(self, in_store: Wishes, changed_at: int) -> None:
         """The erasures that were asked for while this store was away wait again."""
         if in_store.key is None or (key := self.wishes.key) is None:
             return
         pending = self.wishes.pending
         if missed := [
-            e for e in self._sealed.missed(in_store.key, key, version) if e not in pending
+            e for e in self._sealed.missed(in_store.key, key, changed_at) if e not in pending
         ]:
             self.change(replace(self.wishes, pending=(*pending, *missed)))
 
@@ -345,8 +346,14 @@ def _read(path: Path, kind: type[_Kept]) -> _Kept | None:
 def _write(path: Path, value: object, least_bytes: int) -> None:
     with _overwrite(path) as file:
         size = max(least_bytes, os.fstat(file.fileno()).st_size)
-        file.write(sealed(msgspec.json.encode(value)).ljust(size))
+        file.write((content := sealed(msgspec.json.encode(value))).ljust(size))
         _flush(file)
+        # Long controls get as much room beyond them as short ones, while the disk has it.
+        wanted = least_bytes + len(content) // _BLOCK_BYTES * _BLOCK_BYTES
+        if least_bytes and wanted > file.tell():
+            with suppress(OSError):
+                os.write(file.fileno(), b" " * (wanted - file.tell()))
+                os.fsync(file.fileno())
     note_original(path)
 
 

@@ -128,7 +128,8 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
     if erasure.everything == any(value is not None for value in filters):
         raise ValueError("give either filters (ids, segments, area, since, until) or everything")
     if erasure.area is not None:
-        erasure.area.check(city, _off_map(city, roads).values())
+        is_on_map = erasure.area.segments(city)  # if so, a store that is locked need not be read
+        erasure.area.check(city, () if is_on_map else _off_map(city, roads).values())
     if erasure.since is not None and erasure.until is not None:
         since, until = erasure.since, erasure.until
         since = since.replace(tzinfo=since.tzinfo or zone)

@@ -37,7 +37,7 @@ from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally, new_line
 from hivewise.node.store.trip_table import Receipt as Receipt
-from hivewise.node.store.trip_table import Trip, count_trips, index_again
+from hivewise.node.store.trip_table import Trip, count_trips, index_again, latest_trip_at
 
 _MOST_UNPLACED: Final = 100
 
@@ -100,7 +100,9 @@ class Store:
             state = self._recounted(state, rows)
         if state is not None and self._may_have_erased_trips(state):
             self._stop_sharing()  # since some erasures may have left no trace
-            self._controls.take_up_missed(state.wishes, state.version)
+            # Trips that change nothing that is published leave the version as it is.
+            changed_at = max(state.version, latest_trip_at(self._database, self._zone))
+            self._controls.take_up_missed(state.wishes, changed_at)
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
             former = None
             if state is not None and state.map_digest not in ("", city.digest):
@@ -375,9 +377,17 @@ class Store:
                     f"{self.unsaved}. The trips are withheld, and will be erased once there is"
                     " room; if the node restarts before that, erase them again"
                 )
-            count = count if erasure.everything else sum(map(len, self._matching(erasure)))
+            count = count if erasure.everything else self._count_waiting(erasure)
         unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if by_area else []
         return Erased(count, str(self.delay) if self.delay else None, unplaced)
+
+    def _count_waiting(self, erasure: erasing.Pinned) -> int:
+        try:
+            return sum(map(len, self._matching(erasure)))
+        except StoreError as error:
+            raise StoreUnwritable(
+                f"{error}. The trips are withheld, and will be erased once the store can be read"
+            ) from error
 
     def close(self) -> None:
         self._database.close()

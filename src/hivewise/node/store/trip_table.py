@@ -417,6 +417,14 @@ def count_trips(database: Database) -> int:
     return rows
 
 
+def latest_trip_at(database: Database, zone: tzinfo) -> int:
+    """Roughly, in microseconds since 1970. Trips that are dated in the future do not count."""
+    now = datetime.now(zone)
+    wall = microseconds(now.replace(tzinfo=None))
+    latest = database.select("SELECT max(time) FROM trips WHERE time <= ?", wall)[0][0]
+    return 0 if latest is None else round(now.timestamp() * 1e6) - (wall - int(latest))
+
+
 def index_again(database: Database) -> None:
     """Inside a transaction."""
     database.may_change_all()
@@ -457,11 +465,13 @@ def _segment_in(content: bytes) -> int:
 
 
 def _shorter_ids(id: str) -> list[str]:
-    """What follows each slash, as a source's name may have some too, and a number with no `.0`."""
+    """What follows each slash, as a source's name may have some too, with or without a `.0`."""
     parts = id.split("/")
     found = ["/".join(parts[first:]) for first in range(1, len(parts))]
     if id.endswith(".0") and parts[-1][:-2].isdigit():
         found += [name[:-2] for name in (id, *found)]
+    elif parts[-1].isdigit() and not _MADE_NAME.search(id):
+        found += [f"{name}.0" for name in found]
     return found
 
 
