@@ -2,7 +2,8 @@
 
 import pytest
 
-from hivewise.lab.sim.story import Story
+from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.citymap import CityMap
 from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S, PROBE_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, named, road, survey
@@ -106,3 +107,27 @@ def test_a_phone_that_stepped_up_alone_finds_boxes_that_are_not_its_seeds(seed):
     heal()
     story.run(GRACE_S)
     assert story.ask(f"f{len(far)}", road("p0")).node == "p0"
+
+
+@pytest.mark.parametrize("while_cut_off", [False, True])
+def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_cut_off):
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(16))
+    story.phone("relay", {})
+    story.phone("rider", {road("rider"): 0.8}, dialable=False)
+    story.settle()
+    story.run(KEEP_ALIVE_S + GRACE_S)
+    search = story.devices["relay"].router.homes.search
+    assert story.devices["relay"].address in search.known().standbys
+    fewer_roads = CityMap(list(grid_city().segments.values())[:-1])
+    if not while_cut_off:
+        story.remap("relay", fewer_roads)
+        story.run(3)
+    heal = story.partition("relay")
+    if while_cut_off:
+        story.remap("relay", fewer_roads)
+    story.load(["relay"], [road("rider")], 10, 2 * GRACE_S)
+    assert story.status("relay").role != "volunteer"
+    heal()
+    story.run(2 * GRACE_S)
+    assert story.ask("rider", road("rider")).vouched

@@ -187,6 +187,7 @@ class Memory(Part, frozen=True):
     members: list[Member] = []
     agents: Homes | None = []
     """The hubs that may still hold its summary. None if it cannot tell."""
+    boxes_map: str = ""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):

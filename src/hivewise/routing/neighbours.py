@@ -40,8 +40,8 @@ class Role(Protocol):
 
 class Links:
     __slots__ = (
-        "_host", "_replaced", "_telling", "all", "calendars", "endpoint", "maps", "member", "role",
-        "willing",
+        "_host", "_replaced", "_telling", "all", "boxes_map", "calendars", "endpoint", "maps",
+        "member", "role", "willing",
     )  # fmt: skip
     role: Role
 
@@ -57,6 +57,8 @@ class Links:
             self.endpoint.on_link = host.observer.linked
         self.all = self.endpoint.links
         self.maps, self.calendars = OtherMaps(host.city), OtherCalendars(host)
+        self.boxes_map = ""
+        """The digest of the map of the last box that greeted this node, if any has."""
         self.member: Member | None = None
         """This node's own, while it is a hub."""
         self.willing = settings.address is not None and (settings.relay or settings.kind == "fog")
@@ -164,6 +166,8 @@ class Links:
             link.send(self.maps.landmarks())
         link.hello, link.member = hello, member if own and role != "phone" else None
         link.layout = hello.layout
+        if role == "fog" and link.member is not None:
+            self.boxes_map = hello.map
         self._compare_calendars(link)
         hubs = self._host.hubs.current
         unlisted = self._host.settings.name not in hubs.seat_of

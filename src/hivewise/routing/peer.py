@@ -78,7 +78,9 @@ class Peer:
         self.answering = Answering(host, self.summary, self.links.calendars)
         self.hub: Hub | None = None
         self.deputy: Deputy | None = None
-        self._be_phone(_recall(host))
+        memory = _recall(host)
+        self.links.boxes_map = memory.boxes_map
+        self._be_phone(memory)
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
 

@@ -171,6 +171,8 @@ class Search:
         settings, agenda = self._host.settings, self._host.agenda
         if not self._links.willing or settings.kind == "fog":
             return False
+        if self._links.boxes_map not in ("", self._host.city.digest):
+            return False  # when the boxes came back, they would all label for minutes
         alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at + self._round_s))
         chosen = settings.address in settings.seeds or settings.address in self._successors()
         # Each that stepped up would fill all the seats, so they take turns. One may be asleep.
