@@ -114,7 +114,7 @@ def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_c
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(16))
     story.phone("relay", {})
-    story.phone("rider", {road("rider"): 0.8}, dialable=False)
+    story.phone("rider", {road("p1"): 0.8}, dialable=False)
     story.settle()
     story.run(KEEP_ALIVE_S + GRACE_S)
     search = story.devices["relay"].router.homes.search
@@ -126,8 +126,8 @@ def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_c
     heal = story.partition("relay")
     if while_cut_off:
         story.remap("relay", fewer_roads)
-    story.load(["relay"], [road("rider")], 10, 2 * GRACE_S)
+    story.load(["relay"], [road("p1")], 10, 2 * GRACE_S)
     assert story.status("relay").role != "volunteer"
     heal()
     story.run(2 * GRACE_S)
-    assert story.ask("rider", road("rider")).vouched
+    assert story.ask("rider", road("p1")).vouched
