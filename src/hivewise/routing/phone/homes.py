@@ -148,6 +148,7 @@ class Homes:
             oldest_list=trust.oldest_list,
             homes=self.placement.advised,
             roster=self.search.roster,
+            boxes_map=self._links.boxes_map,
         )
 
     @property
