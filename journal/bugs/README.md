@@ -239,13 +239,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [241](241-one-walk-is-a-ferry.md) | One walk was published as a long wait | fixed |
 | [242](242-first-row-refuses-a-log.md) | A sound log was refused if its first row filled a seldom filled column | fixed |
 | [243](243-other-comment-marks.md) | Rows were read by a header that was commented out with another mark | fixed |
-| [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | open |
-| [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | open |
+| [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | partly fixed |
+| [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | partly fixed |
 | [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
 | [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | open |
 | [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | partly fixed |
 | [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
-| [252](252-walker-with-long-waits.md) | Walks are published if the walker's waits average over 2 minutes | open |
+| [252](252-walker-with-long-waits.md) | Walks are published if the walker's waits average over 2 minutes | fixed |
 | [253](253-second-calendar-and-new-map.md) | A future holiday that comes with an added road moves answers by one trip | fixed |
 | [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | fixed |
 | [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
@@ -260,13 +260,19 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [289](289-a-large-commit-was-held-whole-in-memory.md) | A large commit was held whole in memory | fixed |
 | [290](290-a-column-of-text-was-taken-for-a-measure.md) | Short rows were refused under a column named `district` or `account` | fixed |
 | [291](291-ids-written-as-fractions-counted-twice.md) | An export that wrote its ids as `1.0` counted every trip twice | fixed |
+| [292](292-one-road-under-two-maps-made-a-trip.md) | After a new map, passes of one road were taken for a trip | fixed |
+| [315](315-late-copy-of-an-ask.md) | A copy of an ask that was held up for over 5 s visited its expert again | fixed |
+| [330](330-sparse-map-doubted.md) | A device whose map lacked many roads, and had moved, went unheard | fixed |
 | [340](340-app-gives-up-its-rights.md) | A client stopped working once its app gave up its rights | fixed |
 | [341](341-short-deadline-in-a-burst.md) | One short deadline in a burst had the rest refused unsent | fixed |
 | [342](342-question-of-a-dropped-client.md) | A question was refused if the app dropped its client | fixed |
 | [343](343-observation-with-a-repeated-key.md) | An observation with a repeated key was stored | fixed |
 | [344](344-chunked-suspension-waits.md) | A suspension with a chunked body waited for a long erase | fixed |
+| [345](345-short-deadlines-after-a-burst.md) | Short deadlines stayed refused after a burst | fixed |
+| [346](346-expert-restarts-twice.md) | An expert that restarted twice had others' answers labelled | fixed |
 | [355](355-wrong-box-leads-alone.md) | With the other boxes down, one box with wrong settings set the city's calendar | fixed |
 | [356](356-harmless-differences-split-the-vote.md) | Harmless differences split the boxes' vote on the calendar | fixed |
 | [357](357-zone-name-that-a-phone-lacks.md) | A phone that did not know the boxes' name for its own clock withheld everything | fixed |
 | [358](358-odd-calendar-stalls-a-box.md) | A box whose calendar differed stalled on each large publication | fixed |
 | [359](359-new-authority-during-the-upgrade.md) | The upgrade's steps did not say to leave the authority alone | fixed |
+| [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | fixed |
