@@ -22,3 +22,4 @@ cannot tell it from two directions that swapped ids, which it must follow. Upgra
 **Test.** `tests/sim/test_other_maps.py::test_a_street_whose_junctions_trade_ids_keeps_its_direction` and
 `tests/store/test_exports_of_a_grid.py`. The rest is expected to fail in
 `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids`.
+A second reader saw the first test fail with the peers' part of the fix taken out.

@@ -12,6 +12,7 @@ from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 from hivewise.routing.peer import Peer
 from tests.sim.test_deputies import HOT, city, deputies, rush
 from tests.sim.town import agent_of, any_seed, keepers, named
+from tests.store.test_exports_of_a_grid import Grid
 
 pytestmark = any_seed
 ROADS = list(grid_city().segments.values())
@@ -420,3 +421,18 @@ def test_a_street_whose_junctions_trade_ids_keeps_its_direction(seed):
     story.settle()
     assert replies(story, ["f0"], Story.context(7 + 256)) == {(False, "unknown")}
     assert replies(story, ["f0"], ROAD) == {(True, None)}
+
+
+@pytest.mark.parametrize("move", ["nudge", "new origin"])
+def test_an_expert_whose_road_is_in_doubt_by_a_block_has_poorer_answers_labelled(seed, move):
+    grid = Grid(Random(1))
+    grid.ids_follow_junctions = True
+    old, grid.closed = grid.export(), {0}
+    grid.change(move)
+    new = grid.export()
+    theirs, own = (Story.context(roads[104, 118].segment) for roads in (old, new))
+    story = Story(Peer, seed=seed, city=CityMap(new.values()))
+    story.fog("f0", {own: 0.3})
+    story.phone("van", {theirs: 0.9}, relay=False, city=CityMap(old.values()))
+    story.settle()
+    assert all(one.node == "van" or one.outcome.reason for one in story.load(["f0"], [own], 20, 1))

@@ -35,6 +35,7 @@ _FARTHEST_M: Final = 1e9
 """A peer may send any numbers, and larger ones could overflow."""
 _ASKEW: Final = radians(20)
 """Two projections of one city turn it by less. A new numbering seems to turn it by 90 or more."""
+_BLOCK_M: Final = 500
 _ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
 _BY_CHANCE: Final = 2
@@ -188,7 +189,11 @@ class OtherMap:
             return {}
         place = self._here(place)
         versions = {s.segment: as_long(s, place.road) for s in self._versions(road, place)}
-        return versions | {s.segment: True for s in self._change.alike(place)}
+        alike = self._change.alike(place)
+        if self._change.is_in_doubt:  # the fit may be right, or out by a block
+            fitted = self._change.carried(place)
+            alike += self._change.alike(fitted._replace(slack_m=fitted.slack_m + _BLOCK_M))
+        return versions | {s.segment: True for s in alike}
 
     def translated(
         self, zones: list[ZoneOffers], roads: list[Road]
