@@ -9,27 +9,40 @@
 **Cause.** Under five trips show no stops, and a lone slow trip never does. Among many riders, those who met
 none are the most confident.
 
-**Fix.** A leg with too few trips to rule out stops widens the route by an ordinary light or crossing.
-docs/model.md has the rule and the figures. A lone wait of over 10 minutes among under 12 trips is published as
-`long_wait`, with no length, and widens a route by a ferry. Short stops that half of the experts show stay in
-the consensus: one expert's were dropped, and its narrow moving interval pooled as if it were of all trips.
+**Fix.** A leg with too few trips to rule out stops widens the route by an ordinary light or crossing. So does one
+whose waits may have been taken for walks (247). docs/model.md has the rules and the figures. Short stops that half of
+the experts show stay in the consensus: one expert's were dropped, and its narrow moving interval pooled as if it were of
+all trips. The benchmark's models now have a map, as nodes do.
 
-On seeds 911 and 912, 287 of the benchmark's 288 cases cover 70% or more, and those with four trips 82% or more.
-The other, one leg known from a sole rider's 12 trips, covers 69.7%.
+On seeds 951 and 952, which were not used in fitting, all 240 cases of lights and crossings cover 70% or more. Of the 48
+over ferries, 22 do. Ordinary routes cover 82 to 90%, but for 60 legs in rain on seed 952: 90.7%, and 91.3% before.
 
 **Cost.** Thin routes over stops cover up to 100%, and their time is no better than before. One short leg with
-no light has a `high_s` 44 s above its time. `long_wait` is a new field of estimates and replies, and tells that
-one of a rider's trips was held up for over 10 minutes, though not which or for how long. One timer left running
-among a sole expert's few trips adds about 25 minutes to a route's `high_s`.
+no light has a `high_s` 57 s above its time.
 
-**What failed.** Without `long_wait`, the four experts among 20 riders of four trips publish just what they
-would on a road with no ferry. Only widening every thin route five times could have covered that. Allowing for a
-light wherever several experts have six trips took 60 legs in rain to 91.5%.
+**What failed.** A field `long_wait` told that one of a rider's few trips had waited over 10 minutes. With no map, 287
+of 288 cases then covered 70%. But it let a lone trip count, and told others of it: one timer left running added 25
+minutes to `high_s`. And with a map most such waits were taken for walks. It was taken out.
 
-**What is left.** The benchmark's models have no map, and with one its ferry's waits are taken for walks (247).
-Outside the benchmark's cases a few lie at 64 to 70%: two legs of crossings with four trips,
-20 lights with 20 riders of seven, and a sole rider's four trips over a ferry that keeps one in four waiting up
-to an hour.
+Allowing for a light wherever several experts have six trips took 60 legs in rain to 91.5%. Allowing for a crossing on
+every thin leg, and for a light's mean on every short unknown one, took ordinary routes to 90.9 and 91.4%. Allowing for
+luck in short stops took 20 riders of seven from 68 to 83%, but four riders of six to over 90%.
+
+**What is left.** Ferries that few trips hide:
+
+| Riders and trips each | One ferry | 20 in a row |
+| --- | --- | --- |
+| 2 of 12 | 74 to 76% | 69% |
+| 4 of 6 | 69% | 68% |
+| 1 of 12 | 64% | 30 to 43% |
+| 1 of 6 | 52 to 57% | 6 to 19% |
+| 1, 4 or 20 of 4 | 51 to 60% | 0 to 1% |
+
+Of four trips, at most one waits for 48% of riders, and a lone wait does not count. Those riders publish just what they
+would on a road with no ferry, and among 20 riders they are all four experts. Only adding 25 minutes to every thin route
+could cover that. Outside the benchmark's cases, a few others lie at 61 to 70%: three crossings known from a sole rider's
+four trips, and 20 lights or short ferries with 20 riders of seven. One road where half of all trips wait 90 s covers 58 to
+65% with 20 riders of four.
 
 On a device's first day, confidence is up to 0.40 too low where all roads are steady. Three steady trips are
 usual in such a city, and are also those of the luckiest of 50 riders in an ordinary one, who is the one that
@@ -39,5 +52,6 @@ city it made confidence 0.36 too high, raised the error from 6.7 to 10.2%, and c
 to 50% (seed 52).
 
 **Test.** `tests/model/test_routes.py`: `test_a_route_allows_for_lights_that_so_few_trips_cannot_show`,
-`test_a_route_allows_for_ferries_that_riders_of_few_trips_missed` and the two after it. The first day is an
+`test_a_route_allows_for_waits_that_riders_took_for_walks` and those after it. Ferries with four trips are expected
+failures there. The first day is an
 expected failure in `tests/known/test_model_limits.py`.
