@@ -16,7 +16,7 @@ place. A random mark in the store's header keeps it from being played over anoth
 A commit with no room for its spare is refused. One that outgrows memory first gets a spare with every page (289).
 
 **Cost.** Two more syncs for each commit, and room for the journal twice. So a filling disk refuses observations a
-little sooner, and an erase waits for that much more room.
+little sooner. An erase that lacks the room is made in pieces (299).
 
 With all of this release's fixes, a call that stores 20 trips took 6.8 ms (5.5 to 7.8) at `c32776b`, against 3.4 ms
 (3.1 to 3.8) at `43d7d4b`. Each is the median of 300 calls to a real node, on an idle machine, three runs of each in turn.

@@ -4,18 +4,30 @@ import os
 import shutil
 import sqlite3
 from contextlib import closing
+from datetime import timedelta
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 
+from hivewise.api.device import Erased
+from hivewise.model.context import split
 from hivewise.node.store import database
 from hivewise.node.store import journal as journal_file
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in, torn
-from tests.store.trips import add, erase, files_limited_to, sharing, shown, trip
+from tests.store.trips import (
+    MORNING,
+    add,
+    erase,
+    files_limited_to,
+    replace_store,
+    sharing,
+    shown,
+    trip,
+)
 
 
 def flipped(content, random):
@@ -188,3 +200,32 @@ def test_a_large_commit_is_not_all_kept_in_memory(store, data, monkeypatch):
     with own.transaction():
         own.delete("cell_log", "position = ?", [(n,) for n in range(1000, 5000)])
         assert (data / FILE_NAME).read_bytes() != before
+
+
+@pytest.mark.parametrize("is_again", [False, True])
+def test_an_erase_with_no_room_for_one_commit_is_made_in_several(
+    start, stop, data, monkeypatch, is_again
+):
+    def little_room(journal, as_synced=journal_file.as_synced):
+        if journal.stat().st_size > len(before) / 3:
+            raise OSError(28, "No space left on device")
+        return as_synced(journal)
+
+    times = (MORNING - timedelta(minutes=n) for n in range(40_000))
+    start().add([[trip(60, 1 + (n % 20 > 0), at, f"t{n}") for n, at in enumerate(times)]])
+    stop()
+    before, published = (data / FILE_NAME).read_bytes(), []
+    if is_again:
+        erase(start(), segments=[1])
+        stop()
+        replace_store(data, before)
+    monkeypatch.setattr(journal_file, "as_synced", little_room)
+    store = start()
+    if not is_again:
+        store.publish_to(published.append)
+        assert erase(store, segments=[1]) == Erased(2000)
+    assert not any(v for p in published for c, v in p.estimates.items() if split(c)[0] == 1)
+    assert (store.count, store.delay) == (38_000, None) and add(store, 55, 60, 65, segment=3)
+    stop()
+    replace_store(data, before)
+    assert start().count == 38_000

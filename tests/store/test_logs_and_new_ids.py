@@ -93,3 +93,51 @@ def test_a_log_may_change_both_its_source_and_the_form_of_its_ids(start, ids, er
         store.add([[trip(60, id=id)]])
     assert store.count == 2
     assert erase(store, ids=[ids[erased]]).erased == 1
+
+
+@pytest.mark.parametrize("ids", [("1", "1.0"), ("1.0", "1"), ("1", "van/1"), ("van/1", "1.0")])
+@pytest.mark.parametrize("erased", [0, 1])
+def test_both_forms_of_an_id_may_come_in_one_call(start, ids, erased):
+    store = start()
+    for _ in range(2):
+        store.add([[trip(60, id=id) for id in (*ids, "10")]])
+    assert store.count == 2
+    assert erase(store, ids=[ids[erased]]).erased == 1
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+@pytest.mark.parametrize(
+    "gained",
+    [
+        20,
+        3,
+        pytest.param(
+            2, marks=pytest.mark.xfail(strict=True, reason="known issue: so few may be by chance")
+        ),
+    ],
+)
+def test_a_log_in_the_ids_of_two_maps_counts_once_when_the_first_is_back(
+    start, city, observe, source, gained
+):
+    early = [(7, at, s + 10) for _, at, s in SIXTH]
+    observe(store := start(), early, source)
+    store.set_map(raised(city, 1))
+    log = early + [(7, 100 + n, 50) for n in range(gained)]
+    observe(store, log, source)
+    store.set_map(city)
+    assert observe(store, log, source) == (0, len(log))
+
+
+def test_exports_from_before_and_after_new_ids_may_come_in_one_call(start, city, observe):
+    fifth = [(5, at, s + 10) for _, at, s in SIXTH]
+    observe(store := start(), SIXTH + fifth)
+    store.set_map(raised(city, 1))
+    later = [(n + 1, at, s) for n, at, s in fifth] + [(6, 100, 50)]
+    assert observe(store, SIXTH + later) == (1, 60)
+
+
+def test_a_longer_export_may_begin_with_a_row_that_is_equal_by_chance(start, city, observe):
+    fifth = [(5, -at - 1, s) for _, at, s in SIXTH]
+    observe(store := start(), fifth + SIXTH)
+    store.set_map(raised(city, 1))
+    assert observe(store, [(6, at, s) for _, at, s in fifth] + SIXTH[:1]) == (1, 30)

@@ -8,6 +8,7 @@ from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.api.device import AreaChanges, Switches
 from hivewise.model.areas import Area
@@ -262,6 +263,53 @@ def test_an_erase_that_a_store_missed_spares_the_trips_that_it_gets_later(phone,
     replace_store(data)
     erase(phone.start(), segments=[2])
     assert phone.put_back_store("tuesday").count == 3 and b"trip-1-55" in files_of(data)
+
+
+def test_an_erase_that_an_old_copy_catches_up_on_spares_a_newer_copy(phone, data):
+    phone.back_up("monday")
+    replace_store(data)
+    erase(store := phone.start(), segments=[1])
+    add(store, 55, 60, 66)
+    phone.back_up("tuesday")
+    for _ in range(2):
+        assert phone.put_back_store("monday").count == 3
+        assert b"trip-1" not in files_of(data)
+        assert phone.put_back_store("tuesday").count == 3
+
+
+@pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)
+@pytest.mark.parametrize(
+    "length_m",
+    [
+        200.0,
+        pytest.param(
+            201.0, marks=pytest.mark.xfail(strict=True, reason="known issue: no map has its road")
+        ),
+    ],
+)
+def test_a_missed_erase_outlasts_new_maps_before_and_after_it(
+    phone, start, stop, data, city, tmp_path, filters, length_m
+):
+    def start_on(roads):
+        return start(city=CityMap(roads), stamp=tmp_path / "keys/stamp")
+
+    first, *others = city.segments.values()
+    phone.back_up("monday")
+    replace_store(data)
+    erase(start_on([replace(first, length_m=length_m), *others[:-1]]), **filters)
+    stop()
+    replace_store(data, (tmp_path / "monday/data" / FILE_NAME).read_bytes())
+    assert list(shown(sharing(start_on([first, *others[:-2]])))) == [OTHER_ROAD]
+
+
+def test_a_suspension_after_a_wipe_outlasts_a_restore_until_it_is_lifted(phone, data):
+    phone.back_up("monday")
+    shutil.rmtree(data)
+    phone.start().switch(Switches(suspended=True))
+    store = phone.restore("monday", "data", "keys")
+    assert store.wishes.suspended
+    store.switch(Switches(suspended=False))
+    assert not phone.restore("monday", "data", "keys").wishes.suspended
 
 
 STILL_ERASED = pytest.mark.xfail(strict=True, reason="known issue: it is taken for an old copy")

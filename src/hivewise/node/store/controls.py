@@ -135,7 +135,7 @@ class ControlFiles:
                 trusted_from=erased_at,
                 key=stamp.key or wishes.key,
             )
-        if self._suspended.exists() or (is_outdated and os.path.exists(self._outer_mark(wishes))):
+        if self._suspended.exists() or (is_outdated and self._outer_marks()):
             wishes = replace(wishes, suspended=True)
         is_foreign = in_store is not None and in_store.secret not in (b"", wishes.secret)
         if in_store is not None and is_foreign:
@@ -246,17 +246,21 @@ class ControlFiles:
                 _write(self._stamp, _Stamp.of(self.wishes), 0)
             self._keep_outer_mark()
 
-    def _outer_mark(self, wishes: Wishes) -> Path:
-        return self._marks / f"suspended.{_name(wishes).hex()}"
+    def _outer_marks(self) -> list[Path]:
+        """Of any folder that has been in this place. A new, empty one does not remove them."""
+        with suppress(OSError):
+            return list(self._marks.glob("suspended.*"))
+        return []
 
     def _keep_outer_mark(self) -> None:
-        mark = self._outer_mark(self.wishes)
+        mark = self._marks / f"suspended.{_name(self.wishes).hex()}"
         with suppress(OSError):  # the node may have no leave to write there
             if self.wishes.suspended:
                 make_folder(self._marks)
                 self._mark(mark)
-            else:
-                mark.unlink()
+            elif mark.exists():
+                for lifted in self._outer_marks():
+                    lifted.unlink()
                 sync_folder(self._marks)
                 self._marks.rmdir()
 

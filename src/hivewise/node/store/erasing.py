@@ -30,6 +30,10 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
     """Of the map by which its segments and its area are meant."""
     zone: str = ""
     """By whose clock its period is meant."""
+    roads_digest: int = 0
+    """Of the roads that it names on its map. It means the same on any map that has just those."""
+    was_missed: bool = False
+    """By the store that is in place. Other copies have obeyed it, or will by themselves."""
 
     @property
     def needs_map(self) -> bool:
@@ -41,7 +45,16 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
 
 
 def as_meant(erasure: Erasure, city: CityMap, zone: tzinfo) -> Pinned:
-    return Pinned(**asdict(erasure), map_digest=city.digest, zone=str(zone))
+    roads_digest = _roads_digest(erasure, city)
+    return Pinned(
+        **asdict(erasure), map_digest=city.digest, zone=str(zone), roads_digest=roads_digest
+    )
+
+
+def _roads_digest(erasure: Erasure, city: CityMap) -> int:
+    named = {*(erasure.segments or ()), *(erasure.area.segments(city) if erasure.area else ())}
+    roads = [city.segments[id] for id in sorted(named) if id in city.segments]
+    return crc32(msgpack.encode(roads)) if roads else 0
 
 
 def to_wait(by_map: Pinned, city: CityMap, roads: Roads, others: Iterable[Pinned]) -> Pinned:
@@ -55,10 +68,13 @@ def to_wait(by_map: Pinned, city: CityMap, roads: Roads, others: Iterable[Pinned
 
 
 def at_start(erasure: Pinned, city: CityMap, roads: Roads, stored_map: str) -> Pinned | None:
-    """`roads` are still on the store's map. None if neither map is the one that was meant."""
+    """`roads` are still on the store's map. None if neither map tells what was meant."""
     if not erasure.needs_map or city.digest == (meant := erasure.map_digest or stored_map):
         return erasure
-    return pinned(erasure, None, roads) if meant == stored_map else None
+    if meant == stored_map:
+        return pinned(erasure, None, roads)
+    is_alike = erasure.roads_digest and erasure.roads_digest == _roads_digest(erasure, city)
+    return replace(erasure, map_digest=city.digest) if is_alike else None
 
 
 def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:

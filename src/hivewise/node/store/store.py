@@ -40,6 +40,9 @@ from hivewise.node.store.trip_table import Receipt as Receipt
 from hivewise.node.store.trip_table import Trip, count_trips, index_again, latest_trip_at
 
 _MOST_UNPLACED: Final = 100
+_PIECES: Final = 16
+"""Of an erasure that the disk has no room for. Each has to learn its contexts again."""
+_FEWEST_IN_A_PIECE: Final = 50
 
 _log = logging.getLogger(__name__)
 
@@ -377,7 +380,7 @@ class Store:
                     f"{self.unsaved}. The trips are withheld, and will be erased once there is"
                     " room; if the node restarts before that, erase them again"
                 )
-            count = count if erasure.everything else self._count_waiting(erasure)
+            count += 0 if erasure.everything else self._count_waiting(erasure)
         unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if by_area else []
         return Erased(count, str(self.delay) if self.delay else None, unplaced)
 
@@ -423,7 +426,8 @@ class Store:
                 self._erase_again()
             while self.wishes.pending:
                 erasure = self.wishes.pending[0]
-                self._delete(self._matching(erasure), by_id=erasure.ids is not None)
+                delete = partial(self._delete, erasure=erasure)
+                self._in_the_room_left(partial(self._matching, erasure), delete, delete)
                 wishes = past_the_gap(self.wishes)  # not sooner, as the store must have saved it
                 self._wish(replace(wishes, erased=stored.state.erased, pending=wishes.pending[1:]))
             if stored.state.scrub_due:
@@ -432,6 +436,27 @@ class Store:
             self.delay = None
         except StoreError as error:
             self.delay = error
+        self._withhold_doomed()
+
+    def _in_the_room_left(
+        self,
+        find: Callable[[], Iterable[list[Trip]]],
+        delete_some: Callable[[Iterable[list[Trip]]], object],
+        delete_rest: Callable[[Iterable[list[Trip]]], object],
+    ) -> None:
+        """One road's trips may lie on every page, and a commit needs room for those twice."""
+        try:
+            delete_rest(find())
+        except StoreUnwritable:
+            numbers = [trip.number for trips in find() for trip in trips]
+            if len(numbers) <= (size := max(_FEWEST_IN_A_PIECE, len(numbers) // _PIECES)):
+                raise
+            self._withhold_doomed()
+            for first in range(0, len(numbers) - size, size):
+                delete_some([self._stored.table.numbered(numbers[first : first + size])])
+            delete_rest(find())
+
+    def _withhold_doomed(self) -> None:
         if (doomed := self._doomed()) != self._to_erase:
             self._to_erase = doomed
             self._review(self.today)
@@ -470,21 +495,26 @@ class Store:
             names = trip.content(), trip.numbered_content()
             return any(controls.fingerprint(name) in erased for name in names)
 
-        found = (list(filter(was_erased, trips)) for trips in table.scan())
-        self._stored.delete(found, lambda _: self.wishes.erased)
+        self._in_the_room_left(
+            lambda: (list(filter(was_erased, trips)) for trips in table.scan()),
+            partial(self._stored.delete, record=lambda _: self._stored.state.erased),
+            partial(self._stored.delete, record=lambda _: self.wishes.erased),
+        )
 
-    def _delete(self, found: Iterable[list[Trip]], by_id: bool) -> None:
+    def _delete(self, found: Iterable[list[Trip]], erasure: erasing.Pinned) -> None:
         """Only ids, zones and maps tell equal rows apart. Fingerprints spare those that stay."""
         erased, ids, table = self._stored.state.erased, list[str](), self._stored.table
 
         def record(trips: list[Trip]) -> int:
             nonlocal erased
             if trips:
-                may_have_equals = by_id or table.former_zones or table.roads.moved
+                may_have_equals = erasure.ids or table.former_zones or table.roads.moved
                 stay = table.contents_like(trips) if may_have_equals else set()
                 names = (
                     t.numbered_content() if t.content() in stay else t.content() for t in trips
                 )
+                if erasure.was_missed:  # they only count: a later copy may have these trips anew
+                    names = (b"missed" for _ in trips)
                 self._controls.keep_fingerprints(erased, names)
                 erased += len(trips)
             if self.erased_ids is not None:

@@ -36,6 +36,7 @@ _MOST_KEYS: Final = (50_000, 1_000_000)
 of it at every commit, so they move there in sorted bulk."""
 _MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
 """Any `_name`, in the id that an import with a source gives a row."""
+_FEWEST_MATCHES: Final = 3
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -188,8 +189,9 @@ class TripTable:
     def _drop_coincidences(self, known: list[_Known], batch: Sequence[Observation]) -> None:
         """Where a road has taken over an id, its rows may equal the last holder's by chance.
 
-        They are that one's only in a log from before the change. Such a log matches better by the
-        former ids than by the present ones, and in most of its rows up to the last that does.
+        They are that one's only in a log from before the change, where most rows match, up to the
+        last that does. Rows that match by the present ids may be of another part or file, so they
+        count against it only if the matches are few.
         """
         present = {c for trip, ids in known for c in ids if _segment_in(c) == trip.segment}
         moved = [(trip, ids) for trip, ids in known if trip.segment != trip.sent_as]
@@ -201,7 +203,10 @@ class TripTable:
             return
         until = max(matches)[0]
         rivals = [content for time, content in rows if time <= until]
-        if len(matches) <= max(len(rivals) / 2, sum(content in present for content in rivals)):
+        others = [content in former for content in rivals if content not in present]
+        if sum(others) >= _FEWEST_MATCHES and sum(others) > len(others) / 2:
+            return
+        if len(matches) <= max(len(rivals) / 2, len(rivals) - len(others)):
             by_chance = {content for _, content in matches}
             for trip, ids in moved:
                 if trip.content() in by_chance:
@@ -304,9 +309,12 @@ class _Admission:
                 self._repeats.add((content, trip.repeat))
                 if id:
                     self._named.setdefault(id, set()).add(content)
-                    self._by_id[content, id] = trip
-                    for plain in _shorter_ids(id):
-                        self._sourced.setdefault((content, plain), trip.number)
+                    self._index(trip, content, id)
+
+    def _index(self, trip: Trip, content: bytes, id: str) -> None:
+        self._by_id[content, id] = trip
+        for plain in _shorter_ids(id):
+            self._sourced.setdefault((content, plain), trip.number)
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
         contents = [_CONTENT.pack(t.sent_as, t.time, t.weather, t.seconds) for t in trips]
@@ -364,6 +372,7 @@ class _Admission:
     def _label(self, o: Observation, trip: Trip, content: bytes) -> None:
         if o.id:
             trip.id, self._named[o.id] = o.id, {content}
+            self._index(trip, content, o.id)
         elif o.repeat:
             trip.repeat = o.repeat
             self._repeats.add((content, o.repeat))
