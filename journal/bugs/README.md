@@ -242,7 +242,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | partly fixed |
 | [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | partly fixed |
 | [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
-| [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | open |
+| [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | partly fixed |
 | [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | partly fixed |
 | [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
 | [252](252-walker-with-long-waits.md) | Walks are published if the walker's waits average over 2 minutes | fixed |
@@ -255,12 +255,19 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [271](271-service-road-taken-for-the-main-one.md) | A service road between the same junctions was taken for the main one | fixed |
 | [285](285-a-receipt-had-a-field-that-apps-did-not-expect.md) | A receipt had a field that apps did not expect | fixed |
 | [286](286-an-erase-damaged-a-store-with-auto-vacuum.md) | An erase damaged a store on which `auto_vacuum` was set | fixed |
-| [287](287-rows-were-taken-for-another-roads-trips.md) | After new ids, a road's rows were dropped as repeats of another road's trips | fixed |
+| [287](287-rows-were-taken-for-another-roads-trips.md) | After new ids, a road's rows were dropped as repeats of another road's trips | partly fixed |
 | [288](288-a-source-given-between-two-maps-counted-twice.md) | A log that got its source between two maps with new ids counted twice | fixed |
 | [289](289-a-large-commit-was-held-whole-in-memory.md) | A large commit was held whole in memory | fixed |
 | [290](290-a-column-of-text-was-taken-for-a-measure.md) | Short rows were refused under a column named `district` or `account` | fixed |
 | [291](291-ids-written-as-fractions-counted-twice.md) | An export that wrote its ids as `1.0` counted every trip twice | fixed |
 | [292](292-one-road-under-two-maps-made-a-trip.md) | After a new map, passes of one road were taken for a trip | fixed |
+| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | partly fixed |
+| [294](294-erase-on-a-locked-store.md) | An erase on a locked store failed, and was carried out later | fixed |
+| [295](295-commented-row-stored.md) | A row that was commented out with no space was stored | partly fixed |
+| [296](296-missed-erase-takes-later-trips.md) | An erase that a store had missed took the trips that it got later | partly fixed |
+| [297](297-old-copy-erases-a-newer-ones-trips.md) | An erase that an old copy caught up on took a newer copy's trips | fixed |
+| [298](298-rows-in-two-maps-ids-count-twice.md) | Rows in the ids of two maps were stored again, on other roads | partly fixed |
+| [299](299-erase-needs-twice-the-store.md) | Erasing one road needed twice the store's size free | fixed |
 | [315](315-late-copy-of-an-ask.md) | A copy of an ask that was held up for over 5 s visited its expert again | fixed |
 | [330](330-sparse-map-doubted.md) | A device whose map lacked many roads, and had moved, went unheard | fixed |
 | [340](340-app-gives-up-its-rights.md) | A client stopped working once its app gave up its rights | fixed |
@@ -275,4 +282,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [357](357-zone-name-that-a-phone-lacks.md) | A phone that did not know the boxes' name for its own clock withheld everything | fixed |
 | [358](358-odd-calendar-stalls-a-box.md) | A box whose calendar differed stalled on each large publication | fixed |
 | [359](359-new-authority-during-the-upgrade.md) | The upgrade's steps did not say to leave the authority alone | fixed |
+| [360](360-two-forms-of-an-id-in-one-call.md) | Ids `1` and `1.0` counted twice if they came in one call | fixed |
+| [361](361-missed-erase-between-two-maps.md) | A missed erase was dropped if the map changed before it and after | partly fixed |
+| [362](362-suspension-after-a-wipe.md) | A suspension given after a wipe did not outlast a restore | fixed |
 | [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | fixed |
