@@ -286,3 +286,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [361](361-missed-erase-between-two-maps.md) | A missed erase was dropped if the map changed before it and after | partly fixed |
 | [362](362-suspension-after-a-wipe.md) | A suspension given after a wipe did not outlast a restore | fixed |
 | [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | fixed |
+| [371](371-retired-boxes-go-on-voting.md) | Retired boxes went on voting at the one box that was left | fixed |
+| [372](372-old-votes-overrule-a-new-holiday.md) | A box that was off during a rollout went by a calendar that no node had | fixed |

@@ -2,7 +2,7 @@
 
 import asyncio
 import datetime as dt
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from zoneinfo import ZoneInfo
 
@@ -146,27 +146,61 @@ async def test_a_box_that_is_away_still_breaks_a_tie(town):
     assert await outvoted(), "a new map must not forget it"
 
 
-async def test_a_box_is_outvoted_by_those_that_are_away_even_after_its_restart(town):
-    async def outvoted():
-        status = await wrong.status()
-        return any("holidays" in warning for warning in status.warnings)
+async def outvoted(box):
+    return any("holidays" in warning for warning in (await box.status()).warnings)
+
+
+@asynccontextmanager
+async def last_of_three(town, **settings):
+    """It has met two boxes with no holiday, which have then stopped. It knows segment 2."""
 
     async def linked(count):
-        return len((await wrong.status()).neighbours) == count
+        return len((await last.status()).neighbours) == count
 
     async with AsyncExitStack() as others:
         first = await others.enter_async_context(serve(load_config(town.configure("box"))))
         join = {"seeds": (first.peer,), "kind": "fog"}
         await others.enter_async_context(serve(load_config(town.configure("box1", **join))))
-        config = town.configure("wrong", **join, holidays=(FRIDAY,))
-        async with embed(config) as wrong:
+        async with embed(town.configure("last", **join, **settings)) as last:
+            await last.observe(trips(2))
             await eventually(partial(linked, 2))
-            await eventually(outvoted)
+            await answered(last, 2)
+            if settings:
+                await eventually(partial(outvoted, last))
             await others.aclose()
             await eventually(partial(linked, 0))
-            assert await outvoted()
-    async with embed(config) as wrong:
-        await eventually(outvoted)
+            yield last
+
+
+async def test_a_box_is_outvoted_by_those_that_are_away_until_they_are_retired(town):
+    async def leads():
+        return not await outvoted(last)
+
+    async with last_of_three(town, holidays=(FRIDAY,)) as last:
+        assert await outvoted(last)
+        assert (await ask(last, 2, FRIDAY)).node == "last"
+        town.authority.retire("box", "box1", switched_off=True)
+        (town.folder / "last/credentials/revoked.pem").write_bytes(town.authority.revocations())
+        await last.reload()
+        await eventually(leads)
+        assert (await ask(last, 2, FRIDAY)).outcome == "refusal"
+
+
+async def test_votes_from_before_a_restart_put_a_date_in_doubt(town):
+    async with last_of_three(town, holidays=(FRIDAY,)):
+        pass
+    async with embed(town.folder / "last/node.toml") as last:
+        await eventually(partial(outvoted, last))
+        await answered(last, 2)
+        assert (await ask(last, 2, FRIDAY)).outcome == "refusal"
+
+
+async def test_votes_from_before_a_box_got_new_settings_count_for_nothing(town):
+    async with last_of_three(town):
+        pass
+    async with embed(town.configure("last", holidays=(FRIDAY,))) as last:
+        await answered(last, 2)
+        assert not await outvoted(last)
 
 
 async def test_boxes_vote_date_by_date_and_by_the_clock_of_their_zones(town):

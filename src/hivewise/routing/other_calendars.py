@@ -28,6 +28,8 @@ class OtherCalendars:
         self._is_box = host.settings.kind == "fog"
         self._hubs: dict[Neighbour, Hello] = {}
         self._list = host.hubs
+        self._met: set[str] = set()
+        """The boxes that have greeted this router. Any other's vote may be out of date."""
         self.leading: tuple[Dating, ...] = ()
         """Empty if this node's own leads alone."""
         self.withheld: set[Context] = set()
@@ -35,7 +37,7 @@ class OtherCalendars:
         self._unreviewed: dict[Context, None] = {}
         if host.dates is not None:
             host.dates.follow(())
-            self._follow(host.dates, self._leading(host.dates, self._is_box))
+        self.recount(self._is_box)
 
     def tell(self, hello: Hello) -> None:
         """For a hub's greeting."""
@@ -51,10 +53,13 @@ class OtherCalendars:
             hello = self._hubs[link] = _in_known_names(link.hello, self._dates)
             if hello.dating and self._is_box and link.session.role == "fog":
                 self._dates.note(link.name, hello.dating)
-        return self._follow(self._dates, self._leading(self._dates, is_hub))
+                self._met.add(link.name)
+        return self.recount(is_hub)
 
-    def _follow(self, dates: Dates, leading: tuple[Dating, ...]) -> bool:
-        if leading == self.leading:
+    def recount(self, is_hub: bool) -> bool:
+        """Returns whether `leading` has changed."""
+        dates = self._dates
+        if dates is None or (leading := self._leading(dates, is_hub)) == self.leading:
             return False
         self.leading = leading
         dates.follow(leading)
@@ -69,21 +74,25 @@ class OtherCalendars:
         hellos = boxes if boxes or (votes and self._is_box) else list(self._hubs.values())
         if votes:
             present = [own, *[hello.dating or own for hello in hellos]]
-            found = dates.elect(present, self._away(dates))
+            away = self._away(dates)
+            found = dates.elect(present, list(away.values()))
+            if not self._met.issuperset(away):  # old votes settle a tie, but overrule nobody
+                lately = dates.elect(present, [away[name] for name in away if name in self._met])
+                found = found if found <= lately else found | lately
         elif hellos:
             found = {one for hello in hellos for one in hello.leading or [hello.dating or own]}
         else:
             return self.leading
         return () if found == {own} else tuple(sorted(found)[:MAX_LEADING])
 
-    def _away(self, dates: Dates) -> list[Dating]:
+    def _away(self, dates: Dates) -> dict[str, Dating]:
         """Listed boxes with no link, as each was last heard. Where not all hubs link to each other,
         such a box may well be running, with other settings by now."""
         listed = self._list.current.seat_of.keys()
         if len(listed) > FULL_MESH:
-            return []
+            return {}
         absent = listed - {link.name for link in self._hubs}
-        return [one for name, one in dates.boxes.items() if name in absent]
+        return {name: one for name, one in dates.boxes.items() if name in absent}
 
     def withholds(self, context: Context) -> bool:
         """A large model takes seconds to go over, and no answer may wait for that."""

@@ -37,11 +37,13 @@ class Calendars:
         """Whether any of the others has another clock or kind of day on a date, by its ordinal."""
 
     def load(self, saved: bytes) -> None:
+        """If its own settings have changed since, the others' have most likely done so too."""
         if saved:
-            self.boxes = msgspec.msgpack.decode(saved, type=dict[str, Dating])
+            own, boxes = msgspec.msgpack.decode(saved, type=tuple[Dating, dict[str, Dating]])
+            self.boxes = boxes if own == self.own else {}
 
     def save(self) -> bytes:
-        return msgspec.msgpack.encode(self.boxes)
+        return msgspec.msgpack.encode((self.own, self.boxes))
 
     def clock(self) -> ZoneClock:
         return _clock(self.own.zone, self.today().toordinal())

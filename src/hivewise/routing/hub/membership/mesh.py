@@ -134,6 +134,7 @@ class Mesh:
         self._count_neighbours()
         self._unbroken = -1
         self._place(self.ring.present)
+        self._links.calendars.recount(is_hub=True)
         self._links.greet_all()
 
     def greeted(self, link: Neighbour) -> None:
