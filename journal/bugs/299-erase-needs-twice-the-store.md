@@ -11,6 +11,7 @@ refused. 0.5.0 needed 0.7 times. It was never released.
 for its journal twice.
 
 **Fix.** If that commit is refused, the erase is made in about 16, and its roads are withheld meanwhile.
+The same erase now ends with 0.7 times the store's size free, as in 0.5.0.
 
 **Cost.** Such an erase learns its contexts 16 times. On a disk that is quite full, each retry of an erase of over 50
 trips makes two attempts.

@@ -10,7 +10,8 @@
 
 **Fix.** A trip is known by them as soon as it has its id. That holds for an id with and without its source too.
 
-**Cost.** None measured.
+**Cost.** Storing 100,000 trips with ids took 4.0 s of processor time (2.9 to 4.6), against 3.0 s (2.6 to 3.2). Each is
+the median of six runs on a busy machine.
 
 **What failed.** Nothing.
 
