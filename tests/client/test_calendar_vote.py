@@ -2,7 +2,7 @@
 
 from datetime import date
 
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hivewise.model.calendar import Dating
@@ -18,6 +18,7 @@ def some(values):
 DATINGS = st.builds(Dating, st.sampled_from("aAbBc"), some(range(4, 7)), some(DAYS[:6]))
 
 
+@settings(derandomize=True, database=None, deadline=None, max_examples=400)
 @given(st.lists(DATINGS, min_size=1, max_size=4), st.lists(DATINGS, max_size=3))
 def test_each_date_and_the_clock_go_to_the_majority(present, away):
     def most(view):

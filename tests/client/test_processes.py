@@ -95,7 +95,11 @@ async def test_a_revocation_that_is_copied_in_while_a_box_opens_its_store_is_obe
     async def is_shut_out():
         return (await van.ask(1, "08:10", "rain")).reason == "not_admitted"
 
+    async def is_up():
+        return " is up" in log.read_text()
+
     await eventually(is_shut_out, within_s=60)
+    await eventually(is_up)
     async with Client.from_config(config) as box:
         assert "van" not in (await box.status()).neighbours
 
@@ -152,7 +156,7 @@ async def test_five_large_trips_hold_no_other_question_up_for_a_deadline(town):
     await box.observe(trip for road in roads for trip in trips(road, count=12))
     _, phone = await town.spawn(town.configure("phone", seeds=seeds))
     await answered(phone, 3)
-    served, waits_s = [], []
+    served, refused, waits_s = [], [], []
 
     async def plan():
         with suppress(Unavailable):
@@ -163,14 +167,16 @@ async def test_five_large_trips_hold_no_other_question_up_for_a_deadline(town):
     async def ride(client, plans):
         while not plans.done():
             before_s = busy_s(process)
-            await answered(client, 3)
+            reply = await client.ask(3, "08:10", "rain", deadline_ms=5000)
             waits_s.append(busy_s(process) - before_s)
+            if reply.outcome != "answer":
+                refused.append(reply.reason)
             await asyncio.sleep(0.02)
 
     for _ in range(3):
         plans = asyncio.gather(*(plan() for _ in range(5)))
         await asyncio.gather(plans, ride(box, plans), ride(phone, plans))
-    assert served and max(waits_s) <= 0.4
+    assert served and not refused and max(waits_s) <= 0.4
 
 
 async def test_a_route_of_red_lights_takes_as_long_as_it_really_does(town):

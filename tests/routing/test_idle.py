@@ -23,7 +23,10 @@ def test_idle_phones_let_their_radios_sleep(seed):
     assert not any(radio.megabytes_a_day for radio in with_no_offer)
     # Any offer may come to be the best, so these must stay in reach as the experts do.
     assert max(radio.megabytes_a_day for radio in held_back) <= 1.1
+    assert 0 < mean(radio.megabytes_a_day for radio in held_back) <= 1.05
+    assert share_of_time_in(held_back, 12) >= 0.95
     assert share_of_time_in(held_back, 17) >= 0.85
+    assert mean(2 * len(radio.silences_s) for radio in held_back) <= 210  # wakings an hour
 
 
 @any_seed

@@ -108,10 +108,11 @@ def test_a_runner_up_is_recalled_though_its_agent_has_restarted(seed):
     assert is_answered_by_the_best(story)
 
 
+@pytest.mark.parametrize("nat_s", [20, 30])
 @pytest.mark.parametrize("after_s", [4, 12])
 @pytest.mark.parametrize("how", ["leave", "kill"])
-def test_the_next_is_recalled_when_the_recalled_runner_up_leaves_too(seed, how, after_s):
-    story = held_back(seed, [0.6, 0.8], boxes=1, nat_s=30)
+def test_the_next_is_recalled_when_the_recalled_runner_up_leaves_too(seed, how, after_s, nat_s):
+    story = held_back(seed, [0.6, 0.8], boxes=1, nat_s=nat_s)
     for van in VANS:
         story.publish(van, {ROAD: 0})
     story.run(after_s)
