@@ -35,3 +35,5 @@ rhythms it meets an ask that it did not before. Only never trying would avoid it
 
 **Test.** `tests/routing/test_forgetful_nats.py`, and in `tests/routing/test_real_phones.py`: `test_an_expert_that_is_asked_often_learns_its_nat_too` and
 `test_an_expert_misses_few_asks_as_they_grow_rarer_and_then_learns_its_nat`. `tests/known/test_nat_trials.py` is expected to fail.
+
+A second reader found the moved test as strict as before.

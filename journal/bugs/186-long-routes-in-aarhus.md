@@ -36,3 +36,5 @@ points less than in 0.5.0. To withhold it again would be fitting to one road, an
 **Test.** `tests/model/test_routes.py`: `test_a_leg_moves_by_ratios_toward_an_hour_whose_trips_all_stopped` and
 `test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again`. The rest is expected to fail in
 `tests/known/test_model_limits.py`. The data is not in the repository, so that runs only if `HIVEWISE_AARHUS` names its folder.
+
+A second reader measured 0.5.0 with a map again, and found the test's three limits to be its errors, rounded up.

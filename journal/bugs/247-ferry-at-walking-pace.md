@@ -28,3 +28,5 @@ would publish the other.
 
 **Test.** `tests/model/test_routes.py::test_a_route_allows_for_waits_that_riders_took_for_walks`.
 `tests/known/test_model_limits.py::test_a_ferry_whose_waits_are_at_walking_pace_shows` is expected to fail.
+
+A second reader found that the expected failure asks for no less than before.

@@ -22,3 +22,5 @@ against 93.7% and 92.0%. Bug 183's waits of 5 to 30 minutes stay at 98.8%.
 But it cut bug 183's case to 94.8 to 95.9%.
 
 **Test.** `tests/model/test_inputs.py::test_a_walker_who_waits_at_the_lights_is_not_published`.
+
+A second reader found the moved test stricter than before, and that its old form passes too.

@@ -23,3 +23,5 @@ cannot tell it from two directions that swapped ids, which it must follow. Upgra
 `tests/store/test_exports_of_a_grid.py`. The rest is expected to fail in
 `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids`.
 A second reader saw the first test fail with the peers' part of the fix taken out.
+
+A second reader read the removed expected failure: its case remains only for a store of 0.5.0, and the one above has that.

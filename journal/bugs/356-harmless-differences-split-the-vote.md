@@ -18,3 +18,5 @@ question was refused. 0.5.0 was right in both.
 
 **Test.** `tests/client/test_calendar_vote.py`, and
 `tests/client/test_other_calendars.py::test_boxes_vote_date_by_date_and_by_the_clock_of_their_zones`.
+
+A second reader gave the vote's test fixed examples and no time limit, since a busy machine could have failed it.

@@ -18,3 +18,5 @@ that it has met since, the date is in doubt.
 **What failed.** Nothing.
 
 **Test.** The two `test_votes_from_before_...` in `tests/client/test_other_calendars.py`.
+
+A second reader found the tests that replaced the one of an outvoted box's restart as strict as it was.

@@ -25,3 +25,5 @@ script passed on an installed build. It waits for a `-shm` file, which the store
 waits until the node has the store open passes, and fails on 0.5.0.
 The project's own is `tests/client/test_processes.py::test_a_revocation_that_is_copied_in_while_a_box_opens_its_store_is_obeyed`,
 which also fails on 0.5.0.
+
+A second reader made the test on real processes wait until the box is up before it asks for its status.

@@ -48,3 +48,6 @@ within 130 s. An agent keeps ten tokens for each rest.
 **Test.** `tests/sim/test_recalls.py`, and
 `tests/sim/test_lost_experts.py::test_a_resting_phone_is_asked_soon_after_all_the_road_s_experts_have_left`.
 `tests/known/test_resting_phones.py` is expected to fail.
+
+A second reader found two tests weaker than need be. The second runner-up is again behind NATs of 20 s, as well as 30, and
+`test_idle.py` now also bounds a held-back phone's mean bytes and its wakings.

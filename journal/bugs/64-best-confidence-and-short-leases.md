@@ -32,3 +32,5 @@ With 200 ms and with the default nothing changed.
 scripts and `load/short_lease_is_not_kept` pass on an installed build.
 `tests/routing/test_leases.py::test_a_lease_under_an_ask_s_round_trip_is_kept` shows the short
 leases, and `test_an_answer_to_an_ask_that_has_since_gone_by_a_home_is_no_repeat` the last cause.
+
+A second reader found the moved test stricter than before.

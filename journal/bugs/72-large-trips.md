@@ -24,5 +24,8 @@ let in a second trip that was refused late.
 **Test.** `tests/client/test_large_trips.py`. On an installed build, `many_departures_come_late` passes.
 `big_trips_stall_a_box` cannot take a 503. Its replacement, which also holds every trip to its deadline, passes.
 On real processes, `tests/client/test_processes.py::test_five_large_trips_hold_no_other_question_up_for_a_deadline` has the script's
-load and its limit of 400 ms, counted in the box's processor time. So that a busy machine cannot fail it, a refused question is
-asked again on the same clock. The longest wait was 0.09 s. 0.5.0 fails it, with 1.19 s.
+load and its limit of 400 ms, counted in the box's processor time.
+The longest wait was 0.09 s. 0.5.0 fails it, with 1.19 s.
+
+A second reader found that its retries hid the refusals that the script counts. The test now asks once, with a deadline of 5 s,
+and allows no refusal.

@@ -55,3 +55,5 @@ to 50% (seed 52).
 `test_a_route_allows_for_waits_that_riders_took_for_walks` and those after it. Ferries with four trips are expected
 failures there. The first day is an
 expected failure in `tests/known/test_model_limits.py`.
+
+A second reader found that the nine ferry cases keep their limit and their trips, and that 0.5.0 had no such test.

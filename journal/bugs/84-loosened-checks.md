@@ -70,3 +70,6 @@ Still open:
 
 **Test.** `tests/check/test_news.py`, `test_new_offers.py`, `test_excuses.py` and `test_false_verdicts.py`; the tests of other maps in `test_traces.py` and `test_promises.py`;
 `tests/sim/test_schedules.py`. `tests/known/test_poor_periods.py` is expected to fail.
+
+A second reader found the excuses no wider than before, and gave the story of two maps a floor: 75% of its stable answers near the
+best, of 83% measured.
