@@ -12,10 +12,12 @@ those.
 
 **Fix.** An erase that a store missed leaves fingerprints that match no trip. Any other copy that missed it reads it for
 itself.
+If it has to wait, as on a full disk, it is not carried out on a copy that is put in meanwhile.
 
 **Cost.** A copy from before 0.6.0 is not erased by another copy's catching up. It shares nothing until the rider says
 so.
 
 **What failed.** Nothing.
 
-**Test.** `tests/store/test_restores.py::test_an_erase_that_an_old_copy_catches_up_on_spares_a_newer_copy`.
+**Test.** `tests/store/test_restores.py::test_an_erase_that_an_old_copy_catches_up_on_spares_a_newer_copy`, and the
+one after it.

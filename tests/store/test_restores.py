@@ -14,8 +14,8 @@ from hivewise.api.device import AreaChanges, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.node.store import controls
-from hivewise.node.store.database import FILE_NAME, KEY_TABLES, stored_ids
-from hivewise.node.store.store import Store
+from hivewise.node.store.database import FILE_NAME, KEY_TABLES, Database, stored_ids
+from hivewise.node.store.store import Store, StoreUnwritable
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,
@@ -275,6 +275,28 @@ def test_an_erase_that_an_old_copy_catches_up_on_spares_a_newer_copy(phone, data
         assert phone.put_back_store("monday").count == 3
         assert b"trip-1" not in files_of(data)
         assert phone.put_back_store("tuesday").count == 3
+
+
+@pytest.mark.parametrize("refused", ["every commit", "the erase"])
+@pytest.mark.parametrize("is_exchanged", [False, True])
+def test_a_missed_erase_waits_only_for_the_store_that_missed_it(
+    phone, data, monkeypatch, refused, is_exchanged
+):
+    def refuse(*_, **__):
+        raise StoreUnwritable("the disk is full")
+
+    phone.back_up("monday")
+    replace_store(data)
+    erase(store := phone.start(), segments=[1])
+    add(store, 55, 60, 65, 70)
+    phone.back_up("tuesday")
+    with monkeypatch.context() as full:
+        full.setattr(
+            *(Store, "_delete") if refused == "the erase" else (Database, "transaction"), refuse
+        )
+        assert phone.put_back_store("monday").wishes.pending
+    store = phone.put_back_store("tuesday") if is_exchanged else phone.start()
+    assert (store.count, store.wishes.pending) == (4 if is_exchanged else 3, ())
 
 
 @pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)

@@ -180,11 +180,16 @@ class ControlFiles:
         """The erasures that were asked for while this store was away wait again."""
         if in_store.key is None or (key := self.wishes.key) is None:
             return
-        pending = self.wishes.pending
-        if missed := [
-            e for e in self._sealed.missed(in_store.key, key, changed_at) if e not in pending
-        ]:
+        pending, now = self.wishes.pending, self.wishes.serial + 1
+        found = self._sealed.missed(in_store.key, key, changed_at)
+        if missed := [replace(e, missed_at=now) for e in found if e not in pending]:
             self.change(replace(self.wishes, pending=(*pending, *missed)))
+
+    def drop_missed_by_others(self, in_store: Wishes) -> None:
+        """A store that was not written since they began to wait may have later trips."""
+        kept = tuple(e for e in self.wishes.pending if e.missed_at <= in_store.serial)
+        if kept != self.wishes.pending:
+            self.change(replace(self.wishes, pending=kept))
 
     def _next_serial(self) -> int:
         return max(self.wishes.serial + 1, time.time_ns() // 1000)

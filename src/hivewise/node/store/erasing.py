@@ -32,8 +32,8 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
     """By whose clock its period is meant."""
     roads_digest: int = 0
     """Of the roads that it names on its map. It means the same on any map that has just those."""
-    was_missed: bool = False
-    """By the store that is in place. Other copies have obeyed it, or will by themselves."""
+    missed_at: int = 0
+    """The serial at which a store was found to have missed it. Other copies go by their keys."""
 
     @property
     def needs_map(self) -> bool:

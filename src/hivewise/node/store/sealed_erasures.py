@@ -16,7 +16,6 @@ from typing import Final
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from msgspec.structs import replace
 
 from hivewise.node.store.erasing import Pinned
 from hivewise.pki.disk import write_over
@@ -73,7 +72,7 @@ class SealedErasures:
                 nonce, content = content[:_NONCE_BYTES], content[_NONCE_BYTES:]
                 content = AESGCM(key.value).decrypt(nonce, content, None)
                 if (found := msgspec.json.decode(content, type=_Missed)).serial > changed_at:
-                    yield replace(found.erasure, was_missed=True)
+                    yield found.erasure
             key = key.following()
 
     def _path(self, key: Key) -> Path:

@@ -101,6 +101,8 @@ class Store:
             self._controls.load(state.wishes if state else None, state.version if state else 0)
         if state is not None and (rows := count_trips(self._database)) != state.count:
             state = self._recounted(state, rows)
+        if state is not None:
+            self._controls.drop_missed_by_others(state.wishes)
         if state is not None and self._may_have_erased_trips(state):
             self._stop_sharing()  # since some erasures may have left no trace
             # Trips that change nothing that is published leave the version as it is.
@@ -513,7 +515,7 @@ class Store:
                 names = (
                     t.numbered_content() if t.content() in stay else t.content() for t in trips
                 )
-                if erasure.was_missed:  # they only count: a later copy may have these trips anew
+                if erasure.missed_at:  # they only count: a later copy may have these trips anew
                     names = (b"missed" for _ in trips)
                 self._controls.keep_fingerprints(erased, names)
                 erased += len(trips)
