@@ -9,7 +9,7 @@
 | Case | Shown by | Unlabelled poor answers |
 | --- | --- | --- |
 | An expert's uplink loses 99% of packets | a story | 12 of 12 |
-| It loses 60%, and delays others by up to 1 s, with 12 earlier changes still to deliver | a story on 100 seeds | some on 5 seeds, and none on 60 seeds with no earlier change |
+| It loses 60%, and delays others by up to 1 s, with 12 earlier changes still to deliver | a story on 400 seeds | some on 3 seeds. It was 29 before [bug 316](316-one-chunk-a-resend.md) was fixed |
 | Cuts of 3 s follow one another | the model `Piles` | a counterexample of three cuts |
 | An expert is blocked from each home that it turns to | a story | 12 of 12 |
 | Cuts end only for the moment of each beacon | a story | 20 of 20 |

@@ -62,6 +62,21 @@ def test_an_expert_s_uplink_loses_nearly_every_packet(struck):
 
 
 @pytest.mark.long
+@known_issue("now and then, a loss of 60% takes every resend in a grace")
+def test_an_expert_with_changes_queued_loses_most_packets():
+    for seed in range(1, 801):
+        story = town(seed, boxes=2)
+        story.impair("ann", loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
+        for n in range(12):
+            story.publish("ann", {story.context(20 + n * 9): 0.5})
+            story.run(0.2)
+        story.publish("ann", {ROAD: 0.9})
+        story.run(GRACE_S)
+        asked = ask_for(story, "bob", 1.5)
+        should(not any(one.vouched and one.node == "low" for one in asked), f"seed {seed}")
+
+
+@pytest.mark.long
 @unless_spared("homes that fail one after another hide an offer")
 def test_an_expert_is_blocked_from_each_home_that_it_turns_to_before_it_has_delivered(struck):
     story, lost = town(1, boxes=20), []

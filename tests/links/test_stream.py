@@ -171,3 +171,15 @@ def test_doubled_casts_go_on_when_their_count_wraps():
         pair.use("ann", lambda link, note=Note(number): link.cast(note, twice=True))  # noqa: B008
         pair.run(0.1)
     assert [note.number for note in pair.bob.heard] == list(range(6))
+
+
+def test_small_messages_that_were_lost_one_by_one_all_come_with_the_next_resend():
+    pair, notes = Pair(), [Note(number) for number in range(8)]
+    pair.impair("ann", loss=1.0)
+    for note in notes:
+        pair.stream("ann", [note])
+        pair.run(0.2)
+    pair.run(1)
+    pair.impair("ann")
+    pair.run_until(lambda: pair.bob.heard, within_s=3, step_s=0.001)
+    assert pair.bob.heard == notes

@@ -6,6 +6,7 @@ A phone's radio goes idle on a quiet link, and the first packet must wake it. Th
 a loss nor a round trip.
 """
 
+from itertools import accumulate
 from math import inf
 from typing import Final
 
@@ -15,7 +16,7 @@ from hivewise.links.agenda import STALE_S, Timer, cancel
 from hivewise.links.casts import COPY_BYTES, Casts
 from hivewise.links.frames import ACK, CAST, COPY, DATA, HEAD_BYTES, URGENT
 from hivewise.links.shared import Shared
-from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES, WINDOW
+from hivewise.links.stream import ACK_BYTES, ACK_DELAY_S, ACK_FRAME, DATA_BYTES
 from hivewise.links.wire import Session
 
 SUSPECT_TRIES: Final = 3
@@ -36,6 +37,12 @@ PAGING_S: Final = 1.5
 """An idle radio listens every 1.28 s, and then has to connect."""
 _CONNECTING_S: Final = 0.25
 """The same for the phone's own first packet, which need not wait for a turn."""
+
+
+def _one_packet(late: list[tuple[int, bytes]]) -> list[tuple[int, bytes]]:
+    """The first chunk, and as many more as leave the packet small enough for any path."""
+    sizes = accumulate(DATA_BYTES + len(chunk) for _, chunk in late)
+    return late[: max(sum(size <= _LARGE_BYTES for size in sizes), 1)]
 
 
 class Link(Casts):
@@ -200,7 +207,7 @@ class Link(Casts):
         late = [(n, chunk) for n, (at, chunk) in (self._flight or {}).items() if at <= overdue]
         # A peer that is still heard is behind a lossy link, which one chunk a try would not cross.
         lossy = silent_s < _SLOW_RESEND_S and self._tries > SUSPECT_TRIES
-        for number, chunk in late[: WINDOW if self._tries == 1 or lossy else 1]:
+        for number, chunk in late if self._tries == 1 or lossy else _one_packet(late):
             self._transmit(number, chunk, urgent=True)
         if self._tries == SUSPECT_TRIES and self.session.dialled and not agenda.behind:
             chunks = (self._flight or {}).values()
