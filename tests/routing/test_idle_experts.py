@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.citylinks import FOG_S, PAGING_S, PHONE_FIXED_S, Radio
 from hivewise.lab.sim.story import Story
-from hivewise.routing.messages import Ask, Reply
+from hivewise.routing.messages import Ask, AskReply, Reply
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, revoke
 
@@ -213,3 +213,20 @@ def test_opinions_in_hand_take_the_place_of_those_that_idle_radios_owe():
         story.devices[name].radio = None
     asked = story.ask("f0", ROAD)
     assert (asked.node, asked.outcome.reason) == ("fay", "disputed")
+
+
+def test_a_reply_to_an_ask_that_was_given_up_is_no_repeat_for_its_own_question():
+    story = street(links="city", cat=0.5)
+    story.run(60)
+    doze(story, "cat")
+    story.pause("cat")
+    story.ask("ann", Story.context(9))
+
+    def delay_the_reply(by, _, message):
+        if by == "ann" and isinstance(message, AskReply):
+            story.impair("ann", delay_s=0.9)
+            story.cut(["f0"], ["ann"])
+
+    story.on_sent = delay_the_reply
+    asked = story.ask("f0", ROAD, deadline_ms=5000)
+    assert (asked.node, asked.path, asked.outcome.age_ms) == ("ann", ["f0", "ann"], 0)

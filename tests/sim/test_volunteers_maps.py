@@ -26,3 +26,16 @@ def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(see
     for name in named(story, "p" if first == "f" else "f"):
         story.remap(name, larger)
     story.run_until(lambda: len(volunteers()) == 3, within_s=60)
+
+
+def test_relays_take_over_though_the_last_box_had_another_map(seed):
+    story = town(fog=1, phones=4, seed=seed)
+    phones = named(story, "p")
+    for name in phones:
+        story.devices[name].settings.seeds[:] = [d.address for d in story.devices.values()]
+    story.remap("f0", larger_city())
+    story.run(6 * GRACE_S)
+    assert all(story.status(name).role != "volunteer" for name in phones)
+    story.kill("f0")
+    story.load(phones, [road("p1")], 3, 5 * GRACE_S)
+    assert [story.ask(name, road("p1")).node for name in phones] == ["p1"] * 4

@@ -24,6 +24,8 @@ _LEADING: Final = 3
 _PINGS: Final = 34
 """At once. A long roster takes a few such rounds, all within `PING_S`."""
 _SLOWEST_ROUND_S: Final = 4 * PING_S
+_OTHER_MAP_S: Final = 3 * GRACE_S
+"""A phone without the boxes' map waits so much longer. If they came back, all would label."""
 
 
 def _round_s(searched_s: float) -> float:
@@ -171,8 +173,6 @@ class Search:
         settings, agenda = self._host.settings, self._host.agenda
         if not self._links.willing or settings.kind == "fog":
             return False
-        if self._links.boxes_map not in ("", self._host.city.digest):
-            return False  # when the boxes came back, they would all label for minutes
         alone_s = agenda.listened_s(max(self.alone_at, self._hub_heard_at + self._round_s))
         chosen = settings.address in settings.seeds or settings.address in self._successors()
         # Each that stepped up would fill all the seats, so they take turns. One may be asleep.
@@ -180,6 +180,8 @@ class Search:
             to: at for to, at in self._ahead_heard_at.items() if agenda.now < at + _SLOWEST_ROUND_S
         }
         turn_s = min(PROBE_S * (1 + len(ahead)), GRACE_S)
+        if self._links.boxes_map not in ("", self._host.city.digest):
+            turn_s += _OTHER_MAP_S
         return alone_s > turn_s and (chosen or settings.founder)
 
     def _successors(self) -> list[Address]:

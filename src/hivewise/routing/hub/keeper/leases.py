@@ -79,6 +79,14 @@ class Fetch:
         self.leases.resend(self)
 
 
+def _reached(fetch: Fetch) -> None:
+    """The query that the ask carried has been to the expert, however late that is known."""
+    starter, expert = fetch.starter, fetch.expert
+    name = public_name(expert.name, expert.alias_key, fetch.zone)
+    if fetch.carried and starter and starter.silent and name in starter.silent:
+        starter.silent.remove(name)
+
+
 class Leases:
     def __init__(self, host: Host, reaching: Reaching, table: OfferTable) -> None:
         self._agenda, self._random = host.agenda, host.random
@@ -222,9 +230,10 @@ class Leases:
         if fetch is None:
             late = self._given_up.get(reply.nonce) if reply.refusal is None else None
             if late is not None and late.sent_at > late.holding.asked_at:
+                _reached(late)
                 self._hold(late, reply)
             return
-        now, expert, starter, route = self._agenda.now, fetch.expert, fetch.starter, fetch.route
+        now, expert, route = self._agenda.now, fetch.expert, fetch.route
         if reply.refusal == "idle":
             if not fetch.paged:
                 fetch.paged_by = now + PAGING_S
@@ -234,11 +243,9 @@ class Leases:
             expert.run = reply.run or expert.run
             self.resend(fetch, dead_end=True)
             return
-        name = public_name(expert.name, expert.alias_key, fetch.zone)
         # Only a refusal can be the home's word. An answer may be to a copy that went directly.
-        reached = reply.refusal is None or route.home < 0 or reply.keeper is not None
-        if reached and fetch.carried and starter and starter.silent and name in starter.silent:
-            starter.silent.remove(name)
+        if reply.refusal is None or route.home < 0 or reply.keeper is not None:
+            _reached(fetch)
         if route.link is not None and route.home < 0 and fetch.tries == 1:
             route.link.measured(max(now - fetch.sent_at, 0.001))
         if reply.refusal is None:
