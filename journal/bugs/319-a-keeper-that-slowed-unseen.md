@@ -1,0 +1,22 @@
+# 319. A hub turns to a keeper that has become slow, and half a second of questions time out
+
+**Status:** open
+
+**Found by:** the review of the checks, in the simulator
+
+**How it showed.** A volunteer that keeps its own road gets 200 ms more delay. On 8 of 25 seeds, 2.5 to 5.5% of the questions in a
+later 10 s are refused as `timeout`. No answer is wrong.
+
+**Cause.** A link's round trip is sampled only from acknowledgements and replies. A link between hubs that carries only heartbeats
+keeps its first or an old figure. Once the keeper in use has a little `fault`, `Neighbour.cost` favours the slow one. Its `fault` rises only when
+the first query expires, so all that are sent in those 0.4 s are lost.
+
+**Fix.** None.
+
+**Cost.** None.
+
+**What failed.** Nothing was measured. A heartbeat cannot give a round trip as it is: `heard_ms` does not say which packet was heard.
+A query cannot go to another keeper on its third try, since the silent one may have passed it on, and a node would be visited twice.
+Left to try: a probe on a link with no recent sample, at the price of more packets between hubs.
+
+**Test.** `tests/known/test_slow_hubs.py`, expected to fail. It passes where phones are not keepers.
