@@ -436,3 +436,47 @@ def test_an_expert_whose_road_is_in_doubt_by_a_block_has_poorer_answers_labelled
     story.phone("van", {theirs: 0.9}, relay=False, city=CityMap(old.values()))
     story.settle()
     assert all(one.node == "van" or one.outcome.reason for one in story.load(["f0"], [own], 20, 1))
+
+
+def unrelated(kind):
+    """The hubs' map, and one of the same town that shares no id and no coordinate with it."""
+    grid = Grid(Random(1))
+    even = {"even": ROADS, "part of an even grid": ROADS[:12]}.get(kind)
+    own = ROADS if even else list(grid.export().values())
+    for change in {"surveyed": ["survey"], "smaller": ["lose an edge"]}.get(kind, []):
+        grid.change(change)
+    roads = renamed(even or grid.export().values())
+    theirs = [replace(r, segment=r.segment + 10**6, x=r.x + 50_000, y=r.y - 7000) for r in roads]
+    return CityMap(own), CityMap(theirs), 7 if even else 200 * 104 + 118
+
+
+ANYWHERE = pytest.param(
+    "part of an even grid", marks=pytest.mark.xfail(strict=True, reason="272: it fits anywhere")
+)
+
+
+@pytest.mark.parametrize("kind", ["even", "uneven", "surveyed", "smaller", ANYWHERE])
+def test_an_expert_whose_map_shares_no_id_or_origin_has_poorer_answers_labelled(seed, kind):
+    own, theirs, segment = unrelated(kind)
+    road, far = Story.context(segment), Story.context(max(own.segments))
+    story = Story(Peer, seed=seed, city=own)
+    story.fog("f0", {road: 0.3, far: 0.3})
+    story.phone("van", {Story.context(segment + 10**6): 0.9}, relay=False, city=theirs)
+    story.settle()
+    assert all(one.node == "f0" and one.degraded for one in story.load(["f0"], [road], 20, 1))
+    assert all(one.vouched for one in story.load(["f0"], [far], 20, 1))
+
+
+def test_a_phone_warns_while_it_can_tell_no_road_of_its_hubs_map(seed):
+    own, theirs, _ = unrelated("uneven")
+    story = Story(Peer, seed=seed, city=own)
+    story.fog("f0")
+    story.phone("van", relay=False, city=theirs)
+    story.phone("ann", relay=False, city=CityMap(renamed(own.segments.values())))
+    story.settle()
+    story.run_until(lambda: not story.status("van").neighbours, 2 * REST_S)
+    assert "load the hubs' map" in story.status("van").warnings[0]
+    assert not story.status("ann").warnings and not story.status("f0").warnings
+    story.remap("f0", theirs)
+    story.load(["van"], [Story.context(min(theirs.segments))], 1, GRACE_S)
+    assert not story.status("van").warnings

@@ -408,9 +408,11 @@ def landmarks_of(places: Collection[_Item]) -> list[_Item]:
 
 def sample_of(city: CityMap, most: int = 2 * _LANDMARKS) -> list[Segment]:
     """Its landmarks. They include its corners, which alone show that an even grid has moved."""
-    roads = city.segments.values()
-    corners = [_farthest(roads, way) for way in _CORNERS if roads]
-    return list(dict.fromkeys([*corners, *landmarks_of(roads)]))[:most]
+    return list(dict.fromkeys([*corners_of(city), *landmarks_of(city.segments.values())]))[:most]
+
+
+def corners_of(city: CityMap) -> list[Segment]:
+    return [_farthest(city.segments.values(), way) for way in _CORNERS if city.segments]
 
 
 def _farthest(roads: Iterable[Segment], way: complex) -> Segment:

@@ -321,7 +321,7 @@ class Device:
             map_decimal=self.config.map_decimal,
             held_back=self._store.held_back,
             erase_pending=self._store.delay is not None,
-            warnings=self.peering.warnings() + self._store.warnings,
+            warnings=self.peering.warnings() + routed.warnings + self._store.warnings,
         )
 
     async def _join(self) -> None:

@@ -176,6 +176,7 @@ class Status:
     neighbours: list[str]
     gauges: dict[str, float] = field(default_factory=dict)
     counters: dict[str, int] = field(default_factory=dict)
+    warnings: list[str] = field(default_factory=list)
 
 
 class Router(Protocol):

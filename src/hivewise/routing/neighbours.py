@@ -166,6 +166,7 @@ class Links:
             link.send(self.maps.landmarks())
         link.hello, link.member = hello, member if own and role != "phone" else None
         link.layout = hello.layout
+        self._note_map(link)
         if role == "fog" and link.member is not None:
             self.boxes_map = hello.map
         self._compare_calendars(link)
@@ -184,6 +185,11 @@ class Links:
     def on_landmarks(self, link: Neighbour, landmarks: Landmarks) -> None:
         if link.other_map is not None:
             link.other_map = self.maps.with_landmarks(landmarks)
+            self._note_map(link)
+
+    def _note_map(self, link: Neighbour) -> None:
+        if link.member is not None and link.other_map is not self.maps.unknown:
+            self.maps.of_hubs = link.other_map
 
     def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
         link.leaving = True

@@ -11,12 +11,13 @@ file as one that has moved, so its roads are in doubt unless their lengths or ti
 
 from cmath import phase
 from collections import Counter
-from math import radians
+from functools import cached_property
 from random import Random
 from typing import Final
 from zlib import crc32
 
 from hivewise.model.citymap import ZONE_M, CityMap, Segment, junctions
+from hivewise.model.overlay import ASKEW, Overlay, overlays_of
 from hivewise.model.same_road import MapChange, Place, Way, as_long, point_of, sample_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
@@ -33,8 +34,6 @@ from hivewise.routing.packing import IN_DOUBT, either, marked
 
 _FARTHEST_M: Final = 1e9
 """A peer may send any numbers, and larger ones could overflow."""
-_ASKEW: Final = radians(20)
-"""Two projections of one city turn it by less. A new numbering seems to turn it by 90 or more."""
 _BLOCK_M: Final = 500
 _ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
@@ -94,6 +93,18 @@ class OtherMap:
         same = moved and landmarks is not None and landmarks.shape == _shape_of(city)
         self._only_moved = same and self._kinds_follow_ids(shared)
         """Whether every id, junction and length is the same, and still names the same road."""
+        self._marks, self._roads = places, [] if landmarks is None else landmarks.roads
+        self._is_adrift = moved and not (self._is_redrawn or self._only_moved or change.is_in_doubt)
+        """Whether no id shows where its roads lie on this map."""
+
+    @cached_property
+    def _overlays(self) -> list[Overlay]:
+        return overlays_of(self._city, self._marks) if self._is_adrift else []
+
+    @cached_property
+    def is_foreign(self) -> bool:
+        """Whether its landmarks have come, and none of them can be found here."""
+        return bool(self._roads) and all(self.find(road) is None for road in self._roads)
 
     def _has_left(self, marks: list[Place]) -> bool:
         """Whether the roads have moved as one, unturned. New ids leave roads where those were."""
@@ -105,7 +116,7 @@ class OtherMap:
         pairs = [(point_of(mark.road), point_of(own[mark.road.segment])) for mark in marks]
         was, now = (sum(side) / len(pairs) for side in zip(*pairs, strict=True))
         turns = [phase((new - now) * (old - was).conjugate()) for old, new in pairs]
-        return 4 * sum([abs(turn) > _ASKEW for turn in turns]) <= len(turns)
+        return 4 * sum([abs(turn) > ASKEW for turn in turns]) <= len(turns)
 
     def _overlaps_itself(self) -> bool:
         """Whether the move puts roads just where others were, as whole blocks of a grid do."""
@@ -193,6 +204,8 @@ class OtherMap:
         if self._change.is_in_doubt:  # the fit may be right, or out by a block
             fitted = self._change.carried(place)
             alike += self._change.alike(fitted._replace(slack_m=fitted.slack_m + _BLOCK_M))
+        for overlay in self._overlays:
+            alike += self._change.alike(overlay.carried(place))
         return versions | {s.segment: True for s in alike}
 
     def translated(
@@ -231,6 +244,16 @@ class OtherMaps:
         self.unknown = OtherMap(city)
         self._known: dict[bytes, OtherMap] = {}
         self._own: Landmarks | None = None
+        self.of_hubs: OtherMap | None = None
+        """The map of the last hub to link to this node, if it differs. It outlasts the link."""
+
+    def warnings(self) -> list[str]:
+        if self.of_hubs is None or not self.of_hubs.is_foreign:
+            return []
+        return [
+            "this node's map cannot be matched to a hub's, so its questions may be refused and "
+            "its answers go unused; load the hubs' map"
+        ]
 
     def landmarks(self) -> Landmarks:
         if self._own is None:

@@ -350,4 +350,5 @@ class Peer:
             )
         name = "leaf" if hub is None else "fog" if settings.kind == "fog" else "volunteer"
         settled = ready and (alone or role.settled)
-        return Status(ready, settled, name, sorted(self.links.all), gauges, counters)
+        warnings = self.links.maps.warnings()
+        return Status(ready, settled, name, sorted(self.links.all), gauges, counters, warnings)
