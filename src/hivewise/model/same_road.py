@@ -224,16 +224,32 @@ class MapChange:
         """1 if the roads at its ends show the same direction, -1 if the other, and else 0."""
         if not any(place.ways):
             return 0
-        adjoining, votes = [self._city.adjoining(own, end) for end in junctions(own)], [0]
+        adjoining = [self._city.adjoining(own, end) for end in junctions(own)]
         ways = [[point_of(s) - point_of(own) for s in roads] for roads in adjoining]
+        moved = point_of(own) - point_of(place.road)
+        noise_m = _ROUNDING_M + min(_RESURVEY_M, 2 * max(abs(moved), self._usual_move_m))
         # Like roads at its two ends, as of a dual carriageway, lie its own length apart.
         reach_m = min(_ADJOINS_M, max(own.length_m / 3, 2))
+        close, loose = [0], 0
         for offset, ends in zip(place.ways, (ways, ways[::-1]), strict=True):
             way = 0 if offset is None else complex(*offset)
-            same, other = (min([abs(way - one) for one in end], default=inf) for end in ends)
-            if min(same, other) < min(abs(way) / 2, reach_m, max(same, other) / 2):
-                votes.append(1 if same < other else -1)
-        return min(votes) or max(votes)
+            # The road at that end may have moved with this one, or stayed.
+            gaps = [[abs(way - by - one) for one in end for by in (0, moved)] for end in ends]
+            same, other = (min(end, default=inf) for end in gaps)
+            near, far = sorted((same, other))
+            if near < min(abs(way) / 2, reach_m, far / 2) and far > noise_m:
+                loose += (vote := 1 if same < other else -1)
+                close += [vote] * (near <= noise_m)
+        # A road that is gone may have lain near any other, so one loose match shows nothing.
+        return min(close) or max(close) or int(loose / 2)
+
+    @cached_property
+    def _usual_move_m(self) -> float:
+        """Three in four landmarks have a like road within this of where they were."""
+        places = map(self.carried, self._landmarks)
+        gaps = [[abs(point_of(s) - point_of(p.road)) for s in self.alike(p)] for p in places]
+        moves = sorted([min(found) for found in gaps if found])
+        return moves[3 * len(moves) // 4] if moves else 0.0
 
     def _suggested(self, place: Place, exactly: bool) -> Segment | None:
         """By ids, place and length."""
