@@ -15,7 +15,7 @@ moved by a block. Nothing asked whether another move fitted as well.
 map's four corners. A move is in doubt if its fit is too loose to tell one street from the next. Unless it carries
 the corners onto the new map's, it is also in doubt if like roads still lie at the old places, or if one block
 further on fits as well. Then roads are set aside or refused, and an offer is filed as in doubt under each like
-road within a block of where the fit puts it, so that poorer answers are labelled.
+road where the fit or an overlay (275) puts it, so that poorer answers are labelled.
 
 **Cost.** A grid that really moves by whole blocks, and changes its outline as it does, has its trips set aside.
 Taking the landmarks of a map of 98,000 segments takes 0.43 s, where it took 0.34 s.

@@ -480,3 +480,20 @@ def test_a_phone_warns_while_it_can_tell_no_road_of_its_hubs_map(seed):
     story.remap("f0", theirs)
     story.load(["van"], [Story.context(min(theirs.segments))], 1, GRACE_S)
     assert not story.status("van").warnings
+
+
+def test_an_offer_from_a_map_in_doubt_is_filed_under_a_few_roads_only(seed):
+    """The new export of an even grid has another origin and one more avenue."""
+
+    def grid(avenues, east_m):
+        return CityMap(
+            Segment(n, n, n + 1, east_m + n // 20 * 100, n % 20 * 100, 100, 9)
+            for n in range(20 * avenues)
+        )
+
+    story = Story(Peer, seed=seed, city=grid(21, 200))
+    story.fog("f0")
+    story.phone("van", {(road := Story.context(210)): 0.9}, relay=False, city=grid(20, 0))
+    story.settle()
+    assert story.ask("f0", road).outcome.reason == "expert_lost"
+    assert story.status("f0").gauges["contexts_kept"] <= 4

@@ -27,7 +27,7 @@ _TIED: Final = 4
 """If more ways fit equally well, the true one may not be among those tried."""
 _FARTHEST_M: Final = 1e8
 _STRETCH: Final = 0.01
-_SLACK_M: Final = 25
+SLACK_M: Final = 25
 
 
 class Overlay(NamedTuple):
@@ -35,20 +35,18 @@ class Overlay(NamedTuple):
     scale: complex
     shift: complex
 
-    def carried(self, place: Place, slack_m: float = _SLACK_M) -> Place:
+    def carried(self, place: Place, slack_m: float = SLACK_M) -> Place:
         point = self.scale * point_of(place.road) + self.shift
         return Place(self.geographic, replace(place.road, x=point.real, y=point.imag), slack_m)
 
     def differs(self, other: "Overlay", landmarks: Sequence[Place]) -> bool:
-        return any(self.carried(m).away_m(other.carried(m).road) > _SLACK_M for m in landmarks)
+        return any(self.carried(m).away_m(other.carried(m).road) > SLACK_M for m in landmarks)
 
 
 def overlays_of(city: CityMap, landmarks: Sequence[Place]) -> list[Overlay]:
-    """The best, if they put most landmarks on a like road, and more than lie on one as they are."""
+    """The best, if they put most landmarks on a like road, and as many as lie on one unmoved."""
     alike, corners = MapChange(city).alike, corners_of(city)
-    least = max(len(landmarks) // 2, sum([bool(alike(mark)) for mark in landmarks])) + 1
-    if least > len(landmarks):
-        return []
+    least = max(len(landmarks) // 2 + 1, sum([bool(alike(mark)) for mark in landmarks]))
     anchors = [(mark, _candidates(city, corners, mark.road)) for mark in landmarks[:_ANCHORS]]
     best: list[Overlay] = []
     for one, other in pairwise(anchors):
@@ -74,11 +72,11 @@ def _laid(
     """Each way to lay two landmarks on their candidates, with the metres by which it is out."""
     a, b = one[0].road, other[0].road
     apart_m = distance_m(a, b.x, b.y, one[0].geographic)
-    if apart_m <= 2 * _SLACK_M:
+    if apart_m <= 2 * SLACK_M:
         return
     for own_a, own_b in product(one[1], other[1]):
         out_m = abs(city.distance_m(own_a, own_b.x, own_b.y) - apart_m)
-        if out_m <= _SLACK_M + _STRETCH * apart_m:
+        if out_m <= SLACK_M + _STRETCH * apart_m:
             scale = (point_of(own_b) - point_of(own_a)) / (point_of(b) - point_of(a))
             shift = point_of(own_a) - scale * point_of(a)
             if abs(phase(scale)) < ASKEW and abs(scale) < 2 and abs(shift) < _FARTHEST_M:

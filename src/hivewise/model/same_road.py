@@ -33,6 +33,7 @@ _NEXT_ROAD_M: Final = 500
 _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
 _LANDMARKS: Final = 32
+_COLUMN: Final = 512
 _CORNERS: Final = (1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j)
 _LOOKED_FOR: Final = 8
 """Landmarks that a fit has missed, round each of which a better fit is sought."""
@@ -395,8 +396,10 @@ class MapChange:
         unit_m = distance_m(road, road.x + 1, road.y, place.geographic) or 1.0
         reach = 2 * (reach_m + place.slack_m) / unit_m
         first = bisect_left(along, road.x - reach, key=_X)
-        near = along[first : bisect_right(along, road.x + reach, first, key=_X)]
-        return [s for s in near if abs(s.y - road.y) <= reach]
+        last, found = bisect_right(along, road.x + reach, first, key=_X), []
+        for ranks, ys in self._columns[first // _COLUMN : last // _COLUMN + 1]:
+            found += ranks[bisect_left(ys, road.y - reach) : bisect_right(ys, road.y + reach)]
+        return [along[rank] for rank in sorted(found) if first <= rank < last]
 
     def _joining(self, road: Segment) -> list[Segment]:
         return self._by_junctions.get(junctions(road), [])
@@ -404,6 +407,14 @@ class MapChange:
     @cached_property
     def _west_to_east(self) -> list[Segment]:
         return sorted(self._city.segments.values(), key=_X)
+
+    @cached_property
+    def _columns(self) -> list[tuple[list[int], list[float]]]:
+        """Runs of `_west_to_east`, each from south to north: the places in that list, and the y."""
+        ys = [road.y for road in self._west_to_east]
+        runs = (range(len(ys))[first : first + _COLUMN] for first in range(0, len(ys), _COLUMN))
+        columns = (sorted(run, key=ys.__getitem__) for run in runs)
+        return [(ranks, [ys[rank] for rank in ranks]) for ranks in columns]
 
     @cached_property
     def _by_junctions(self) -> dict[tuple[int, int], list[Segment]]:

@@ -17,7 +17,7 @@ from typing import Final
 from zlib import crc32
 
 from hivewise.model.citymap import ZONE_M, CityMap, Segment, junctions
-from hivewise.model.overlay import ASKEW, Overlay, overlays_of
+from hivewise.model.overlay import ASKEW, SLACK_M, Overlay, overlays_of
 from hivewise.model.same_road import MapChange, Place, Way, as_long, point_of, sample_of
 from hivewise.routing.messages import (
     MAX_LANDMARKS,
@@ -34,7 +34,6 @@ from hivewise.routing.packing import IN_DOUBT, either, marked
 
 _FARTHEST_M: Final = 1e9
 """A peer may send any numbers, and larger ones could overflow."""
-_BLOCK_M: Final = 500
 _ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
 _BY_CHANCE: Final = 2
@@ -94,7 +93,8 @@ class OtherMap:
         self._only_moved = same and self._kinds_follow_ids(shared)
         """Whether every id, junction and length is the same, and still names the same road."""
         self._marks, self._roads = places, [] if landmarks is None else landmarks.roads
-        self._is_adrift = moved and not (self._is_redrawn or self._only_moved or change.is_in_doubt)
+        is_placed = self._is_redrawn or self._only_moved or not (moved or change.is_in_doubt)
+        self._is_adrift = not is_placed
         """Whether no id shows where its roads lie on this map."""
 
     @cached_property
@@ -201,9 +201,8 @@ class OtherMap:
         place = self._here(place)
         versions = {s.segment: as_long(s, place.road) for s in self._versions(road, place)}
         alike = self._change.alike(place)
-        if self._change.is_in_doubt:  # the fit may be right, or out by a block
-            fitted = self._change.carried(place)
-            alike += self._change.alike(fitted._replace(slack_m=fitted.slack_m + _BLOCK_M))
+        if self._change.is_in_doubt:  # the fit may still be right
+            alike += self._change.alike(self._change.carried(place)._replace(slack_m=SLACK_M))
         for overlay in self._overlays:
             alike += self._change.alike(overlay.carried(place))
         return versions | {s.segment: True for s in alike}
