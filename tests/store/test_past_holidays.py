@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
-from hivewise.model.citymap import CityMap
+from hivewise.model.citymap import CityMap, Segment
 from tests.store.trips import MORNING, TODAY, erase, shown, trip
 
 
@@ -67,3 +67,17 @@ def test_a_road_that_leaves_and_returns_shows_no_trip_of_a_holiday(start, city, 
         erase(store, ids=[trips[1].id])
     [after] = shown(store).values()
     assert after.seconds < 63
+
+
+@pytest.mark.parametrize("what", [{"segments": [0x1234567805]}, {"everything": True}], ids=str)
+def test_an_erase_leaves_no_id_of_a_road_on_which_a_holiday_left_a_trip_behind(start, data, what):
+    ids = range(0x1234567800, 0x1234567800 + 200)
+    city = CityMap(Segment(n, n % 256, n % 256 + 1, n % 256 * 500.0, 0, 500, 36) for n in ids)
+    days = {0: 60, 3: 90, 4: 61, 5: 62}
+    trips = [trip(s, ids[5], time=MORNING - timedelta(n)) for n, s in days.items()]
+    start(city=city).add([trips])
+    store = start(city=city, calendar=Calendar.of(holidays=[TODAY - timedelta(3)]))
+    assert erase(store, **what).erased == 4
+    store.close()
+    files = [path for path in data.glob("observations*") if path.is_file()]
+    assert files and not any(ids[5].to_bytes(8) in path.read_bytes() for path in files)

@@ -351,7 +351,9 @@ class StoredModel:
             state = replace(state, scrub_due=True)  # an upload that was undone leaves rows too
             contexts = set(latest)
             # There an erased trip may still count on the other kind of day.
-            contexts |= self._contexts({split(c)[0] for c in latest} & set(state.by_old_calendar))
+            behind, touched = set(state.by_old_calendar), {split(c)[0] for c in latest}
+            contexts |= self._contexts(behind & touched)
+            state = replace(state, by_old_calendar=tuple(behind - touched))
             if count:
                 state = replace(state, count=state.count - count)
                 set_backs = after_erase(state.set_backs, self.table.last_number())
@@ -376,6 +378,7 @@ class StoredModel:
         today, version = self.model.today, self._next_version()
         publication = self.model.review(today, version, replace=cells, renew_prior=True)
         state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
+        state = replace(state, by_old_calendar=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
         self.ends = TripEnds(self._secret, self.roads, self._zone)
         self.review(self.model.today, self._private)
