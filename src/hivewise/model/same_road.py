@@ -12,7 +12,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cached_property
-from itertools import islice
+from itertools import combinations, islice
 from math import inf
 from operator import attrgetter
 from statistics import median
@@ -41,6 +41,9 @@ _LEAST_LENGTHS: Final = 8
 """Different lengths among the landmarks. On an even grid, new ids look just like a new origin."""
 _MISFITS: Final = 4
 """Two projections differ most at the map's edge, by up to so many times the fit's usual error."""
+_STRAY_M: Final = 5000
+_STRAY_TIMES: Final = 20
+"""A landmark that misses by that far, and by so many times the usual error, has no say in a fit."""
 
 _Item = TypeVar("_Item")
 _Pair: TypeAlias = tuple[complex, complex]
@@ -474,6 +477,20 @@ def _best_fit(moved: list[tuple[Place, Segment]]) -> tuple[Callable[[complex], c
     return min((_fitted(pairs, turn) for turn in _TURNS), key=lambda fit: fit[1])
 
 
+def _without_strays(pairs: list[_Pair]) -> list[_Pair]:
+    """A road far outside the town would pull a least-squares fit onto itself. Medians resist it."""
+    scales = [(b[1] - a[1]) / (b[0] - a[0]) for a, b in combinations(pairs, 2) if a[0] != b[0]]
+    scale = _median_of(scales or [1])
+    shift = _median_of([new - scale * old for old, new in pairs])
+    errors = [abs(new - shift - scale * old) for old, new in pairs]
+    most = max(_STRAY_M, _STRAY_TIMES * median(errors))
+    return [pair for pair, error in zip(pairs, errors, strict=True) if not error > most]
+
+
+def _median_of(points: Sequence[complex]) -> complex:
+    return complex(median([p.real for p in points]), median([p.imag for p in points]))
+
+
 def _fitted(
     pairs: list[_Pair], turn: Callable[[complex], complex]
 ) -> tuple[Callable[[complex], complex], float]:
@@ -481,7 +498,7 @@ def _fitted(
 
     The worst quarter are dropped one by one, since some landmarks may really have moved.
     """
-    kept = [(turn(old), new) for old, new in pairs]
+    kept = _without_strays([(turn(old), new) for old, new in pairs])
     while True:
         old_mean, new_mean = (sum(side) / len(kept) for side in zip(*kept, strict=True))
         spread = sum(abs(old - old_mean) ** 2 for old, _ in kept)
