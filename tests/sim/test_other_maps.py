@@ -497,3 +497,21 @@ def test_an_offer_from_a_map_in_doubt_is_filed_under_a_few_roads_only(seed):
     story.settle()
     assert story.ask("f0", road).outcome.reason == "expert_lost"
     assert story.status("f0").gauges["contexts_kept"] <= 4
+
+
+def test_a_fit_that_is_out_by_kilometres_files_no_offer_under_another_road(seed):
+    """Two editions each lack half of the roads, and give the same new ids to different new ones."""
+
+    def edition(draw, east_m):
+        random = Random(draw)
+        roads = [r for r in ROADS if r.segment % 8 == 7 or random.random() < 0.5]
+        places = {n: [random.uniform(0, 5000) for _ in "xy"] for n in range(300, 400)}
+        roads += [Segment(n, n, n + 1, x, y, 250, 20) for n, (x, y) in places.items()]
+        return CityMap(replace(r, x=r.x + east_m) for r in roads)
+
+    story, known = Story(Peer, seed=seed, city=edition(1, 0)), range(7, 256, 8)
+    story.fog("f0")
+    knows = dict.fromkeys(map(Story.context, known), 0.9)
+    story.phone("van", knows, relay=False, city=edition(2, 200))
+    story.settle()
+    assert story.status("f0").gauges["contexts_kept"] == len(knows)

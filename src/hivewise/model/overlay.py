@@ -44,9 +44,9 @@ class Overlay(NamedTuple):
 
 
 def overlays_of(city: CityMap, landmarks: Sequence[Place]) -> list[Overlay]:
-    """The best, if they put most landmarks on a like road, and as many as lie on one unmoved."""
+    """The best, if over three in four landmarks land on a like road, and no fewer than unmoved."""
     alike, corners = MapChange(city).alike, corners_of(city)
-    least = max(len(landmarks) // 2 + 1, sum([bool(alike(mark)) for mark in landmarks]))
+    least = max(3 * len(landmarks) // 4 + 1, sum([bool(alike(mark)) for mark in landmarks]))
     anchors = [(mark, _candidates(city, corners, mark.road)) for mark in landmarks[:_ANCHORS]]
     best: list[Overlay] = []
     for one, other in pairwise(anchors):

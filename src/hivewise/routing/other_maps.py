@@ -201,8 +201,8 @@ class OtherMap:
         place = self._here(place)
         versions = {s.segment: as_long(s, place.road) for s in self._versions(road, place)}
         alike = self._change.alike(place)
-        if self._change.is_in_doubt:  # the fit may still be right
-            alike += self._change.alike(self._change.carried(place)._replace(slack_m=SLACK_M))
+        if self._change.is_in_doubt and (fitted := self._change.carried(place)).slack_m <= SLACK_M:
+            alike += self._change.alike(fitted)  # a close fit may still be right
         for overlay in self._overlays:
             alike += self._change.alike(overlay.carried(place))
         return versions | {s.segment: True for s in alike}
