@@ -1,0 +1,37 @@
+"""Resting phones that share an agent are recalled one after another, as each leaves in turn."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import REST_S
+from hivewise.routing.peer import Peer
+from tests.known.issues import known_issue, should
+from tests.sim.test_recalls import ROAD, VANS
+from tests.sim.town import keepers, named
+
+RIDERS = [f"r{n}" for n in range(5)]
+
+
+@pytest.mark.long
+@known_issue("after a later loss, an agent that is no keeper is not always told to recall")
+def test_each_resting_phone_is_recalled_when_the_one_before_it_leaves():
+    for seed in range(1, 13):
+        story = Story(Peer, seed=seed)
+        story.boxes(f"f{n}" for n in range(7))
+        for name in VANS:
+            story.phone(name, {ROAD: 0.95}, dialable=False)
+        story.settle()
+        boxes = named(story, "f")
+        agent = next(box for box in boxes if box not in keepers(story, ROAD))
+        for n, name in enumerate(RIDERS):
+            story.phone(name, {ROAD: 0.8 * 0.75**n}, dialable=False)
+            story.sever([name], [box for box in boxes if box != agent])
+            story.devices[name].settings.seeds[:] = [story.devices[agent].address]
+            story.start(name)
+        story.run(REST_S + 40)
+        story.set_speed(*keepers(story, ROAD), speed=0.1)
+        story.leave(*VANS)
+        for name in RIDERS:
+            node = story.load(boxes, [ROAD], 4, 8)[-1].node
+            should(node == name or name == "r0", f"seed {seed}: {name} was not recalled")
+            story.leave(name)
