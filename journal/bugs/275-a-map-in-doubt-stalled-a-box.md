@@ -16,7 +16,8 @@ there. A search reads only the part of the strip that is near.
 **Cost.** In 60 random pairs of maps in doubt, each of 4,022 offers was still filed under its true road.
 
 **What failed.** Seeking overlays only if most landmarks had left their places missed the true road on one grid, whose
-move undid the shift of its ids.
+move undid the shift of its ids. A `cached_property` for the overlays kept nothing in the compiled build, which then
+sought them for each road and stalled for over 30 s. Only the installed build showed that.
 
 **What is left.** The indexes and overlays are still made on the hub's loop, once for each other map.
 

@@ -11,7 +11,6 @@ file as one that has moved, so its roads are in doubt unless their lengths or ti
 
 from cmath import phase
 from collections import Counter
-from functools import cached_property
 from random import Random
 from typing import Final
 from zlib import crc32
@@ -96,12 +95,15 @@ class OtherMap:
         is_placed = self._is_redrawn or self._only_moved or not (moved or change.is_in_doubt)
         self._is_adrift = not is_placed
         """Whether no id shows where its roads lie on this map."""
+        self._laid: list[Overlay] | None = None
 
-    @cached_property
+    @property
     def _overlays(self) -> list[Overlay]:
-        return overlays_of(self._city, self._marks) if self._is_adrift else []
+        if self._laid is None:  # once compiled, a `cached_property` keeps nothing
+            self._laid = overlays_of(self._city, self._marks) if self._is_adrift else []
+        return self._laid
 
-    @cached_property
+    @property
     def is_foreign(self) -> bool:
         """Whether its landmarks have come, and none of them can be found here."""
         return bool(self._roads) and all(self.find(road) is None for road in self._roads)
