@@ -228,5 +228,7 @@ class Keeper:
     def on_reopen(self, reopen: m.Reopen) -> None:
         for context in m.unpack(reopen.cut_offs):
             if (row := self.table.rows.get(context)) is not None:
+                recalled = row.recalled
                 row.reopen(self._agenda.now)
+                row.recalled = max(row.recalled, recalled)  # its own checkers are still to be told
                 self.table.to_recheck.add(context)
