@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** random schedule 27314, before any release had it
+**Found by:** the random schedules 20943, 21359, 21422 and 27314, before any release had it
 
 **How it showed.** Two editions of a map gave the same ids to different new roads. A hub with one relayed a confidence
 for a context that no device had published. Its answers for that road would be labelled for nothing.

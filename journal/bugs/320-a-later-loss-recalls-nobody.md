@@ -1,6 +1,6 @@
 # 320. After recalled phones leave, the next resting phone is sometimes not recalled
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the routing and calendar fixes
 
@@ -10,12 +10,10 @@ runs on real processes a running phone was not recalled, in one for 96 s. In the
 **Cause.** A keeper tells only its own `checkers` to reopen. If another keeper's `Reopen` comes first, `Row.reopen` lowers `recalled` to the best
 that is present. The keeper then sees no fall, and its checkers are never told.
 
-**Fix.** None yet. With `recalled` left as it was in `on_reopen`, both seeds pass, and so does `tests/sim/test_recalls.py`. That has not been
-run on real processes or in the random schedules.
+**Fix.** Another keeper's `Reopen` no longer lowers `recalled`.
 
 **Cost.** None.
 
-**What failed.** Nothing. On one other seed the first phone is not recalled within 8 s, with or without that change. It was not traced,
-and the test judges only the later phones.
+**What failed.** Nothing. On one other seed the first phone is not recalled within 8 s, with or without that change. It was not traced.
 
-**Test.** `tests/known/test_later_losses.py`, expected to fail.
+**Test.** `tests/known/test_later_losses.py`. Its test of the first phone is expected to fail.

@@ -1,6 +1,6 @@
 # 370. A relay with another map stepped up in a short cut, and every answer was then labelled for minutes
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test under load, third pass
 
@@ -18,4 +18,5 @@ than that still steps up, and labels follow.
 **What failed.** A bar with no end left a city without hubs ([bug 317](317-no-relay-after-a-newer-map.md)). A phone that was cut off while the boxes took a new map cannot know of it, but they label for
 five minutes after that in any case.
 
-**Test.** `tests/sim/test_standbys.py::test_a_standby_that_has_since_got_another_map_does_not_step_up`.
+**Test.** `tests/sim/test_standbys.py::test_a_standby_that_has_since_got_another_map_does_not_step_up`. Its longer cut is
+expected to fail.

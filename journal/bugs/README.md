@@ -11,12 +11,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [1](01-deleted-log.md) | Trips were acknowledged into a log that had been deleted | fixed |
 | [2](02-old-store-under-new-log.md) | An old store had the newer log played over it | fixed |
 | [3](03-bad-bit-in-the-log.md) | One bad bit in the log lost the last minute's trips | fixed |
-| [4](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
+| [04](04-erase-takes-another-road.md) | An erase took another road's trips, and left the right ones | fixed |
 | [5](05-erase-command.md) | The erase command dropped or misread a filter | fixed |
-| [5](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
-| [5](05-times-of-an-erase.md) | An erase misread its times | fixed |
+| [05](05-erase-over-http.md) | An erase over HTTP ignored part of its filter | fixed |
+| [05](05-times-of-an-erase.md) | An erase misread its times | fixed |
 | [6](06-restore-erases-twin.md) | An erase that was done again took equal trips too | fixed |
-| [7](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
+| [07](07-two-map-changes.md) | Two harmless changes of map set every trip aside | fixed |
 | [8](08-no-warning-after-erasing-all.md) | A copy from before `erase --everything` lost trips with no warning | fixed |
 | [9](09-analyze-called-damage.md) | A sound store was called damaged after `ANALYZE` | fixed |
 | [10](10-ids-chosen-by-apps.md) | Forked workers got the answer to another worker's question | fixed |
@@ -64,7 +64,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
 | [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
-| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
+| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed, but for a proxy that adds nothing |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
 | [51](51-new-authority-readmits.md) | A device that was revoked while the authority was being replaced got back in | fixed |
 | [52](52-file-copied-during-start.md) | Credentials that were copied in during a start were never loaded | fixed |
@@ -253,6 +253,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [263](263-only-box-restored-before-late-boxes.md) | A restore of the only box undid the fix for boxes that are installed late | fixed |
 | [270](270-new-origin-and-new-junction-ids.md) | A new origin with new junction ids lost every road | fixed |
 | [271](271-service-road-taken-for-the-main-one.md) | A service road between the same junctions was taken for the main one | fixed |
+| [272](272-a-map-with-no-id-or-origin-in-common.md) | Offers from a map with no id or origin in common were dropped, and poorer answers had no label | partly fixed |
+| [273](273-a-survey-turned-a-short-street.md) | A survey gave a short street's two directions each other's trips | fixed |
+| [274](274-a-closed-road-set-a-crescent-aside.md) | Under new ids, closing a road set aside the crescent beside it | fixed |
+| [275](275-a-map-in-doubt-stalled-a-box.md) | One phone whose map was in doubt stalled a box for 7 to 13 s | partly fixed |
+| [276](276-an-erase-left-road-ids-after-a-holiday.md) | After a past holiday, an erase left the erased roads' ids in the store | fixed |
+| [277](277-a-stray-road-spoiled-a-change-of-coordinates.md) | One road at 0,0 spoiled a change of coordinates | fixed |
+| [278](278-a-loose-fit-filed-offers-anywhere.md) | A fit that was out by kilometres filed offers under roads that nobody had driven | fixed |
 | [285](285-a-receipt-had-a-field-that-apps-did-not-expect.md) | A receipt had a field that apps did not expect | fixed |
 | [286](286-an-erase-damaged-a-store-with-auto-vacuum.md) | An erase damaged a store on which `auto_vacuum` was set | fixed |
 | [287](287-rows-were-taken-for-another-roads-trips.md) | After new ids, a road's rows were dropped as repeats of another road's trips | partly fixed |
@@ -269,6 +276,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [298](298-rows-in-two-maps-ids-count-twice.md) | Rows in the ids of two maps were stored again, on other roads | partly fixed |
 | [299](299-erase-needs-twice-the-store.md) | Erasing one road needed twice the store's size free | fixed |
 | [315](315-late-copy-of-an-ask.md) | A copy of an ask that was held up for over 5 s visited its expert again | fixed |
+| [316](316-one-chunk-a-resend.md) | At heavy loss, a few small messages crossed a link one resend at a time | fixed |
+| [317](317-no-relay-after-a-newer-map.md) | No relay took over if the last box had a newer map, and every question was refused | fixed |
+| [318](318-late-reply-as-a-repeat.md) | A late reply was given to its own question as a repeat that was 1.5 s old | fixed |
+| [319](319-a-keeper-that-slowed-unseen.md) | A hub turns to a keeper that has become slow, and half a second of questions time out | open |
+| [320](320-a-later-loss-recalls-nobody.md) | After recalled phones leave, the next resting phone is sometimes not recalled | partly fixed |
+| [321](321-labels-after-two-erasures.md) | After two restarts with erasures, every answer on an expert's former roads is labelled | open |
 | [330](330-sparse-map-doubted.md) | A device whose map lacked many roads, and had moved, went unheard | fixed |
 | [340](340-app-gives-up-its-rights.md) | A client stopped working once its app gave up its rights | fixed |
 | [341](341-short-deadline-in-a-burst.md) | One short deadline in a burst had the rest refused unsent | fixed |
@@ -285,6 +298,6 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [360](360-two-forms-of-an-id-in-one-call.md) | Ids `1` and `1.0` counted twice if they came in one call | fixed |
 | [361](361-missed-erase-between-two-maps.md) | A missed erase was dropped if the map changed before it and after | partly fixed |
 | [362](362-suspension-after-a-wipe.md) | A suspension given after a wipe did not outlast a restore | fixed |
-| [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | fixed |
+| [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | partly fixed |
 | [371](371-retired-boxes-go-on-voting.md) | Retired boxes went on voting at the one box that was left | fixed |
 | [372](372-old-votes-overrule-a-new-holiday.md) | A box that was off during a rollout went by a calendar that no node had | fixed |

@@ -12,9 +12,8 @@ from tests.sim.town import keepers, named
 RIDERS = [f"r{n}" for n in range(5)]
 
 
-@pytest.mark.long
-@known_issue("after a later loss, an agent that is no keeper is not always told to recall")
-def test_each_resting_phone_is_recalled_when_the_one_before_it_leaves():
+def recalls():
+    """Each seed, with the phone that should answer next and the one that does."""
     for seed in range(1, 13):
         story = Story(Peer, seed=seed)
         story.boxes(f"f{n}" for n in range(7))
@@ -32,6 +31,17 @@ def test_each_resting_phone_is_recalled_when_the_one_before_it_leaves():
         story.set_speed(*keepers(story, ROAD), speed=0.1)
         story.leave(*VANS)
         for name in RIDERS:
-            node = story.load(boxes, [ROAD], 4, 8)[-1].node
-            should(node == name or name == "r0", f"seed {seed}: {name} was not recalled")
+            yield seed, name, story.load(boxes, [ROAD], 4, 8)[-1].node
             story.leave(name)
+
+
+@pytest.mark.long
+def test_each_resting_phone_is_recalled_when_the_one_before_it_leaves():
+    assert [(seed, name) for seed, name, node in recalls() if name not in (node, "r0")] == []
+
+
+@pytest.mark.long
+@known_issue("with slow keepers, the first resting phone is not always recalled")
+def test_the_first_resting_phone_is_recalled_though_the_keepers_are_slow():
+    for seed, name, node in recalls():
+        should(name != "r0" or node == name, f"seed {seed}: {name} was not recalled")

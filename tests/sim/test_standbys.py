@@ -109,8 +109,14 @@ def test_a_phone_that_stepped_up_alone_finds_boxes_that_are_not_its_seeds(seed):
     assert story.ask(f"f{len(far)}", road("p0")).node == "p0"
 
 
-@pytest.mark.parametrize("while_cut_off", [False, True])
-def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_cut_off):
+_STEPS_UP = pytest.mark.xfail(strict=True, reason="known issue: it cannot tell a cut from a loss")
+
+
+@pytest.mark.parametrize(
+    ("while_cut_off", "cut_s"),
+    [(False, 2 * GRACE_S), (True, 2 * GRACE_S), pytest.param(False, 5 * GRACE_S, marks=_STEPS_UP)],
+)
+def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_cut_off, cut_s):
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(16))
     story.phone("relay", {})
@@ -126,7 +132,7 @@ def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_c
     heal = story.partition("relay")
     if while_cut_off:
         story.remap("relay", fewer_roads)
-    story.load(["relay"], [road("p1")], 10, 2 * GRACE_S)
+    story.load(["relay"], [road("p1")], 10, cut_s)
     assert story.status("relay").role != "volunteer"
     heal()
     story.run(2 * GRACE_S)
