@@ -64,7 +64,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
 | [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
-| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed, but for a proxy that adds nothing |
+| [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
 | [51](51-new-authority-readmits.md) | A device that was revoked while the authority was being replaced got back in | fixed |
 | [52](52-file-copied-during-start.md) | Credentials that were copied in during a start were never loaded | fixed |
