@@ -204,8 +204,8 @@ CLAUSES: dict[str, Clause] = {
     "cut-offs are checked again on a return": step(CutOffs, "checked again"),
     "only a supermajority takes back a shown offer": step(CutOffs, "shown stays shown"),
     "three must be known to all": text(Rows, "firm >= _FIRM", "firm >= _FIRM - 1"),
-    "the fall of any of three is remembered": text(Rows, "place < _FIRM <=", "_FIRM < place <"),
-    "at the height of the third": text(Rows, "-entries[_FIRM - 1][0]", "-entries[-1][0]"),
+    "the fall of any of three is remembered": text(Rows, "place <= last", "place > last + 1"),
+    "at the height of the third": text(Rows, "-entries[last][0]", "-entries[-1][0]"),
     "a lower fallen cut-off is kept too": text(Fallen, "max(self._later, cut_off)", "cut_off"),
 }
 

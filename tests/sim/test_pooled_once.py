@@ -1,5 +1,7 @@
 """One device counts once in a consensus, whatever it is called."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD
@@ -17,3 +19,17 @@ def test_a_wiped_volunteer_is_the_only_expert():
     story.publish("p1", {ROAD: 0.7})
     story.run(3)
     assert story.ask("p1", ROAD).outcome.consensus.experts == 1
+
+
+@pytest.mark.parametrize("wiped", ["f0", "f1"], ids=["the keeper", "another box"])
+def test_a_wiped_box_gives_up_its_place_in_the_consensus(wiped):
+    story = Story(Peer)
+    for name in "f0", "f1":
+        story.fog(name, {ROAD: 0.6} if name == wiped else {})
+    for name, confidence in ("ann", 0.9), ("bob", 0.8), ("cy", 0.7), ("di", 0.5):
+        story.phone(name, {ROAD: confidence}, dialable=False)
+    story.settle()
+    story.wipe(wiped)
+    story.run(15)
+    asked = story.load(["f0"], [ROAD], 1, 5)
+    assert {one.outcome.consensus.experts for one in asked[1:]} == {4}

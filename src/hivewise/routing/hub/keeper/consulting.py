@@ -297,11 +297,13 @@ class Consulting:
     ) -> Reply:  # fmt: skip
         now, zone = self._agenda.now, query.zone
         reply = self._reply(query, answer, source, best, None)
+        # Lost experts are remembered for minutes, and could leave no room for the one to ask.
+        entries = sorted(row.entries, key=lambda entry: entry[2].expert.is_away(now))
         experts = [
             holding.report(zone, pack([(query.context, -minus)]), now)
-            for minus, _, holding in row.entries[:MAX_REFERRED]
+            for minus, _, holding in entries[:MAX_REFERRED]
         ]
-        rest = [-minus for minus, _, _ in row.entries[MAX_REFERRED : MAX_REFERRED + 1]]
+        rest = [-minus for minus, _, _ in entries[MAX_REFERRED:]]
         cut_off = max([row.beyond_entries(now), *rest])
         reply.referral = Referral(self._answering.public(zone), self._sure(query), cut_off, experts)
         query.hops_left = 0  # they are the other hub's now, so no ask from here may go further
@@ -470,21 +472,23 @@ class Consulting:
             elif not asking or wanted <= 0:
                 continue
             elif query.may_ask and not self._shuns(expert) and now >= expert.busy_until:
-                held, fetch = None, leases.pending(holding, context)
+                fetch = leases.pending(holding, context)
                 if fetch is None and not self._agenda.behind:
                     fetch = leases.fetch(holding, context, query.zone, query, opinion=True)
                 if fetch is None:
                     continue
-                coming += 1
                 if fetch.tries <= 2 and not fetch.paged and fetch.due_at < query.deadline:
                     awaited.append(fetch)
+                names.append(expert.name)
+                wanted, coming = wanted - 1, coming + 1
+                continue
             else:
                 continue
-            if held is not None and _is_among(held, answers, query.known):
+            # A wiped device's offer is remembered for minutes, and must not take another's place.
+            if held is None or _is_among(held, answers, query.known):
                 continue
-            if held is not None:
-                answers.append(held)
-                sources.append(None if held is query.known else holding)
+            answers.append(held)
+            sources.append(None if held is query.known else holding)
             names.append(expert.name)
             wanted -= 1
         return awaited

@@ -66,6 +66,9 @@ class Expert:
     def is_shunned(self, now: float) -> bool:
         return self.failing and now < self.failed_at + _SHUNNED_S
 
+    def is_away(self, now: float) -> bool:
+        return not self.present or self.is_shunned(now)
+
 
 class Holding:
     """One expert's offers in one zone, and the lease on its answers there."""
@@ -163,12 +166,17 @@ class Row:
         Any keeper may have set one as high as the last firm offer, and it stands though those
         devices have since restarted with less.
         """
+        last = self.last_firm()
+        return max(0 if last is None else -self.entries[last][0], self.beyond_entries(now))
+
+    def last_firm(self) -> int | None:
+        """The place of the offer that bounds every cut-off. All of a device's runs count once."""
         devices: set[str] = set()
-        for minus, _, holding in self.entries:
+        for place, (_, _, holding) in enumerate(self.entries):
             devices.add(holding.expert.name)
             if len(devices) == _FIRM:
-                return max(-minus, self.beyond_entries(now))
-        return self.beyond_entries(now)
+                return place
+        return None
 
     def cut_off(self) -> int:
         """The highest that this keeper or another may have handed out."""
@@ -358,8 +366,8 @@ class OfferTable:
         """Any keeper may have set a cut-off as high as the last firm offer, so all remember it."""
         entries, (minus, incarnation, holding) = row.entries, entry
         place = bisect_left(entries, entry)
-        if confidence < -minus and place < _FIRM <= len(entries):
-            row.remember_cut_off(-entries[_FIRM - 1][0], now)
+        if confidence < -minus and (last := row.last_firm()) is not None and place <= last:
+            row.remember_cut_off(-entries[last][0], now)
         del entries[place]
         if confidence:
             insort(entries, (-confidence, incarnation, holding))

@@ -1,0 +1,53 @@
+"""Resting phones that share an agent are recalled one after another, as each leaves in turn."""
+
+import pytest
+
+from hivewise.lab.sim.story import Story
+from hivewise.routing.params import REST_S
+from hivewise.routing.peer import Peer
+from tests.sim.test_recalls import ROAD, VANS
+from tests.sim.town import keepers, named
+
+RIDERS = [f"r{n}" for n in range(5)]
+
+
+def resting_at_one_agent(seed):
+    """It is no keeper of the road, and the only box that they can reach."""
+    story = Story(Peer, seed=seed)
+    story.boxes(f"f{n}" for n in range(7))
+    for name in VANS:
+        story.phone(name, {ROAD: 0.95}, dialable=False)
+    story.settle()
+    boxes = named(story, "f")
+    agent = next(box for box in boxes if box not in keepers(story, ROAD))
+    for n, name in enumerate(RIDERS):
+        story.phone(name, {ROAD: 0.8 * 0.75**n}, dialable=False)
+        story.sever([name], [box for box in boxes if box != agent])
+        story.devices[name].settings.seeds[:] = [story.devices[agent].address]
+        story.start(name)
+    story.run(REST_S + 40)
+    return story, agent
+
+
+def recalls():
+    """Each seed, with the phone that should answer next and the one that does."""
+    for seed in range(1, 13):
+        story, _ = resting_at_one_agent(seed)
+        story.set_speed(*keepers(story, ROAD), speed=0.1)
+        story.leave(*VANS)
+        for name in RIDERS:
+            yield seed, name, story.load(named(story, "f"), [ROAD], 4, 8)[-1].node
+            story.leave(name)
+
+
+@pytest.mark.long
+def test_each_resting_phone_is_recalled_when_the_one_before_it_leaves():
+    assert [(seed, name) for seed, name, node in recalls() if name != node] == []
+
+
+def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_experts():
+    story, agent = resting_at_one_agent(1)
+    story.leave(*VANS)
+    story.run(5)
+    asked = story.ask(agent, ROAD)
+    assert (asked.node, asked.outcome.reason) == ("r0", "expert_lost")
