@@ -61,6 +61,8 @@ SIZES: dict[type, list[Size]] = {
     Fallen: [{}],
     Piles: [
         {"groups": hubs(1, 5), "spells_s": (5.5,)},
+        {"groups": hubs(1, 5), "spells_s": (3.5, 5.5, 6.5), "restart": True},
+        {"groups": hubs(3, 3), "spells_s": (3.5, 5.5, 6.5), "restart": True},
         {"groups": hubs(1, 5), "spells_s": _SPELLS_S, "gaps": True},
         {"groups": hubs(3, 3), "spells_s": _SPELLS_S, "gaps": True},
         {"groups": hubs(1, 400), "spells_s": _SPELLS_S},

@@ -33,6 +33,7 @@ _QUORUM = "> one.bit_count() for one in lists)"
 _SUPERMAJORITY = "<= one.bit_count() for one in lists)"
 _LARGE = {"groups": hubs(1, 400), "spells_s": (5.5,)}
 _HALVES = {"groups": hubs(3, 3), "spells_s": (5.5,)}
+_RESTART = {"groups": hubs(1, 5), "spells_s": (5.5,), "restart": True}
 _GAPS = {
     "groups": hubs(1, 5),
     "spells_s": (3.5, 4.5),
@@ -127,15 +128,21 @@ CLAUSES: dict[str, Clause] = {
     "wary after a short silence": text(Piles, "now >= self.wary_until or", "True or"),
     "short silences add up": text(Troubles, "earlier_s + silence_s", "silence_s"),
     "an asker's outages add up": text(Outages, "self._alone_at + SEARCH_S", "self._alone_at"),
-    "a hub that flaps is a break": text(Flaps, "return flapping | uncleared", "return uncleared"),
+    "a hub that flaps is a break": text(Flaps, "return flapping, ", "return 0, "),
     "wary after a short absence": text(
         Piles, "broken | short if now <", "broken if now <", _HALVES
     ),
     "suspects are trouble": text(
         Piles,
-        "troubled or may_hide_offers(self.contacts.suspects.bit_count(), listed)",
+        "troubled or may_hide_offers(suspects.bit_count(), listed)",
         "troubled",
         _GAPS,
+    ),
+    "a companion that restarts has lost its offers": text(
+        Piles, "~present | emptied", "~present", _RESTART
+    ),
+    "only a hub with a quorum throughout spares a restart": text(
+        Piles, "(restarted, 0) if", "(restarted, restarted) if", _RESTART
     ),
     "a loss just after a return counts": text(
         Piles, "until = at + 2 * EPOCH_S + PRESENT_S", "until = at", _LARGE

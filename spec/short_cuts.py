@@ -84,14 +84,16 @@ class Piles:
         holders: frozenset[str] = frozenset()
         after_gap: bool = False
         missed: bool = False
+        may_restart: bool = False
 
     def __init__(
         self, rule: Rule, groups: dict[str, int], spells_s: tuple[float, ...], gaps: bool = False,
-        sides: tuple[str, ...] = (),
+        sides: tuple[str, ...] = (), restart: bool = False,
     ) -> None:  # fmt: skip
         """With `gaps`, cuts may heal for too short a time to deliver anything to the keeper.
 
-        `sides` narrows the choice of who is cut off with the expert.
+        `sides` narrows the choice of who is cut off with the expert. With `restart`, the relay may
+        restart between any two cuts, or after the last.
         """
         self.rule, self.mesh = rule, Mesh(rule, groups)
         self.spells_s, self.gaps = spells_s, gaps
@@ -101,13 +103,24 @@ class Piles:
         asker = rule.AskerTrust(0.0, False, 0)
         for name in groups:
             asker.add(name, -1000.0)
-        self.start = self.State(self._freeze(self.mesh.settled(groups), 0), self._freeze(asker, 0))
+        hubs = self._freeze(self.mesh.settled(groups), 0)
+        self.start = self.State(hubs, self._freeze(asker, 0), may_restart=restart)
         self._hubs_after = cache(self._hubs_after)
 
     def _freeze(self, thing: Any, now: float) -> Any:
         return freeze(thing, float(now), 3.0 * GRACE_S)
 
+    def _restart(self, s: State) -> State:
+        hubs = thaw(s.hubs)
+        hubs["relay"] = self.rule.HubTrust(0.0), (-inf,) * len(hubs)
+        return s._replace(
+            hubs=self._freeze(hubs, 0), home="" if s.home == "relay" else s.home,
+            holders=s.holders - {"relay"}, may_restart=False,
+        )  # fmt: skip
+
     def after(self, s: State):
+        if s.may_restart and not s.missed:
+            yield "the relay restarts", self._restart(s)
         if s.stood_s >= GRACE_S:
             for lost in () if s.missed else dict.fromkeys([frozenset(), s.holders]):
                 seconds = DELIVERY_S if s.holders - lost else GRACE_S + self.rule.PRESENT_S
@@ -133,6 +146,9 @@ class Piles:
     def _hubs_after(self, frozen: Any, side: frozenset[str], seconds: float) -> tuple[Any, list]:
         """With each tick's claims of a supermajority, and the hubs that would send no label."""
         hubs, said, keeper_bits = thaw(frozen), [], self.mesh.seats["keeper"]
+        for name, heard_at in zip(self.mesh.seats, hubs["relay"][1], strict=True):
+            if heard_at == -inf and name != "relay" and (name in side) == ("relay" in side):
+                hubs[name][0].restarted(self.mesh.seats["relay"], 0.0)
         for tick in range(1, round(seconds / TICK_S) + 1):
             self.mesh.tick(hubs, side, now := tick * TICK_S)
             keeper, relay = hubs["keeper"][0], hubs["relay"][0]

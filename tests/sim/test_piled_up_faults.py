@@ -82,3 +82,15 @@ def test_an_asker_catches_moments_of_contact_that_an_expert_misses(seed, cut_s):
         story.run_until(lambda: any(home.link.usable for home in phone.homes.all), within_s=3)
         ask_for(story, "bob", 0.25)
     assert_poor_answers_are_labelled(ask_for(story, "bob", 5))
+
+
+def test_the_keepers_are_back_from_a_cut_but_the_hub_that_had_the_offer_has_restarted(seed):
+    story = town(seed, boxes=16)
+    keepers, _ = hubs(story)
+    begin_alone_with_the_expert(story)
+    heal = story.partition(*keepers)
+    keep_asking(story, 5.6)
+    story.partition("ann")
+    story.start(agent_of(story, "ann"))
+    heal()
+    assert_no_poor_answer_is_vouched_for(ask_for(story, "bob", 40))

@@ -153,11 +153,11 @@ class Contacts:
         self._returns: deque[tuple[float, int, int]] = deque()
         """The time, the hubs back from a short absence, and the hubs back from a break."""
 
-    def see(self, present: int, now: float) -> int:
-        """Returns the hubs whose short absence counts as a break after all.
+    def see(self, present: int, now: float, emptied: int = 0) -> tuple[int, int]:
+        """Returns the two kinds of hub whose short absence counts as a break after all.
 
-        Those are suspects whose companions did not come back in time, and hubs that leave twice in
-        a row. A hub that comes and goes never gives phones the time to find a second side.
+        The first leave twice in a row, and so never give phones the time to find a second side.
+        The others are suspects whose companions did not come back in time, or came back `emptied`.
         """
         lost, back = self.present & ~present, present & ~self.present
         self.present = present
@@ -172,18 +172,19 @@ class Contacts:
             self._returns.append((now, short, back & ~short))
         if lost:
             self._losses.append((now, lost))
-        before, self.suspects = self.suspects, self._suspects_at(now)
-        if uncleared := before & ~self.suspects & self._suspects_at(now - EPOCH_S):
+        missing = ~present | emptied
+        before, self.suspects = self.suspects, self._suspects_at(now, missing)
+        if uncleared := before & ~self.suspects & self._suspects_at(now - EPOCH_S, missing):
             self.replaced(uncleared, now)
-        return flapping | uncleared
+        return flapping, uncleared
 
-    def _suspects_at(self, now: float) -> int:
+    def _suspects_at(self, now: float, missing: int) -> int:
         hubs = 0
         for at, short, _ in reversed(self._returns):
             if now >= at + _WARY_S:
                 break
             until = at + 2 * EPOCH_S + PRESENT_S  # one that stayed longer has had time to deliver
-            if short and self._lost_since(at - GRACE_S, until) & ~self.present:
+            if short and self._lost_since(at - GRACE_S, until) & missing:
                 hubs |= short
         return hubs
 
@@ -235,6 +236,27 @@ class HubTrust:
         """The end of the latest shorter trouble. Only zones that were not yet sure begin again,
         since their tables may still lack offers that hold others back."""
         self._supermajority_since = self._judged_at = now
+        self._restarts: deque[tuple[float, int]] = deque()
+
+    def restarted(self, hub: int, now: float) -> None:
+        """Another hub says that it has. A start that may have come before `init` is no break."""
+        if now < _matters_until(now - GRACE_S, self.born_at):
+            self._restarts.append((now, hub))
+
+    def _see(self, present: int, now: float) -> tuple[int, int]:
+        """Returns the hubs that count as a break, and those that count as trouble.
+
+        A hub that has restarted labels all that it relays, and has forgotten the offers that it
+        held. So it is as good as dead, which costs other hubs no labels. But if this hub was itself
+        without a quorum meanwhile, its askers may have been with that one, and trust it still.
+        """
+        while self._restarts and self._restarts[0][0] <= now - GRACE_S:
+            self._restarts.popleft()
+        restarted, quorum = sum({hub for _, hub in self._restarts}), self.quorum
+        was_apart = now > quorum.heard_at + PRESENT_S or now < quorum.wary_until + PRESENT_S
+        emptied, spared = (restarted, 0) if was_apart else (0, restarted)
+        flapping, uncleared = self.contacts.see(present, now, emptied)
+        return flapping | uncleared & ~spared, self.contacts.suspects & ~spared
 
     def judge(
         self, now: float, present: int, quorum_at: float, majority_at: float, troubled: bool,
@@ -244,11 +266,12 @@ class HubTrust:
         whole = self.majority.heard_at >= now - PRESENT_S
         if present & ~self.contacts.present and not whole:
             self.rejoined_at = now
-        if may_hide_offers(self.contacts.see(present, now).bit_count(), listed):
-            self.prompt.mended_at = now
-        troubled = troubled or may_hide_offers(self.contacts.suspects.bit_count(), listed)
         self.quorum.hear(quorum_at, PRESENT_S)
         self.majority.hear(majority_at, PRESENT_S)
+        breaks, suspects = self._see(present, now)
+        if may_hide_offers(breaks.bit_count(), listed):
+            self.prompt.mended_at = now
+        troubled = troubled or may_hide_offers(suspects.bit_count(), listed)
         # A pause of this node is already counted, as silence of the quorum.
         self.prompt.excuse(max(now - self._judged_at - EPOCH_S / 2, 0.0))
         self._judged_at = now

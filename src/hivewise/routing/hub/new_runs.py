@@ -93,6 +93,7 @@ class NewRuns:
         self._doubted.update(runs.phones)
         if runs.sender and origin != self._mesh.seat:
             self._mesh.restarted_at[origin] = self._agenda.now
+            self._mesh.trust.restarted(1 << origin, self._agenda.now)
             self._warn_phones(origin)
 
     def _warn_phones(self, seat: int) -> None:
