@@ -109,31 +109,39 @@ def test_a_phone_that_stepped_up_alone_finds_boxes_that_are_not_its_seeds(seed):
     assert story.ask(f"f{len(far)}", road("p0")).node == "p0"
 
 
-_STEPS_UP = pytest.mark.xfail(strict=True, reason="known issue: it cannot tell a cut from a loss")
-
-
 @pytest.mark.parametrize(
-    ("while_cut_off", "cut_s"),
-    [(False, 2 * GRACE_S), (True, 2 * GRACE_S), pytest.param(False, 5 * GRACE_S, marks=_STEPS_UP)],
+    ("boxes", "count", "while_cut_off", "cut_s"),
+    [
+        (16, 1, False, 20),
+        (16, 1, True, 20),
+        (16, 1, False, 50),
+        (16, 3, False, 50),
+        (1, 3, False, 50),
+    ],
 )
-def test_a_standby_that_has_since_got_another_map_does_not_step_up(seed, while_cut_off, cut_s):
-    story = Story(Peer, seed=seed)
-    story.boxes(f"f{n}" for n in range(16))
-    story.phone("relay", {})
-    story.phone("rider", {road("p1"): 0.8}, dialable=False)
+def test_standbys_with_another_map_cost_no_labels_after_a_cut(
+    seed, boxes, count, while_cut_off, cut_s
+):
+    story, relays = Story(Peer, seed=seed), [f"r{n}" for n in range(count)]
+    fewer_roads = CityMap(list(grid_city().segments.values())[:-1])
+    story.boxes(f"f{n}" for n in range(boxes))
+    for name in relays:
+        story.phone(name, {}, city=fewer_roads if boxes == 1 else None)
+    story.phone("rider", {road("p1"): 0.8, road("p2"): 0.5}, dialable=False)
     story.settle()
     story.run(KEEP_ALIVE_S + GRACE_S)
-    search = story.devices["relay"].router.homes.search
-    assert story.devices["relay"].address in search.known().standbys
-    fewer_roads = CityMap(list(grid_city().segments.values())[:-1])
-    if not while_cut_off:
-        story.remap("relay", fewer_roads)
+    for name in () if while_cut_off else relays:
+        story.remap(name, fewer_roads)
         story.run(3)
-    heal = story.partition("relay")
-    if while_cut_off:
-        story.remap("relay", fewer_roads)
-    story.load(["relay"], [road("p1")], 10, cut_s)
-    assert story.status("relay").role != "volunteer"
+    heal = story.partition(*relays)
+    for name in relays if while_cut_off else ():
+        story.remap(name, fewer_roads)
+    story.publish(relays[-1], {road("p2"): 0.9})
+    story.load(relays, [road("p1")], 10, cut_s)
+    assert {story.status(name).role for name in relays} == {"volunteer"}
     heal()
-    story.run(2 * GRACE_S)
+    story.run(GRACE_S)
+    assert story.ask("rider", road("p2")).node == relays[-1]
+    story.run(GRACE_S)
+    assert {story.status(name).role for name in relays} == {"leaf"}
     assert story.ask("rider", road("p1")).vouched

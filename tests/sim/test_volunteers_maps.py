@@ -2,7 +2,9 @@
 
 import pytest
 
+from hivewise.lab.sim.story import Story
 from hivewise.routing.params import GRACE_S, UNAIDED_S
+from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, larger_city, named, road, town
 
 pytestmark = any_seed
@@ -39,3 +41,17 @@ def test_relays_take_over_though_the_last_box_had_another_map(seed):
     story.kill("f0")
     story.load(phones, [road("p1")], 3, 5 * GRACE_S)
     assert [story.ask(name, road("p1")).node for name in phones] == ["p1"] * 4
+
+
+@pytest.mark.parametrize("boxes", [1, 15])
+def test_relays_that_never_had_the_boxes_map_take_over(seed, boxes):
+    story, relays = Story(Peer, seed=seed), ["p0", "p1", "p2"]
+    story.boxes((f"f{n}" for n in range(boxes)), city=larger_city())
+    for name in relays:
+        story.phone(name, {road(name): 0.8}, seeds=["f0"])
+    story.settle()
+    story.load(relays, [road("p1")], 3, 4 * GRACE_S)
+    assert {story.status(name).role for name in relays} == {"leaf"}
+    story.kill(*named(story, "f"))
+    story.load(relays, [road("p1")], 3, 2 * GRACE_S)
+    assert [story.ask(name, road("p1")).node for name in relays] == ["p1"] * 3

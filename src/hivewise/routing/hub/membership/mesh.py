@@ -61,6 +61,8 @@ class Mesh:
         self.agreed_list = 0
         """Every hub in contact has this list or a later one."""
         self.other_maps = self.in_charge = False
+        self.outdated = False
+        """Whether this volunteer has found the listed hubs again, and lacks their map."""
         self.prompt = True
         """Whether news of offers is reaching this hub in good time."""
         self.load = self.phones = self.owed = 0
@@ -146,15 +148,32 @@ class Mesh:
             self.parted(link)
             return
         self.changes += 1
-        self.presence.epochs[0].other_maps |= hello.layout != self._layout
+        self.presence.epochs[0].other_maps |= self._has_other_zones(link)
         self.directory.compare(link, self.directory.digest, hello.list_number)
         held = self.directory.members.get(member.seat)
         if held is not None and held != member:  # from before it restarted, or a rival's
             link.send(m.Members([held]))
-        if link not in self.peers:
-            self.peers.append(link)
-            self._beat(link)
-            self.on_return(1 << member.seat)
+        if link in self.peers:
+            return
+        leads = member.seat >= FIRST_LISTED or hello.map == self._links.boxes_map
+        if leads and link.layout != self._layout and self._is_among_volunteers():
+            self.outdated = True  # if it joined them, they would label for minutes
+            return
+        self.peers.append(link)
+        self._beat(link)
+        self.on_return(1 << member.seat)
+
+    def _is_among_volunteers(self) -> bool:
+        """Whether it hears no listed hub, and has not just been recruited by one."""
+        if self.present >> FIRST_LISTED:
+            return False
+        alike = [link.member for link in self._links.all.values() if link.layout == self._layout]
+        return all(member is None or member.seat < FIRST_LISTED for member in alike)
+
+    def _has_other_zones(self, link: Neighbour) -> bool:
+        """A volunteer counts from its first heartbeat, since one that is `outdated` sends none."""
+        is_listed = link.member is not None and link.member.seat >= FIRST_LISTED
+        return link.layout != self._layout and (is_listed or link.answered_at > -inf)
 
     def parted(self, link: Neighbour) -> None:
         self.linking.parted(link)
@@ -171,7 +190,7 @@ class Mesh:
             self.on_return(1 << member.seat)
 
     def on_heartbeat(self, link: Neighbour, beat: m.Heartbeat) -> None:
-        if link.member is None or link.hello is None:
+        if link.member is None or link.hello is None or (self.outdated and link not in self.peers):
             return
         now, heard_s = self._agenda.now, beat.heard_ms / 1000
         sent_at = now - self._agenda.waited_s
@@ -185,6 +204,7 @@ class Mesh:
         if heard_s <= overdue_s:
             link.answered_at = sent_at
             self.presence.merge(link, beat.epochs, sent_at, link.answers_since, sent_at - heard_s)
+            self.presence.epochs[0].other_maps |= self._has_other_zones(link)
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
         self._trust(link)
@@ -208,7 +228,7 @@ class Mesh:
         # A hub that puts a move off may be leaving a stand-in without its offers.
         if self.troubled or self._agenda.now > self._placed_at + OVERDUE_S:
             epoch.troubled = 1 << self.seat % 64
-        epoch.other_maps = any(link.layout != self._layout for link in self.peers)
+        epoch.other_maps = any(self._has_other_zones(link) for link in self.peers)
 
     def _judge(self) -> None:
         now, presence, trust = self._agenda.now, self.presence, self.trust

@@ -41,14 +41,15 @@ class Volunteers:
         mesh, now = self._mesh, self._agenda.now
         if mesh.directory.seating.count > FULL_MESH and mesh.seat >= FIRST_LISTED:
             return False
+        if mesh.outdated:
+            return True
         members = mesh.directory.members
         hubs = [members[seat] for seat in seats_in(mesh.present & mesh.directory.known)]
         fog = any(not hub.alias_key for hub in hubs)
-        alike = [link for link in willing if link.other_map is None]
-        phones = {link.hello.address: link for link in alike if link.hello and link.hello.address}
+        phones = {link.hello.address: link for link in willing if link.hello and link.hello.address}
         if now >= self._named_at + SPREAD_S / 2:
             self._name_standbys(phones)
-        self._fill(hubs, fog, phones)
+        self._fill(hubs, fog, {to: link for to, link in phones.items() if link.other_map is None})
         spare = mesh.seat < FIRST_LISTED and self._is_spare(fog)
         self._spare_since = min(self._spare_since, now) if spare else inf
         return now > self._spare_since + SPREAD_S
@@ -73,7 +74,10 @@ class Volunteers:
     def _fill(self, hubs: list[m.Member], fog: bool, phones: dict[Address, Neighbour]) -> None:
         mesh, now = self._mesh, self._agenda.now
         taken = {hub.address for hub in hubs}
-        standbys = sorted({one for hub in hubs for one in hub.standbys if one[1] not in taken})
+        named = {one for hub in hubs for one in hub.standbys}
+        standbys = sorted(
+            [(capacity, to) for capacity, to in named if capacity and to not in taken]
+        )
         vouching = mesh.trust.steady or any(link.steady for link in mesh.peers)
         for needed, seat in sorted(self._vacancies(fog, vouching)):
             if not standbys or standbys[-1][0] < needed:
@@ -105,15 +109,22 @@ class Volunteers:
         return found
 
     def _name_standbys(self, phones: dict[Address, Neighbour]) -> None:
-        """Every hub and phone is told of a change, so that is rare unless a seat needs filling."""
+        """Every hub and phone is told of a change, so that is rare unless a seat needs filling.
+
+        A phone with another map is given no capacity. It is offered no seat, and steps up last.
+        """
         directory = self._mesh.directory
         needed = bool(self._vacant_since) or self._agenda.now > self._named_at + _STANDBYS_S
-        ranked = [(link.hello.capacity, to) for to, link in phones.items() if link.hello]
+        ranked = [
+            (link.hello.capacity if link.other_map is None else 0, to)
+            for to, link in phones.items()
+            if link.hello
+        ]
         best = tuple(sorted(ranked, reverse=True)[: m.MAX_STANDBYS])
         named = directory.own.standbys
         if best == named or (len(named) >= len(best) and not needed):
             return
-        gone = len(named) < len(best) or any(to not in phones for _, to in named)
+        gone = len(named) < len(best) or any(one not in ranked for one in named)
         if gone or best[0][0] > _STRONGER * named[-1][0]:
             self._named_at, self._busy_until = self._agenda.now, self._agenda.now + 1.0
             directory.name_standbys(best)
