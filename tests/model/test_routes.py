@@ -229,6 +229,7 @@ async def test_that_does_not_make_an_ordinary_routes_interval_cover_everything(r
 @pytest.mark.parametrize(
     ("name", "riders", "days", "legs"),
     [
+        ("a ferry", 4, 6, 20),
         ("a ferry", 4, 8, 1),
         ("a ferry", 4, 8, 20),
         ("a ferry", 20, 6, 20),
@@ -243,6 +244,27 @@ async def test_an_unknown_road_may_be_one_whose_red_light_was_taken_for_walks():
     short = await ask_trip([Segment(0, 0, 1, 0, 0, 56, 4)], at(3), "clear", Oracle({}).ask_all)
     long = await ask_trip(ROUTE[:1], at(3), "clear", Oracle({}).ask_all)
     assert short.seconds == 4 and short.high_s > 44 and long.high_s < 2 * long.seconds
+
+
+@pytest.mark.parametrize(
+    ("share", "known", "least_s", "most_s"),
+    [(0, 12, 0, 0), (0.05, 12, 0, 20), (0, 0, 0, 25), (0.6, 12, 50, 100)],
+)
+async def test_unknown_short_legs_get_lights_as_the_known_legs_have(share, known, least_s, most_s):
+    random, road = Random(1), Road(4, share, (20, 60))
+    said = commuted([road.drive(random) for _ in range(96)])
+
+    async def high_s(length_m):
+        route = [Segment(n, n, n + 1, 0, 0, length_m, 4) for n in range(20)]
+        ask_all = offering({8: said}, route[:known]).ask_all
+        return (await ask_trip(route, at(8, 30), "clear", ask_all)).high_s
+
+    # A red light is walking pace on the shorter road only.
+    assert least_s <= await high_s(60) - await high_s(120) <= most_s
+
+
+async def test_a_sole_riders_route_allows_for_lights_that_were_taken_for_walks():
+    assert await covered(ROADS_WITH_STOPS["a light, 2 in 3"], 1, 6, legs=2, mapped=True) > 0.7
 
 
 async def test_a_short_route_allows_for_a_crossing_that_four_trips_cannot_show():

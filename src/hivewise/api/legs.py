@@ -86,8 +86,16 @@ class Times(msgspec.Struct, frozen=True, gc=False):
         return Leg(segment.segment, enters, self.source, seconds, low_s, high_s, reply)
 
 
-def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
-    """`slower` is how much slower than usual the trip's known legs are."""
+class KnownLegs(msgspec.Struct, frozen=True, gc=False):
+    """What a trip's known legs suggest about those that are filled from the map."""
+
+    slower: float = 1.0
+    """How much slower than usual they are."""
+    with_stops: float = 0.0
+    """From 0 to 1, how far they show frequent stops, or have too few trips to rule them out."""
+
+
+def times_of(segment: Segment, slot: int, reply: Reply, known: KnownLegs) -> Times:
     if times := _said("answer", reply.consensus or reply):
         experts = reply.consensus.experts if reply.consensus else 1
         if times.stops:
@@ -106,8 +114,9 @@ def times_of(segment: Segment, slot: int, reply: Reply, slower: float) -> Times:
         if (seconds := _moved(dry_s, other, slot, guess_s)) and not _is_jam(times, other, slot):
             deviation = math.hypot(times.deviation, NEARBY_DEVIATION)
             return Times("nearby", *_around(seconds, deviation), stops=times.stops)
-    guess = _around(guess_s * slower, FREE_FLOW_DEVIATION)
-    return Times("free_flow", *guess, walked_s=hidden_light_s(segment))
+    guess = _around(guess_s * known.slower, FREE_FLOW_DEVIATION)
+    red_s = hidden_light_s(segment) * math.sqrt(known.with_stops)  # as they add up in squares
+    return Times("free_flow", *guess, walked_s=red_s)
 
 
 def pace_of(slot: int) -> float:

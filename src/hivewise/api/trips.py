@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.legs import Times, between, pace_of, times_of, widened
+from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, widened
 from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
@@ -70,7 +70,7 @@ class _Departure:
         return contexts
 
     def walk(
-        self, route: Sequence[Segment], replies: Mapping[Context, Reply], slower: float = 1.0
+        self, route: Sequence[Segment], replies: Mapping[Context, Reply], known: KnownLegs
     ) -> tuple[list[_Walked], list[Context]]:
         """The legs that have their replies, and the contexts that the others still need."""
         legs, missing, after_s = [], [], 0.0
@@ -79,8 +79,8 @@ class _Departure:
             own, other = contexts = _contexts(segment, entry)
             if own in replies and other in replies:
                 times = between(
-                    times_of(segment, entry.slot, replies[own], slower),
-                    times_of(segment, entry.other_slot, replies[other], slower),
+                    times_of(segment, entry.slot, replies[own], known),
+                    times_of(segment, entry.other_slot, replies[other], known),
                     entry.weight,
                 )
                 legs.append(_Walked(segment, entry, times))
@@ -132,9 +132,10 @@ async def ask_trip(
         replies |= await ask_all(list(dict.fromkeys(wanted)))
         wanted = []
         for number, departure in list(waiting.items()):
-            legs, missing = departure.walk(route, replies)
+            legs, missing = departure.walk(route, replies, KnownLegs())
             if not missing and any(leg.times.source == "free_flow" for leg in legs):
-                legs, missing = departure.walk(route, replies, _slower(legs))
+                known = KnownLegs(_slower(legs), _with_stops(legs))
+                legs, missing = departure.walk(route, replies, known)
             if not missing:
                 trips[number] = _total(legs, replies)
                 del waiting[number]
@@ -155,6 +156,14 @@ def _slower(legs: list[_Walked]) -> float:
         if times.source != "free_flow" and min(times.seconds, segment.free_flow_s) > 0
     )
     return math.exp(slower / sum(leg.segment.free_flow_s for leg in legs)) if slower else 1.0
+
+
+def _with_stops(legs: list[_Walked]) -> float:
+    """How far the known legs may stop half of their trips. If none is known, one leg in all may."""
+    known = [leg.times for leg in legs if leg.times.source != "free_flow"]
+    if not known:
+        return 1 / len(legs)
+    return sum(min(2 * t.stops.share, 1.0) if t.stops else t.blind for t in known) / len(known)
 
 
 def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
