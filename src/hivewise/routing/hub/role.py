@@ -5,6 +5,8 @@ from functools import partial
 from math import inf
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
@@ -131,7 +133,8 @@ class Hub:
         roster = better_roster(self.adviser.roster(""), kept) if members else kept
         partitioned = mesh.trust.recently_partitioned(self._agenda.now)
         oldest_list = max(directory.seating.oldest, self._memory.oldest_list)
-        return m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)
+        memory = m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)
+        return replace(memory, boxes_map=self._links.boxes_map)
 
     @property
     def delivered(self) -> bool:
