@@ -195,7 +195,7 @@ def test_a_log_that_leaves_out_a_number_like_its_seconds_is_read_whole(tmp_path)
 
 
 @pytest.mark.parametrize("commented", [[0], [3], [29], range(1, 30)], ids=str)
-@pytest.mark.parametrize("first", ["t{}", "{}", "van", "", "{:08x}-ab"])
+@pytest.mark.parametrize("first", ["t{}", "{}", "van", "", "{:08x}-ab", '"t{}"', '"van, {}"', '""'])
 def test_a_row_that_is_commented_out_is_named(tmp_path, first, commented):
     rows = [f"{'#' * (n in commented)}{first.format(n)},{row}" for n, row in enumerate(ROWS)]
     found, errors = read(tmp_path, [f"vehicle,{HEAD}", *rows])

@@ -51,10 +51,16 @@ class Rows:
             self.is_unended = line[-1] not in '\r\n" '
             # A comment is never parsed in earnest, since its quotes mean nothing.
             may_be = line[0] in "# " and self._read == self.line and line.lstrip().startswith("#")
-            if may_be and self._is_comment(next(self._reader(iter([line]), strict=False))):
+            if may_be and self._is_comment(self._cells_after_hash(line.lstrip())):
                 yield "\n"
             else:
                 yield padding.sub('"', line) if '" ' in line else line
+
+    def _cells_after_hash(self, line: str) -> list[str]:
+        """A quote after the # opens the first cell, as in a row that was commented out."""
+        rest = line.lstrip("# ")
+        first, *others = next(self._reader(iter([rest]), strict=False)) or [""]
+        return [line.removesuffix(rest) + first, *others]
 
     def _reader(self, lines: Iterator[str], *, strict: bool) -> Iterator[list[str]]:
         return csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True, strict=strict)
