@@ -1,13 +1,15 @@
 """The public map: which zone each segment lies in, and where each zone lies on the line."""
 
 import struct
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Iterable
-from functools import lru_cache
+from collections.abc import Collection, Iterable, Iterator
+from functools import cached_property, lru_cache
 from hashlib import blake2s
 from math import asinh, cos, cosh, hypot, pi, radians, remainder, tan
+from operator import attrgetter
 from typing import Final
+from zlib import crc32
 
 import msgspec
 
@@ -21,6 +23,10 @@ MAX_LATITUDE: Final = 85
 _TRUE_AT: Final = cos(radians(45))
 _RADIUS: Final = 6_371_009 * _TRUE_AT
 _ROAD: Final = struct.Struct("<3q4d")
+CORNERS: Final = (1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j)
+_COLUMN: Final = 512
+_X: Final = attrgetter("x")
+_LENGTH: Final = attrgetter("length_m")
 
 
 class Segment(msgspec.Struct, frozen=True, gc=False):
@@ -72,6 +78,45 @@ def between(zones: list[int], first: int, end: int) -> list[int]:
     return zones[start:stop] if first <= end else zones[start:] + zones[:stop]
 
 
+class RoadIndex:
+    """All that takes a pass over the whole map, of what is needed to match another map to it."""
+
+    def __init__(self, roads: Collection[Segment]) -> None:
+        self.roads = list(roads)
+        self.corners = [farthest(roads, way) for way in CORNERS if roads]
+        by_id = sorted(roads, key=attrgetter("segment"))
+        shapes = (repr((s.segment, *junctions(s), round(s.length_m, 1))) for s in by_id)
+        self.shape = crc32(f"[{', '.join(shapes)}]".encode())
+        """Equal for maps that differ only in coordinates and times."""
+        self.lengths = {round(road.length_m) for road in roads}
+        self._by_length = sorted(roads, key=_LENGTH)
+        self._west_to_east = sorted(roads, key=_X)
+        ys = [road.y for road in self._west_to_east]
+        runs = (range(len(ys))[first : first + _COLUMN] for first in range(0, len(ys), _COLUMN))
+        columns = (sorted(run, key=ys.__getitem__) for run in runs)
+        self._columns = [(ranks, [ys[rank] for rank in ranks]) for ranks in columns]
+        """Runs of `_west_to_east`, each from south to north: the places in that list, and the y."""
+        self._xs = [road.x for road in self._west_to_east]
+
+    def around(self, x: float, y: float, reach: float) -> Iterator[Segment]:
+        """Those with their midpoints in a square, from west to east."""
+        first, last = bisect_left(self._xs, x - reach), bisect_right(self._xs, x + reach)
+        for ranks, ys in self._columns[first // _COLUMN : last // _COLUMN + 1]:
+            for rank in sorted(ranks[bisect_left(ys, y - reach) : bisect_right(ys, y + reach)]):
+                if first <= rank < last:
+                    yield self._west_to_east[rank]
+
+    def of_length(self, length_m: float) -> Iterator[Segment]:
+        roads = self._by_length
+        first, last = (find(roads, length_m, key=_LENGTH) for find in (bisect_left, bisect_right))
+        return map(roads.__getitem__, range(first, last))
+
+    def nearest_in_length(self, length_m: float, most: int) -> list[Segment]:
+        middle = bisect_left(self._by_length, length_m, key=_LENGTH)
+        roads = self._by_length[max(0, middle - most) : middle + most]
+        return sorted(roads, key=lambda road: abs(road.length_m - length_m))[:most]
+
+
 class CityMap:
     """Each zone takes up as much of the line as it has segments, so empty land takes none."""
 
@@ -109,6 +154,15 @@ class CityMap:
             self._meeting = meeting
         return self._meeting
 
+    @cached_property
+    def index(self) -> RoadIndex:
+        return RoadIndex(self.segments.values())
+
+    def indexed(self) -> "CityMap":
+        """A node calls this before it serves, or questions would wait when it meets another map."""
+        _ = self.meeting(), self.index
+        return self
+
     def adjoining(self, road: Segment, junction: int) -> list[Segment]:
         """The roads at one of its ends, but for those that are at the other too."""
         other = road.to_node if junction == road.from_node else road.from_node
@@ -128,6 +182,11 @@ def distance_m(segment: Segment, x: float, y: float, geographic: bool) -> float:
 
 def junctions(road: Segment) -> tuple[int, int]:
     return road.from_node, road.to_node
+
+
+def farthest(roads: Iterable[Segment], way: complex) -> Segment:
+    east, north = way.real, way.imag
+    return max(roads, key=lambda road: road.x * east + road.y * north)
 
 
 def _digest(segments: dict[int, Segment]) -> str:

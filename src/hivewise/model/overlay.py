@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment, distance_m
-from hivewise.model.same_road import MapChange, Place, as_long, corners_of, point_of
+from hivewise.model.same_road import MapChange, Place, as_long, point_of
 
 ASKEW: Final = radians(20)
 """Two projections of one city turn it by less. A new numbering seems to turn it by 90 or more."""
@@ -45,13 +45,13 @@ class Overlay(NamedTuple):
 
 def overlays_of(city: CityMap, landmarks: Sequence[Place]) -> list[Overlay]:
     """The best, if over three in four landmarks land on a like road, and no fewer than unmoved."""
-    alike, corners = MapChange(city).alike, corners_of(city)
-    least = max(3 * len(landmarks) // 4 + 1, sum([bool(alike(mark)) for mark in landmarks]))
-    anchors = [(mark, _candidates(city, corners, mark.road)) for mark in landmarks[:_ANCHORS]]
+    has_alike = MapChange(city).has_alike
+    least = max(3 * len(landmarks) // 4 + 1, sum(map(has_alike, landmarks)))
+    anchors = [(mark, _candidates(city, mark.road)) for mark in landmarks[:_ANCHORS]]
     best: list[Overlay] = []
     for one, other in pairwise(anchors):
         for _, overlay in nsmallest(_TRIED, _laid(city, one, other), key=lambda way: way[0]):
-            met = sum([bool(alike(overlay.carried(mark, 0))) for mark in landmarks])
+            met = sum([has_alike(overlay.carried(mark, 0)) for mark in landmarks])
             if met > least:
                 best, least = [], met
             if met == least and all(overlay.differs(known, landmarks) for known in best):
@@ -59,10 +59,9 @@ def overlays_of(city: CityMap, landmarks: Sequence[Place]) -> list[Overlay]:
     return best if len(best) <= _TIED else []
 
 
-def _candidates(city: CityMap, corners: list[Segment], road: Segment) -> list[Segment]:
+def _candidates(city: CityMap, road: Segment) -> list[Segment]:
     """Where many roads are as long, only a corner stands out."""
-    roads, length_m = city.segments.values(), road.length_m
-    nearest = nsmallest(_CANDIDATES, roads, key=lambda own: abs(own.length_m - length_m))
+    corners, nearest = city.index.corners, city.index.nearest_in_length(road.length_m, _CANDIDATES)
     return [own for own in dict.fromkeys([*corners, *nearest]) if as_long(own, road)]
 
 

@@ -8,19 +8,16 @@ A map with a new origin, or in degrees, seems to have moved every road. A sample
 its landmarks, tells that case from a road that did move, and gives the new coordinates.
 """
 
-from bisect import bisect_left, bisect_right
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import combinations, islice
 from math import inf
-from operator import attrgetter
 from statistics import median
 from typing import Final, NamedTuple, TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import CityMap, Segment, distance_m, junctions
+from hivewise.model.citymap import CORNERS, CityMap, Segment, distance_m, farthest, junctions
 
 # How far a new survey may move a road's midpoint or change its length, for it to be the same road.
 # More would keep trips on a road that was rebuilt; less would set them aside at every export.
@@ -33,8 +30,6 @@ _NEXT_ROAD_M: Final = 500
 _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
 _LANDMARKS: Final = 32
-_COLUMN: Final = 512
-_CORNERS: Final = (1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j)
 _LOOKED_FOR: Final = 8
 """Landmarks that a fit has missed, round each of which a better fit is sought."""
 _LEAST_LENGTHS: Final = 8
@@ -103,7 +98,7 @@ class MapChange:
         lengths = {round(mark.road.length_m) for mark, _ in moved}
         if 1 < sum(_equally_long(now, mark.road) for mark, now in moved) == len(landmarks):
             # A store may know only a few roads. If all moved, the map shows whether it is a grid.
-            lengths = {round(road.length_m) for road in city.segments.values()}
+            lengths = city.index.lengths
         is_fitted = self._carry is not None
         self.is_in_doubt = is_fitted and self._ids_may_have_shifted(moved, others)
         """Whether the roads seem to have moved, but something speaks against that move."""
@@ -153,14 +148,19 @@ class MapChange:
 
     def _has_outline(self, places: list[Place]) -> bool:
         """Whether they reach as far as the map towards each corner, and no further."""
-        roads, own = [place.road for place in places], self._city.segments.values()
-        gaps = (_extent(roads, way) - _extent(own, way) for way in _CORNERS)
+        roads, own = [place.road for place in places], self._city.index.corners
+        gaps = (_extent(roads, way) - _extent(own, way) for way in CORNERS)
         return all(abs(gap) <= _RESURVEY_M + self._slack_m for gap in gaps)
 
     def _has_rival(self, place: Place, now: Segment) -> bool:
         """Whether a road at that place, away from the one that ids found, fits its length too."""
-        is_exact = now.length_m == place.road.length_m
-        alike = [s for s in self.alike(place) if not is_exact or s.length_m == now.length_m]
+        alike = self._alike(place)
+        if now.length_m == place.road.length_m:
+            if place.slack_m > _NEXT_ROAD_M:  # much of the map may be in its reach
+                alike = (
+                    s for s in self._city.index.of_length(now.length_m) if self._is_at(place, s)
+                )
+            alike = (s for s in alike if s.length_m == now.length_m)
         return any(self._city.distance_m(s, now.x, now.y) > place.reach_m for s in alike)
 
     def _misses_at_most(self, most: int, places: list[Place], shift: complex) -> bool:
@@ -202,15 +202,16 @@ class MapChange:
         return named if is_copy and self.facing(place, named) is named else None
 
     def has_alike(self, place: Place) -> bool:
-        return bool(self.alike(place))
+        return any(self._alike(place))
 
     def find(self, place: Place, *, exactly: bool = False) -> Segment | None:
         """This map's segment for a road in its coordinates, or None if it is gone or in doubt.
 
         `exactly` is for a road whose ids are too old to bear out one that is merely like it.
         """
-        same = None if self._renumbers_roads else self.unchanged(place)
-        found = same or self._suggested(place, exactly)
+        if not self._renumbers_roads and (same := self.unchanged(place)):
+            return same
+        found = self._suggested(place, exactly)
         return found and self.facing(place, found)
 
     def facing(self, place: Place, found: Segment) -> Segment | None:
@@ -249,10 +250,11 @@ class MapChange:
 
     @cached_property
     def _usual_move_m(self) -> float:
-        """Three in four landmarks have a like road within this of where they were."""
-        places = map(self.carried, self._landmarks)
-        gaps = [[abs(point_of(s) - point_of(p.road)) for s in self.alike(p)] for p in places]
-        moves = sorted([min(found) for found in gaps if found])
+        """Three in four landmarks have a like road within this of where they were, or inf."""
+        places = filter(self.has_alike, map(self.carried, self._landmarks))
+        close = [place._replace(slack_m=0.0) for place in places]
+        gaps = [[abs(point_of(s) - point_of(p.road)) for s in self.alike(p)] for p in close]
+        moves = sorted([min(found, default=inf) for found in gaps])
         return moves[3 * len(moves) // 4] if moves else 0.0
 
     def _suggested(self, place: Place, exactly: bool) -> Segment | None:
@@ -386,48 +388,28 @@ class MapChange:
         return any(map(place.is_copied_by, self.alike(place)))
 
     def alike(self, place: Place) -> list[Segment]:
-        return [s for s in self._near(place, place.reach_m) if self._is_at(place, s)]
+        return list(self._alike(place))
+
+    def _alike(self, place: Place) -> Iterator[Segment]:
+        return (s for s in self._near(place, place.reach_m) if self._is_at(place, s))
 
     def lying_at(self, place: Place) -> list[Segment]:
         """Whatever their lengths."""
         near = self._near(place, place.reach_m) if place.geographic == self._city.geographic else []
         return [s for s in near if place.away_m(s) <= place.reach_m]
 
-    def _near(self, place: Place, reach_m: float) -> list[Segment]:
+    def _near(self, place: Place, reach_m: float) -> Iterable[Segment]:
         """All within that distance, and some more."""
-        road, along = place.road, self._west_to_east
+        road = place.road
         unit_m = distance_m(road, road.x + 1, road.y, place.geographic) or 1.0
-        reach = 2 * (reach_m + place.slack_m) / unit_m
-        first = bisect_left(along, road.x - reach, key=_X)
-        last, found = bisect_right(along, road.x + reach, first, key=_X), []
-        for ranks, ys in self._columns[first // _COLUMN : last // _COLUMN + 1]:
-            found += ranks[bisect_left(ys, road.y - reach) : bisect_right(ys, road.y + reach)]
-        return [along[rank] for rank in sorted(found) if first <= rank < last]
+        return self._city.index.around(road.x, road.y, 2 * (reach_m + place.slack_m) / unit_m)
 
     def _joining(self, road: Segment) -> list[Segment]:
-        return self._by_junctions.get(junctions(road), [])
-
-    @cached_property
-    def _west_to_east(self) -> list[Segment]:
-        return sorted(self._city.segments.values(), key=_X)
-
-    @cached_property
-    def _columns(self) -> list[tuple[list[int], list[float]]]:
-        """Runs of `_west_to_east`, each from south to north: the places in that list, and the y."""
-        ys = [road.y for road in self._west_to_east]
-        runs = (range(len(ys))[first : first + _COLUMN] for first in range(0, len(ys), _COLUMN))
-        columns = (sorted(run, key=ys.__getitem__) for run in runs)
-        return [(ranks, [ys[rank] for rank in ranks]) for ranks in columns]
-
-    @cached_property
-    def _by_junctions(self) -> dict[tuple[int, int], list[Segment]]:
-        index: defaultdict[tuple[int, int], list[Segment]] = defaultdict(list)
-        for segment in self._city.segments.values():
-            index[junctions(segment)].append(segment)
-        return index
+        meeting, ends = self._city.meeting().get(road.from_node, []), junctions(road)
+        found = [s for s in meeting if (s.from_node, s.to_node) == ends]
+        return found[::2] if road.from_node == road.to_node else found  # a loop meets it twice
 
 
-_X: Final = attrgetter("x")
 _TURNS: Final[tuple[Callable[[complex], complex], ...]] = (complex, complex.conjugate)
 """A map may also be mirrored, if its axes are swapped."""
 
@@ -438,20 +420,11 @@ def landmarks_of(places: Collection[_Item]) -> list[_Item]:
 
 def sample_of(city: CityMap, most: int = 2 * _LANDMARKS) -> list[Segment]:
     """Its landmarks. They include its corners, which alone show that an even grid has moved."""
-    return list(dict.fromkeys([*corners_of(city), *landmarks_of(city.segments.values())]))[:most]
-
-
-def corners_of(city: CityMap) -> list[Segment]:
-    return [_farthest(city.segments.values(), way) for way in _CORNERS if city.segments]
-
-
-def _farthest(roads: Iterable[Segment], way: complex) -> Segment:
-    east, north = way.real, way.imag
-    return max(roads, key=lambda road: road.x * east + road.y * north)
+    return list(dict.fromkeys([*city.index.corners, *landmarks_of(city.segments.values())]))[:most]
 
 
 def _extent(roads: Iterable[Segment], way: complex) -> float:
-    return (point_of(_farthest(roads, way)) * way.conjugate()).real / abs(way)
+    return (point_of(farthest(roads, way)) * way.conjugate()).real / abs(way)
 
 
 def _way(road: Segment, adjoining: list[Segment]) -> Way:

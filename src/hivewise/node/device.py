@@ -272,7 +272,7 @@ class Device:
         async with self._changing:
             try:
                 city = await self.archive.call(
-                    partial(read_map, self.config.map, self.config.map_decimal)
+                    lambda: read_map(self.config.map, self.config.map_decimal).indexed()
                 )
             except FileError as error:
                 raise BadRequest(f"keeping the old map: {error}") from None

@@ -13,7 +13,6 @@ from cmath import phase
 from collections import Counter
 from random import Random
 from typing import Final
-from zlib import crc32
 
 from hivewise.model.citymap import ZONE_M, CityMap, Segment, junctions
 from hivewise.model.overlay import ASKEW, SLACK_M, Overlay, overlays_of
@@ -38,17 +37,11 @@ _SAMPLED: Final = 256
 _BY_CHANCE: Final = 2
 """Of so many roads, so many may meet another by chance: the two directions of one street."""
 _KEPT: Final = 8
-"""Other maps. Each may come to hold an index of this one."""
+"""Other maps."""
 
 
 def number_of(city: CityMap) -> int:
     return int(city.digest, 16)
-
-
-def _shape_of(city: CityMap) -> int:
-    """Equal for maps that differ only in coordinates and times."""
-    roads = [(n, *junctions(s), round(s.length_m, 1)) for n, s in city.segments.items()]
-    return crc32(repr(sorted(roads)).encode())
 
 
 def describe(city: CityMap, segment: int) -> Road:
@@ -88,7 +81,7 @@ class OtherMap:
         self._change = change = MapChange(city, shared or places, others)
         self._is_redrawn = change.is_redrawn or (change.keeps_ids and self._has_left(shared))
         moved = 2 * sum([change.has_in_place(place) for place in places]) < len(places)
-        same = moved and landmarks is not None and landmarks.shape == _shape_of(city)
+        same = moved and landmarks is not None and landmarks.shape == city.index.shape
         self._only_moved = same and self._kinds_follow_ids(shared)
         """Whether every id, junction and length is the same, and still names the same road."""
         self._marks, self._roads = places, [] if landmarks is None else landmarks.roads
@@ -122,7 +115,7 @@ class OtherMap:
 
     def _overlaps_itself(self) -> bool:
         """Whether the move puts roads just where others were, as whole blocks of a grid do."""
-        change, roads, met = self._change, list(self._city.segments.values()), 0
+        change, roads, met = self._change, self._city.index.roads, 0
         for road in Random(0).sample(roads, min(len(roads), _SAMPLED)):
             place = change.carried(Place(self._city.geographic, road))
             met += any(s is not road and place.is_copied_by(s) for s in change.alike(place))
@@ -152,8 +145,10 @@ class OtherMap:
         if self._only_moved and not self._is_redrawn:
             return road.segment if self.has_ends_of(road) else None
         place, change = self._here(place), self._change
-        found = change.find(place) or self._named(place)
-        if found is None or (found := change.facing(place, found)) is None:
+        found = change.find(place)
+        if found is None and (named := self._named(place)) is not None:
+            found = change.facing(place, named)
+        if found is None:
             return None
         kept = found.from_node == road.from_node or found.to_node == road.to_node
         is_sure = (kept and not change.renames_junctions) or change.runs_like(place, found) > 0
@@ -261,7 +256,7 @@ class OtherMaps:
             sample = sample_of(self._city, MAX_LANDMARKS)
             roads = [describe(self._city, road.segment) for road in sample]
             times = [road.free_flow_s for road in sample]
-            self._own = Landmarks(number_of(self._city), _shape_of(self._city), roads, times)
+            self._own = Landmarks(number_of(self._city), self._city.index.shape, roads, times)
         return self._own
 
     def with_landmarks(self, landmarks: Landmarks) -> OtherMap:

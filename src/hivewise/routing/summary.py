@@ -19,6 +19,8 @@ from hivewise.routing.messages import (
 from hivewise.routing.packing import CONFIDENCE, confidences, mark_of, marked
 
 _MESSAGE_BYTES: Final = 1 << 16
+_MESSAGE_ROADS: Final = 128
+"""A hub with another map looks for each road of a message before it replies to anyone."""
 _DETOUR_WEIGHT: Final = 5000
 """An ask that came by way of a home weighs as much as a few contexts do."""
 _NUDGES: Final = 10
@@ -89,15 +91,17 @@ class OwnSummary:
             self.rest_until = -inf
         return list(changed)
 
-    def parts(self, zones: Iterable[int]) -> list[list[ZoneOffers]]:
+    def parts(self, zones: Iterable[int], other_map: bool = False) -> list[list[ZoneOffers]]:
         parts: list[list[ZoneOffers]] = [[]]
-        size = 0
+        size = roads = 0
         for zone in zones:
-            if size > _MESSAGE_BYTES:
+            if size > _MESSAGE_BYTES or roads > _MESSAGE_ROADS:
                 parts.append([])
-                size = 0
+                size = roads = 0
             parts[-1].append((zone, self.stamps[zone], self.offers[zone]))
             size += len(self.offers[zone])
+            if other_map:
+                roads += len({context >> 8 for context in unpack(self.offers[zone])})
         return parts
 
     def message(self, part: list[ZoneOffers], base: int, first: bool) -> Summary:

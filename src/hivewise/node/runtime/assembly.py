@@ -47,7 +47,7 @@ async def serve(
     """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
     folder, hooks = Folder(config.data), hooks or Hooks()
     async with AsyncExitStack() as closing:
-        city = read_map(config.map, config.map_decimal)
+        city = read_map(config.map, config.map_decimal).indexed()
         credentials = Credentials.load(config.credentials)
         with _setting("data", config.data):
             closing.enter_context(folder.lock())

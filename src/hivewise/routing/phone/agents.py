@@ -40,7 +40,8 @@ class Agents:
     def tell(self, zones: list[int], agents: list[Home] | None = None) -> None:
         summary = self._summary
         agents = [home for home in self._homes if home.is_agent] if agents is None else agents
-        parts = summary.parts(zones) if agents else []
+        other_map = any(home.link.other_map is not None for home in agents)
+        parts = summary.parts(zones, other_map) if agents else []
         for number, part in enumerate(parts):
             message = summary.message(part, 1, first=False)
             message.coming = _zones_of(parts[number + 1 :])
@@ -58,7 +59,7 @@ class Agents:
         base, stamp = (0, -1) if former is None else (former.settled, former.settled_stamp)
         home.relieved, home.resumed = False, former is not None
         zones = [zone for zone, changed in summary.stamps.items() if changed > stamp]
-        parts = summary.parts(zones)
+        parts = summary.parts(zones, home.link.other_map is not None)
         for number, part in enumerate([*parts, []] if base and zones else parts):
             message = summary.message(part, 1 if number else base, first=not number)
             message.coming = _zones_of(parts[number + 1 :])

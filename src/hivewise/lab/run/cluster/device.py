@@ -74,7 +74,7 @@ def preload(stage: Stage) -> None:
     # Done once here, these are not repeated in each forked node's own memory.
     openapi.document()
     "host".encode("idna")
-    rehearse(read_map(stage.map))
+    rehearse(read_map(stage.map).indexed())
     for signum in (SNAPSHOT, PROBE):
         signal.signal(signum, signal.SIG_IGN)
 
