@@ -5,8 +5,8 @@ import os
 import sys
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
-from concurrent.futures import Future
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack
+from concurrent.futures import Future, wait
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Concatenate, Final, ParamSpec, Self, TypeVar
@@ -40,33 +40,43 @@ class _Runner:
         self._lock = threading.RLock()  # a signal's handler may close the client
         self._open = True
         self._calls: set[Future[Any]] = set()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: dict[Future[Any], asyncio.Task[Any]] = {}
         self._thread = threading.Thread(target=self._run, name="hivewise", daemon=True)
         self._thread.start()
 
     def wait(self, work: Callable[[], Awaitable[Result]]) -> Result:
-        if (call := self._start(work, last=False)) is None:
-            raise Unavailable(_CLOSED)
-        return call.result()
+        call: Future[Result] = Future()
+        try:
+            if not self._start(work, call, last=False):
+                raise Unavailable(_CLOSED)
+            return call.result()
+        finally:
+            # A signal's handler has raised. If the call went on, it could undo a later one.
+            if call in self._calls and not call.done():
+                with suppress(RuntimeError):  # the loop has closed
+                    self._loop.call_soon_threadsafe(self._abandon, call)
+                wait([call], GRACE_S)
 
     def close(self) -> None:
-        if (call := self._start(self._finish, last=True)) is not None:
+        call: Future[None] = Future()
+        if self._start(self._finish, call, last=True):
             self._thread.join()
             call.result()
 
-    def _start(self, work: Callable[[], Awaitable[Result]], last: bool) -> Future[Result] | None:
+    def _start(
+        self, work: Callable[[], Awaitable[Result]], call: Future[Result], last: bool
+    ) -> bool:
         if threading.current_thread() is self._thread:
             raise BadRequest("a BlockingClient cannot be called from its own thread")
-        call: Future[Result] = Future()
         if sys.is_finalizing():  # which has stopped the thread
-            return None
+            return False
         with self._lock:
             if not self._open:
-                return None
+                return False
             self._open = not last
             self._calls.add(call)
             self._loop.call_soon_threadsafe(self._begin, work, call)
-        return call
+        return True
 
     def _begin(self, work: Callable[[], Awaitable[Result]], call: Future[Result]) -> None:
         async def run() -> None:
@@ -74,12 +84,19 @@ class _Runner:
                 call.set_result(await work())
             except Exception as error:
                 call.set_exception(error)
-            except asyncio.CancelledError:
+
+        def end(_: object) -> None:
+            if not call.done():  # it was cancelled
                 call.set_exception(Unavailable(_CLOSED))
             self._calls.discard(call)
+            del self._tasks[call]
 
-        self._tasks.add(task := self._loop.create_task(run()))
-        task.add_done_callback(self._tasks.discard)
+        self._tasks[call] = self._loop.create_task(run())
+        self._tasks[call].add_done_callback(end)
+
+    def _abandon(self, call: Future[Any]) -> None:
+        if call in self._tasks:
+            self._tasks[call].cancel()
 
     async def _finish(self) -> None:
         try:

@@ -171,6 +171,32 @@ def test_closing_a_blocking_client_ends_every_other_threads_call(silent):
     assert len(ended) == len(calls)
 
 
+def test_a_blocking_call_that_a_signal_interrupts_has_ended_when_it_raises(silent):
+    ended, caller = [], threading.get_ident()
+
+    async def interrupted():
+        try:
+            while True:  # a signal that comes just before the caller's wait does not wake it
+                signal.pthread_kill(caller, signal.SIGUSR1)
+                await asyncio.sleep(0.05)
+        finally:
+            ended.append(True)
+
+    def interrupt(*_):
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        raise InterruptedError
+
+    before = signal.signal(signal.SIGUSR1, interrupt)
+    try:
+        with BlockingClient(Client(silent, "token")) as client:
+            client._client._call = lambda *_, **__: interrupted()
+            with pytest.raises(InterruptedError):
+                client.control(share=True)
+            assert ended
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
 async def test_a_blocking_client_goes_through_a_generator_on_the_callers_thread(box):
     node, _ = box
 

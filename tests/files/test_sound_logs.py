@@ -4,6 +4,7 @@ from datetime import UTC
 
 import pytest
 
+from hivewise.files.maps import COLUMNS, read_map
 from hivewise.files.observations import read_rows
 from hivewise.files.table import FileError
 
@@ -217,3 +218,55 @@ def test_a_first_cell_may_start_with_a_hash(tmp_path, usual, odd):
 def test_a_log_whose_rows_are_all_commented_out_stores_none(tmp_path):
     rows = [f"#t{n},{row}" for n, row in enumerate(ROWS)]
     assert not read(tmp_path, [f"id,{HEAD}", *rows])[0]
+
+
+@pytest.mark.parametrize("note", ["", "jam"])
+@pytest.mark.parametrize("end", ["", ","])
+@pytest.mark.parametrize("split", [range(1), range(29), range(20, 30)], ids=str)
+def test_a_row_with_a_split_cell_is_named_though_its_last_is_empty(tmp_path, split, end, note):
+    cells = {True: "High St, north,15,120,", False: f"Mill Rd,15,120,{note}"}
+    rows = [f"1,2027-01-04T08:10,clear,{cells[n in split]}{end}" for n in range(30)]
+    found, errors = read(tmp_path, ["segment,time,weather,street,speed,seconds,note", *rows])
+    assert [error.line - 2 for error in errors] == [*split] and {o.seconds for o in found} == {120}
+
+
+@pytest.mark.parametrize("every", [1, 2, 30])
+@pytest.mark.parametrize(("column", "cell"), [("", ""), (",speed", ",15"), (",note", ",jam")])
+def test_rows_may_end_with_a_spare_delimiter(tmp_path, column, cell, every):
+    rows = [row + cell + "," * (n % every == 0) for n, row in enumerate(ROWS)]
+    found, errors = read(tmp_path, [HEAD + column, *rows])
+    assert (len(found), errors) == (30, [])
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: rows that end with a delimiter look so")
+def test_a_log_with_a_split_cell_in_every_row_stores_none(tmp_path):
+    assert not read(tmp_path, [f"{HEAD},delay", *(f"{row},5," for row in ROWS)])[0]
+
+
+@pytest.mark.parametrize("first", ["segment", "\ufeffsegment", '"segment"', "id,segment"])
+def test_a_further_header_with_no_line_break_before_it_stops_the_file(tmp_path, first):
+    lines = [f"{HEAD},speed", f"{ROWS[0]},15{first},time,weather,speed,seconds", f"{ROWS[1]},120"]
+    with pytest.raises(FileError, match="line 2: a further header starts"):
+        read(tmp_path, lines)
+
+
+def map_with_lanes(tmp_path, endings):
+    rows = [f"{n},{n},{n + 1},{500 * n},250,{ending}" for n, ending in enumerate(endings)]
+    (path := tmp_path / "map.csv").write_text("\n".join([",".join([*COLUMNS, "lanes"]), *rows]))
+    return read_map(path)
+
+
+SOME_LACK_LANES = ["500,36,2", "30,2,4", "500,36"] * 20
+AMONG_SHORT_ONES = pytest.param(
+    SOME_LACK_LANES, marks=pytest.mark.xfail(strict=True, reason="known issue: it may be sound")
+)
+
+
+@pytest.mark.parametrize("others", [["500,36,2"] * 40, AMONG_SHORT_ONES])
+def test_a_map_s_row_that_lacks_its_length_is_named(tmp_path, others):
+    with pytest.raises(FileError, match="line 2: the header has 8 cells"):
+        map_with_lanes(tmp_path, ["36,2", *others])
+
+
+def test_a_map_whose_writer_leaves_out_empty_last_cells_is_read(tmp_path):
+    assert len(map_with_lanes(tmp_path, SOME_LACK_LANES).segments) == 60

@@ -34,7 +34,7 @@ def _read(path: Path, decimal: DecimalMark | None, state: tuple[bytes, int]) -> 
     # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.
     measures = _SIZES if columns is _IN_DEGREES else columns[3:]
     segments: dict[int, Segment] = {}
-    for line, cells in read_table(path, columns, measures=measures, decimal=decimal):
+    for line, cells in read_table(path, columns, measures=measures, decimal=decimal, may_slip=True):
         try:
             segment = _segment(cells, columns)
         except ValueError as error:

@@ -2,10 +2,12 @@
 
 If it has lost an earlier cell instead, a speed or a delay may stand where its seconds belong. So it
 is read only if its cells cannot be those of later columns, by what the rows round it have there.
+Likewise a row with empty cells to spare may have had one split by a delimiter that lacks quotes.
 """
 
 import re
 from collections.abc import Sequence
+from functools import cached_property
 from math import asinh, log
 from typing import Final, Literal
 
@@ -28,7 +30,9 @@ class ShortRows:
         """`last` is the last column that is needed. Every one of `rows` reaches it."""
         self._last, self._width = last, len(header)
         whole = [row for row in rows if len(row) >= len(header)]
-        self._is_habit = len(rows) - len(whole) >= _HABIT
+        self.is_habit = len(rows) - len(whole) >= _HABIT
+        self._narrowest = min(map(len, whole), default=len(header))
+        self._narrow = [row for row in whole if len(row) == self._narrowest]
         self._kinds: dict[int, set[str]] = {}
         self._ranges: dict[int, _Range] = {}
         for column, name in list(enumerate(header))[last:]:
@@ -52,13 +56,28 @@ class ShortRows:
             for column in range(self._last + 1, self._width - len(rest))
         )
 
+    def may_be_split(self, row: list[str]) -> bool:
+        """Whether the last cell that is needed may have been pushed on, in a long row."""
+        kind, more = _kind(row[self._last].strip()), len(row) - self._narrowest
+        return kind != "text" and any(
+            _kind(cell.strip()) == kind and (column, kind) not in self._usual
+            for column, cell in enumerate(row[self._last + 1 :][:more], self._last + 1)
+        )
+
+    @cached_property
+    def _usual(self) -> set[tuple[int, str]]:
+        """What each column holds in the narrowest whole rows, if they all fill the last one."""
+        if not all(row[self._width - 1].strip() for row in self._narrow):
+            return set()
+        return {(n, _kind(cell.strip())) for row in self._narrow for n, cell in enumerate(row)}
+
     def _fits(self, cell: str, column: int) -> bool:
         return (kind := _kind(cell)) == "text" or kind in self._kinds[column]
 
     def _is_far_from(self, cell: str, column: int) -> bool:
         """Whether the two columns' numbers lie well apart, and this one is with its own."""
         own, other, size = self._ranges.get(self._last), self._ranges.get(column), _size(cell)
-        if not (self._is_habit and own and other) or size is None or _gap(own, other) < _FAR:
+        if not (self.is_habit and own and other) or size is None or _gap(own, other) < _FAR:
             return False
         return _gap((size, size), own) < _gap((size, size), other)
 

@@ -82,13 +82,15 @@ def read_table(
     measures: Collection[str] | None = None,
     decimal: DecimalMark | None = None,
     may_be_cut: Collection[str] = (),
+    may_slip: bool = False,
 ) -> Iterator[tuple[int, list[str]]]:
     """Yields each row's line and its cells, stripped, in the order asked for.
 
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
-    Such a log's short rows are refused if a cell may have slipped into another column.
+    Such a log's short or long rows are refused if a cell may have slipped into another column.
+    With `may_slip` so are those of another file, unless its writer often leaves out last cells.
     """
     with open_lines(path) as text:
         above, delimiter, header, mark = _find_header(path, text, required)
@@ -149,16 +151,22 @@ def read_table(
 
         def may_have_slipped(row: list[str]) -> bool:
             nonlocal survey
+            if needed == len(header) or not (may_be_cut or may_slip):
+                return False
             if survey is None or survey[0] < rows.line:
                 nearby = [*earlier, row, *rows_below()]
                 survey = rows.line + _NEARBY // 2, ShortRows(header, needed - 1, nearby)
-            return survey[1].may_have_slipped(row)
+            if len(row) > len(header):
+                return survey[1].may_be_split(row)
+            return (bool(may_be_cut) or not survey[1].is_habit) and survey[1].may_have_slipped(row)
 
         def check_width(row: list[str]) -> None:
             cause = f"the header has {len(header)} cells, but this row {len(row)}"
             if len(row) < needed or "".join(row[len(header) :]).strip():
                 raise ValueError(cause)
-            if may_be_cut and len(row) < len(header) and may_have_slipped(row):
+            if may_have_slipped(row):
+                if len(row) > len(header):
+                    raise ValueError(f"{cause}; quote a cell that holds the delimiter")
                 raise ValueError(f"{cause}; keep the delimiter of each empty cell")
 
         # The limit is the whole process's, so it is only ever raised.
@@ -186,6 +194,10 @@ def read_table(
                 earlier.clear()
                 survey = first_cells = None
                 continue
+            if len(row) != len(header) and _ends_in_a_header(row, required):
+                raise FileError(
+                    path, line, "a further header starts within this line; break it there"
+                )
             try:
                 if rows.is_unended and len(row) <= len(header):
                     check_finished(row)
@@ -231,6 +243,12 @@ def _mark_of(row: list[str], earlier: Sequence[str] = ()) -> str:
     word, _, rest = row[0].strip().partition(" ")
     is_added = rest and column_name(rest) in earlier and column_name(row[0]) not in earlier
     return str(_MARK.findall(row[0])[0] or (word if is_added else ""))[:10]
+
+
+def _ends_in_a_header(row: list[str], required: Sequence[str]) -> bool:
+    """As where a file with no last line break was joined to another. One name is then spoilt."""
+    names = {column_name(cell[:64]) for cell in row if not cell[:1].isdigit()}
+    return len(names.intersection(required)) >= max(len(required) - 1, 2)
 
 
 def _ends_with_a_block(path: Path) -> bool:

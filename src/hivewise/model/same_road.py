@@ -11,7 +11,7 @@ its landmarks, tells that case from a road that did move, and gives the new coor
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import combinations, islice
-from math import inf
+from math import hypot, inf
 from statistics import median
 from typing import Final, NamedTuple, TypeAlias, TypeVar
 
@@ -30,6 +30,7 @@ _NEXT_ROAD_M: Final = 500
 _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
 _LANDMARKS: Final = 32
+MOST_TWINS: Final = 3
 _LOOKED_FOR: Final = 8
 """Landmarks that a fit has missed, round each of which a better fit is sought."""
 _LEAST_LENGTHS: Final = 8
@@ -44,6 +45,8 @@ _Item = TypeVar("_Item")
 _Pair: TypeAlias = tuple[complex, complex]
 """A landmark's midpoint on the last map, and on the new one."""
 Way: TypeAlias = tuple[float, float] | None
+Twin: TypeAlias = tuple[float, float, float]
+"""Another road between the same junctions: how much further east and north, and how much longer."""
 
 
 class Place(NamedTuple):
@@ -57,12 +60,19 @@ class Place(NamedTuple):
     """From its midpoint to that of a road at its start, and at its end. They show its direction."""
     is_alone: bool = False
     """Whether it is known that no other road led from its first junction to its second."""
+    twins: tuple[Twin, ...] = ()
+    """Those that are known to have done so, such as a service road."""
 
     @classmethod
     def of(cls, city: CityMap, road: Segment) -> "Place":
         before, after = (_way(road, city.adjoining(road, end)) for end in junctions(road))
         joining = [s for s in city.meeting()[road.from_node] if junctions(s) == junctions(road)]
-        return cls(city.geographic, road, 0.0, (before, after), len(joining) == 1)
+        twins = sorted(
+            [_from(road, s) for s in set(joining) - {road}], key=lambda t: (hypot(*t), t)
+        )
+        return cls(
+            city.geographic, road, 0.0, (before, after), len(joining) == 1, (*twins[:MOST_TWINS],)
+        )
 
     def shifted(self, by: complex) -> "Place":
         road = self.road
@@ -78,6 +88,16 @@ class Place(NamedTuple):
 
     def resembles(self, segment: Segment) -> bool:
         return as_long(segment, self.road) and self.away_m(segment) <= self.reach_m
+
+    def misfit(self, segment: Segment, twin: Twin = (0, 0, 0)) -> float:
+        """How far a segment is from this road, or from a twin of it, in place and length."""
+        east, north, longer_m = (
+            a - b for a, b in zip(_from(self.road, segment), twin, strict=True)
+        )
+        return max(0.0, hypot(east, north) - self.slack_m) + abs(longer_m)
+
+    def has_twin_like(self, segment: Segment) -> bool:
+        return any(self.misfit(segment, twin) < self.misfit(segment) for twin in self.twins)
 
     def is_copied_by(self, segment: Segment) -> bool:
         return _equally_long(segment, self.road) and self.away_m(segment) <= _ROUNDING_M
@@ -177,7 +197,9 @@ class MapChange:
         before, after = (None if way is None else (way.real, way.imag) for way in turned)
         road = replace(place.road, x=point.real, y=point.imag)
         slack_m = place.slack_m + self._slack_m
-        return Place(self._city.geographic, road, slack_m, (before, after), place.is_alone)
+        beside = [(carry(was + complex(x, y)) - point, more) for x, y, more in place.twins]
+        twins = tuple((way.real, way.imag, longer_m) for way, longer_m in beside)
+        return Place(self._city.geographic, road, slack_m, (before, after), place.is_alone, twins)
 
     @cached_property
     def is_placed(self) -> bool:
@@ -215,7 +237,16 @@ class MapChange:
         return found and self.facing(place, found)
 
     def facing(self, place: Place, found: Segment) -> Segment | None:
-        """That segment, or its street's other direction if the roads at its ends say so."""
+        """That segment, or its street's other direction if the roads at its ends say so.
+
+        None if one of the roads between its junctions has gone, and this is more like another.
+        """
+        faced = self._faced(place, found)
+        if faced and place.has_twin_like(faced) and len(self._joining(faced)) <= len(place.twins):
+            return None
+        return faced
+
+    def _faced(self, place: Place, found: Segment) -> Segment | None:
         if self.runs_like(place, found) >= 0:
             return found
         turned = replace(found, from_node=found.to_node, to_node=found.from_node)
@@ -271,6 +302,8 @@ class MapChange:
         is_chance = sum(s in alike for s in self._joining(road)) > 1 and self._is_surveyed
         if joined and not (self.renames_junctions or is_chance):
             exact = [s for s in joined if (s.x, s.y, s.length_m) == (road.x, road.y, road.length_m)]
+            if named and named not in joined and not exact and self._has_left(place, named, joined):
+                return named
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
         if named is None or self._renumbers_roads:
@@ -288,6 +321,13 @@ class MapChange:
         if self.runs_like(place, named) > 0:
             copies = [s for s in copies if junctions(s) != junctions(named)[::-1]]
         return named if copies == [named] else None
+
+    def _has_left(self, place: Place, named: Segment, copies: list[Segment]) -> bool:
+        """Whether a road kept its ids, and one beside it has merely moved to where it was."""
+        if junctions(named) != junctions(place.road) or self._renumbers_roads:
+            return False
+        own_m, *others_m = (abs(s.length_m - place.road.length_m) for s in (named, *copies))
+        return not place.has_twin_like(named) if place.twins else own_m < min(others_m)
 
     def _alone_between(self, place: Place, alike: list[Segment]) -> Segment | None:
         """After new ids and a survey at once. With no road beside it, none can be taken for it."""
@@ -425,6 +465,10 @@ def sample_of(city: CityMap, most: int = 2 * _LANDMARKS) -> list[Segment]:
 
 def _extent(roads: Iterable[Segment], way: complex) -> float:
     return (point_of(farthest(roads, way)) * way.conjugate()).real / abs(way)
+
+
+def _from(road: Segment, other: Segment) -> Twin:
+    return other.x - road.x, other.y - road.y, other.length_m - road.length_m
 
 
 def _way(road: Segment, adjoining: list[Segment]) -> Way:

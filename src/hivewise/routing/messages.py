@@ -15,6 +15,7 @@ from hivewise.model.calendar import Dating, ZoneClock
 from hivewise.model.citymap import ZONES
 from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
+from hivewise.model.same_road import MOST_TWINS, Twin
 from hivewise.pki.hublist import MAX_SEATS, SERVED_DAYS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
 from hivewise.routing.packing import Offers as Offers
@@ -106,6 +107,7 @@ class Road(Part, frozen=True):
     before: Offset | None = None
     after: Offset | None = None
     """From its midpoint to that of a road at its start, and at its end. They show its direction."""
+    twins: Annotated[tuple[Twin, ...], Meta(max_length=MOST_TWINS)] = ()
 
 
 class Member(Part, frozen=True):

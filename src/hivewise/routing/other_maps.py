@@ -46,8 +46,9 @@ def number_of(city: CityMap) -> int:
 
 def describe(city: CityMap, segment: int) -> Road:
     s = city.segments[segment]
-    ends = map(_offset, Place.of(city, s).ways)
-    return Road(segment, s.from_node, s.to_node, s.x, s.y, s.length_m, city.geographic, *ends)
+    ids, place = (segment, s.from_node, s.to_node), Place.of(city, s)
+    before, after = map(_offset, place.ways)
+    return Road(*ids, s.x, s.y, s.length_m, city.geographic, before, after, place.twins)
 
 
 def _offset(way: Way) -> Offset | None:
@@ -59,7 +60,7 @@ def _place(road: Road, free_flow_s: float = 0.0) -> Place | None:
         return None
     ids = road.segment, road.from_node, road.to_node
     segment = Segment(*ids, road.x, road.y, road.length_m, free_flow_s)
-    return Place(road.geographic, segment, ways=(road.before, road.after))
+    return Place(road.geographic, segment, ways=(road.before, road.after), twins=road.twins)
 
 
 def _kind(road: Segment) -> tuple[float, float]:

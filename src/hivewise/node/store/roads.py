@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment, junctions
 from hivewise.model.context import Context, context_of, split
-from hivewise.model.same_road import MapChange, Place, Way, as_long, landmarks_of, sample_of
+from hivewise.model.same_road import MapChange, Place, Twin, Way, as_long, landmarks_of, sample_of
 from hivewise.node.store.database import Database, sealed, unsealed
 from hivewise.node.store.lost_cells import Groups, Lost
 from hivewise.node.store.lost_cells import RoadKey as RoadKey
@@ -51,11 +51,13 @@ class Described(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
     """Whether the junctions were given new ids while it was lost."""
     ways: tuple[Way, Way] = (None, None)
     is_alone: bool = False
-    """These two are of its first `Place`."""
+    twins: tuple[Twin, ...] = ()
+    """These three are of its first `Place`."""
 
     @property
     def places(self) -> tuple[Place, ...]:
-        return *self.later, Place(self.geographic, self.road, 0.0, self.ways, self.is_alone)
+        first = Place(self.geographic, self.road, 0.0, self.ways, self.is_alone, self.twins)
+        return *self.later, first
 
     @property
     def lies_at(self) -> Place:
@@ -63,7 +65,7 @@ class Described(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
 
     def seen_at(self, place: Place) -> "Described":
         if not self.later and (place.geographic, place.road) == (self.geographic, self.road):
-            return replace(self, ways=place.ways, is_alone=place.is_alone)
+            return replace(self, ways=place.ways, is_alone=place.is_alone, twins=place.twins)
         earlier = (p for p in self.later if p.road != place.road)
         return replace(self, later=(place, *earlier)[:_MOST_LATER])
 
@@ -316,8 +318,8 @@ def _followed(
     change, last = changes[0], row.places[0]
     for found in chain(_candidates(row, changes), [clue]):
         if found and as_long(found, row.road, _SURVEYS):
-            row = Described(
-                row.geographic, row.road, row.later, ways=row.ways, is_alone=row.is_alone
+            row = replace(
+                row, lost_at=None, is_placed=True, has_double=False, has_old_junctions=False
             )
             return found.segment, row.seen_at(Place.of(city, found))
     lies_at = change.carried(row.lies_at)

@@ -1,0 +1,58 @@
+"""A main road and its service road join the same junctions, and neither gets the other's time."""
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import split
+from hivewise.model.observation import Observation
+from hivewise.model.same_road import MapChange, Place, sample_of
+from hivewise.routing.messages import Road
+from hivewise.routing.other_maps import OtherMaps, describe
+from tests.store.trips import MORNING, shown
+
+TOWN = [Segment(n, n, n + 1, 300 * n, n % 3 * 90, 200 + 7 * n, 20) for n in range(40) if n != 30]
+MAIN, SERVICE = Segment(100, 30, 31, 9000, 0, 300, 20), Segment(101, 30, 31, 9000, 12, 301.5, 20)
+TURNED = [*TOWN, replace(MAIN, from_node=31, to_node=30), SERVICE]
+CHANGES = {
+    "both move": ([*TOWN, replace(MAIN, y=12), replace(SERVICE, y=24)], [100, 101]),
+    "their ids shift": (
+        [*TOWN, replace(MAIN, segment=99), replace(SERVICE, segment=100)],
+        [99, 100],
+    ),
+    "the main road is turned": (
+        [replace(r, from_node=r.from_node + 500, to_node=r.to_node + 500) for r in TURNED],
+        [None, 101],
+    ),
+    "the service road closes": ([*TOWN, replace(MAIN, y=4)], [100, None]),
+    "the main road closes": ([*TOWN, replace(SERVICE, segment=100)], [None, 100]),
+}
+OLD = CityMap([*TOWN, MAIN, SERVICE])
+
+
+@pytest.mark.parametrize("east_m", [0, 50_000])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_store_and_a_peer_tell_them_apart(start, change, east_m):
+    roads, expected = CHANGES[change]
+    city, store = CityMap(replace(r, x=r.x + east_m) for r in roads), start(city=OLD)
+    store.add([[Observation(id, MORNING, "rain", s) for id, s in [(100, 30), (101, 60)] * 3]])
+    store = start(city=city)
+    now = {round(e.seconds, -1): split(context)[0] for context, e in shown(store).items()}
+    assert [now.get(30), now.get(60)] == expected
+    other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
+    sent = msgpack.encode([describe(OLD, 100), describe(OLD, 101)])
+    assert list(map(other.find, msgpack.decode(sent, type=list[Road]))) == expected
+
+
+def test_roads_that_an_earlier_release_described_stay_when_both_move():
+    marks = [Place(False, road) for road in sample_of(OLD)]
+    change = MapChange(CityMap(CHANGES["both move"][0]), marks)
+    assert [change.find(Place(False, road)).segment for road in (MAIN, SERVICE)] == [100, 101]
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: it is the map on which the other one closed")
+def test_a_service_road_that_takes_a_closed_road_s_id_and_moves_towards_it_is_told():
+    city = CityMap([*TOWN, replace(SERVICE, segment=100, y=4)])
+    other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
+    assert other.find(describe(OLD, 100)) is None
