@@ -344,3 +344,13 @@ def test_an_asker_between_two_sides_names_no_seat_beyond_the_longest_list():
     story.ask("p0", road("p1"))
     queries = [message for _, _, message in said if isinstance(message, m.Query)]
     assert queries and all(map(decodes, queries))
+
+
+def test_an_empty_notice_of_new_runs_is_not_echoed():
+    story = town(fog=2, phones=0)
+    story.run(10)
+    to, origin = (true_record(story, name).seat for name in ("f0", "f1"))
+    tell(story, "f1", "f0", m.Routed(to, origin, 1, m.NewRuns([])))
+    said = listen(story)
+    story.run(1)
+    assert m.NewRuns([]) not in [getattr(message, "body", None) for _, _, message in said]

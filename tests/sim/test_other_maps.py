@@ -446,6 +446,8 @@ def unrelated(kind):
     for change in {"surveyed": ["survey"], "smaller": ["lose an edge"]}.get(kind, []):
         grid.change(change)
     roads = renamed(even or grid.export().values())
+    if turn := {"turned": -1, "mirrored": 1}.get(kind):
+        roads = [replace(r, x=turn * r.y, y=r.x) for r in roads]
     theirs = [replace(r, segment=r.segment + 10**6, x=r.x + 50_000, y=r.y - 7000) for r in roads]
     return CityMap(own), CityMap(theirs), 7 if even else 200 * 104 + 118
 
@@ -455,7 +457,9 @@ ANYWHERE = pytest.param(
 )
 
 
-@pytest.mark.parametrize("kind", ["even", "uneven", "surveyed", "smaller", ANYWHERE])
+@pytest.mark.parametrize(
+    "kind", ["even", "uneven", "surveyed", "smaller", "turned", "mirrored", ANYWHERE]
+)
 def test_an_expert_whose_map_shares_no_id_or_origin_has_poorer_answers_labelled(seed, kind):
     own, theirs, segment = unrelated(kind)
     road, far = Story.context(segment), Story.context(max(own.segments))

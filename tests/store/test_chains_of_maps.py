@@ -1,8 +1,9 @@
 """Through any run of maps, erases, imports and failed reads, a trip keeps to its own road."""
 
 import os
+import sqlite3
 import tarfile
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from datetime import timedelta
 from itertools import count
 from pathlib import Path
@@ -188,9 +189,16 @@ def test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey(start
     assert len(shown(sharing(start(city=CityMap(BOTH_CHANGES[1:]))))) == 23
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: 0.5.0 did not keep the roads at its ends")
-def test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids(start, data):
+ALONE = pytest.param(
+    [6, 8], marks=pytest.mark.xfail(strict=True, reason="known issue: no road at its ends is known")
+)
+
+
+@pytest.mark.parametrize("not_driven", [[], [6], [8], ALONE], ids=str)
+def test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids(start, data, not_driven):
     unpack("ids", data)
+    with closing(sqlite3.connect(data / "observations.db")) as file, file:
+        file.executemany("DELETE FROM roads WHERE segment = ?", zip(not_driven))
     trade, last = {7: 8, 8: 7}, list(make_mapped.street(100))
     roads = [*last, replace(last[6], segment=900, from_node=8, to_node=7)]
     ends = [[trade.get(end, end) for end in (r.from_node, r.to_node)] for r in roads]
@@ -198,6 +206,14 @@ def test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids(start, data
         replace(r, from_node=a, to_node=b) for r, (a, b) in zip(roads, ends, strict=True)
     )
     assert 900 not in {split(context)[0] for context in shown(sharing(start(city=city)))}
+
+
+def test_an_upgrade_may_come_with_two_directions_that_swap_ids(start, data):
+    unpack("ids", data)
+    roads = list(make_mapped.street(100))
+    roads[6:7] = replace(roads[6], segment=900), replace(roads[6], from_node=8, to_node=7)
+    counted = {split(context)[0] for context in shown(sharing(start(city=CityMap(roads))))}
+    assert 900 in counted and 107 not in counted
 
 
 def test_two_maps_on_a_full_disk_keep_the_trips_through_a_restart(start, monkeypatch):

@@ -152,3 +152,23 @@ def test_a_street_keeps_its_direction_when_its_ids_and_its_junctions_are_both_tr
     witnesses = Witnesses(start, grid)
     for _ in range(8):
         witnesses.follow("turn an avenue")
+
+
+def without_an_edge(street, origin):
+    grid = Grid(Random(1))
+    grid.ways = sorted({*grid.ways, *(way[::-1] for way in grid.ways)})
+    grid.ids_follow_junctions, grid.origin = True, origin
+    grid.closed = {n for n in grid.at if n % SIDE == street}
+    return grid
+
+
+def test_a_grid_with_a_new_origin_is_one_file_whichever_edge_it_has_lost():
+    south, north = without_an_edge(0, 50_000), without_an_edge(SIDE - 1, 50_000 + 200j)
+    assert list(south.export().values()) == list(north.export().values())
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: it may have lost the other edge")
+def test_a_grid_that_gets_a_new_origin_and_loses_an_edge_keeps_its_trips(start):
+    witnesses = Witnesses(start, without_an_edge(None, 0))
+    witnesses.grid = without_an_edge(SIDE - 1, 0)
+    assert witnesses.follow("new origin") == (1, 1)

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from heapq import nsmallest
 from itertools import pairwise, product
 from math import radians
+from operator import itemgetter
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -34,9 +35,14 @@ class Overlay(NamedTuple):
     geographic: bool
     scale: complex
     shift: complex
+    is_mirrored: bool
+
+    @property
+    def is_upright(self) -> bool:
+        return not self.is_mirrored and abs(phase(self.scale)) < ASKEW
 
     def carried(self, place: Place, slack_m: float = SLACK_M) -> Place:
-        point = self.scale * point_of(place.road) + self.shift
+        point = self.scale * _point(place.road, self.is_mirrored) + self.shift
         return Place(self.geographic, replace(place.road, x=point.real, y=point.imag), slack_m)
 
     def differs(self, other: "Overlay", landmarks: Sequence[Place]) -> bool:
@@ -44,19 +50,33 @@ class Overlay(NamedTuple):
 
 
 def overlays_of(city: CityMap, landmarks: Sequence[Place]) -> list[Overlay]:
-    """The best, if over three in four landmarks land on a like road, and no fewer than unmoved."""
+    """A map is taken to be turned or mirrored only if it fits in no other way."""
+    anchors = [(mark, _candidates(city, mark.road)) for mark in landmarks[:_ANCHORS]]
+    laid = [list(_laid(city, one, other)) for one, other in pairwise(anchors)]
+    for upright in True, False:
+        some = ([way for way in ways if way[1].is_upright == upright] for ways in laid)
+        tried = [way[1] for ways in some for way in nsmallest(_TRIED, ways, key=itemgetter(0))]
+        if best := _best(city, landmarks, tried):
+            return best if len(best) <= _TIED else []
+    return []
+
+
+def _best(city: CityMap, landmarks: Sequence[Place], overlays: list[Overlay]) -> list[Overlay]:
+    """Over three in four landmarks must land on a like road, and no fewer than unmoved."""
     has_alike = MapChange(city).has_alike
     least = max(3 * len(landmarks) // 4 + 1, sum(map(has_alike, landmarks)))
-    anchors = [(mark, _candidates(city, mark.road)) for mark in landmarks[:_ANCHORS]]
     best: list[Overlay] = []
-    for one, other in pairwise(anchors):
-        for _, overlay in nsmallest(_TRIED, _laid(city, one, other), key=lambda way: way[0]):
-            met = sum([has_alike(overlay.carried(mark, 0)) for mark in landmarks])
-            if met > least:
-                best, least = [], met
-            if met == least and all(overlay.differs(known, landmarks) for known in best):
-                best.append(overlay)
-    return best if len(best) <= _TIED else []
+    for overlay in overlays:
+        met = sum([has_alike(overlay.carried(mark, 0)) for mark in landmarks])
+        if met > least:
+            best, least = [], met
+        if met == least and all(overlay.differs(known, landmarks) for known in best):
+            best.append(overlay)
+    return best
+
+
+def _point(road: Segment, is_mirrored: bool) -> complex:
+    return complex(road.x, -road.y if is_mirrored else road.y)
 
 
 def _candidates(city: CityMap, road: Segment) -> list[Segment]:
@@ -75,9 +95,12 @@ def _laid(
         return
     for own_a, own_b in product(one[1], other[1]):
         out_m = abs(city.distance_m(own_a, own_b.x, own_b.y) - apart_m)
-        if out_m <= SLACK_M + _STRETCH * apart_m:
-            scale = (point_of(own_b) - point_of(own_a)) / (point_of(b) - point_of(a))
-            shift = point_of(own_a) - scale * point_of(a)
-            if abs(phase(scale)) < ASKEW and abs(scale) < 2 and abs(shift) < _FARTHEST_M:
-                out_m += abs(own_a.length_m - a.length_m) + abs(own_b.length_m - b.length_m)
-                yield out_m, Overlay(city.geographic, scale, shift)
+        if out_m > SLACK_M + _STRETCH * apart_m:
+            continue
+        out_m += abs(own_a.length_m - a.length_m) + abs(own_b.length_m - b.length_m)
+        for is_mirrored in False, True:
+            start, end = _point(a, is_mirrored), _point(b, is_mirrored)
+            scale = (point_of(own_b) - point_of(own_a)) / (end - start)
+            shift = point_of(own_a) - scale * start
+            if abs(scale) < 2 and abs(shift) < _FARTHEST_M:
+                yield out_m, Overlay(city.geographic, scale, shift, is_mirrored)

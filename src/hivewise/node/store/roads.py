@@ -144,11 +144,13 @@ class Roads:
         rows = dict(self._rows())
         changes = [MapChange(city, self._landmarks)]
         traced: dict[Place, Segment] = {}
+        driven = CityMap([])
         if self._revision != _REVISION or not self._landmarks:
             # The rows may be of a map before the last, and are all that is left of it.
             known = [row.lies_at for row in map(_decoded, rows.values()) if row]
             changes.append(MapChange(city, landmarks_of(known)))
             traced = changes[-1].by_neighbours(known)
+            driven = CityMap(replace(place.road, segment=n) for n, place in enumerate(known))
         was_searched = self._name == city.digest  # by release 0.5.0, whose name had no revision
         is_renumbered = self._revision != _REVISION and self._is_copied(changes[0], city)
         changed: set[int | None] = set(city.segments) if self._in_doubt else set()
@@ -167,7 +169,7 @@ class Roads:
                     clue = changes[0].bears_out(row.lies_at, before)
                 elif self._revision != _REVISION and before is not None and not clue:
                     clue = _past_the_last_map(row.lies_at, before, changes[0], is_renumbered)
-                now, after = _followed(row, changes, clue, city)
+                now, after = _followed(_directed(row, before, city, driven), changes, clue, city)
                 if after != row:
                     described[key] = _encoded(after)
             moves[key] = before, now
@@ -333,6 +335,15 @@ def _followed(
         return None, replace(row, lost_at=Place(city.geographic, named))  # no other clue is left
     lost_at = None if lies_at.road == row.places[0].road else lies_at
     return None, replace(row, lost_at=lost_at, is_placed=row.is_placed and change.is_placed)
+
+
+def _directed(row: Described, last_id: int | None, city: CityMap, driven: CityMap) -> Described:
+    """Release 0.5.0 kept no `ways`. If id and junctions disagree, other stored roads give them."""
+    named = None if last_id is None else city.segments.get(last_id)
+    if not driven.segments or row.later or row.lost_at or any(row.ways) or named is None:
+        return row
+    is_traded = junctions(named) == junctions(row.road)[::-1]
+    return replace(row, ways=Place.of(driven, row.road).ways) if is_traded else row
 
 
 def _past_the_last_map(

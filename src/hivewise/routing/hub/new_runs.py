@@ -85,7 +85,7 @@ class NewRuns:
 
     def on_new_runs(self, origin: int, runs: m.NewRuns) -> None:
         marks = [*runs.phones, _THIS_HUB] if runs.sender else runs.phones
-        if any(mark & ECHO for mark in marks):
+        if not marks or any(mark & ECHO for mark in marks):  # an empty one would echo for ever
             for notice in [notice for notice in self._notices if notice.mark | ECHO in marks]:
                 notice.unheard &= ~(1 << origin)
             return
