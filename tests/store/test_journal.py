@@ -224,8 +224,14 @@ def test_an_erase_with_no_room_for_one_commit_is_made_in_several(
     if not is_again:
         store.publish_to(published.append)
         assert erase(store, segments=[1]) == Erased(2000)
+    else:  # a start does not wait for the pieces
+        assert store.count == 40_000 and store.delay and not store.snapshot().estimates
+        store.tend(store.today)
     assert not any(v for p in published for c, v in p.estimates.items() if split(c)[0] == 1)
     assert (store.count, store.delay) == (38_000, None) and add(store, 55, 60, 65, segment=3)
     stop()
     replace_store(data, before)
-    assert start().count == 38_000
+    store = start()
+    assert not store.snapshot().estimates
+    store.tend(store.today)
+    assert store.count == 38_000

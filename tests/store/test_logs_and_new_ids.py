@@ -141,3 +141,47 @@ def test_a_longer_export_may_begin_with_a_row_that_is_equal_by_chance(start, cit
     observe(store := start(), fifth + SIXTH)
     store.set_map(raised(city, 1))
     assert observe(store, [(6, at, s) for _, at, s in fifth] + SIXTH[:1]) == (1, 30)
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+def test_a_row_is_no_repeat_of_a_closed_road_that_had_its_id(start, city, observe, source):
+    observe(store := start(), SIXTH, source)
+    roads = [road for n, road in city.segments.items() if n not in (5, 6)]
+    store.set_map(CityMap([*roads, replace(city.segments[5], segment=6)]))
+    assert observe(store, FIFTH, source) == (30, 0)
+    for log in (FIFTH, SIXTH, SIXTH[:1]):
+        assert observe(store, log, source) == (0, len(log))
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+def test_logs_in_whole_minutes_are_told_apart_though_most_rows_agree(start, city, observe, source):
+    sixth, fifth = ([(6, n, 120 if n % 20 == slow else 60) for n in range(200)] for slow in (3, 9))
+    observe(store := start(), sixth)
+    store.set_map(raised(city, 1))
+    assert observe(store, fifth, source) == (200, 0)
+    assert observe(store, fifth, source) == observe(store, sixth) == (0, 200)
+
+
+def test_an_old_log_is_known_with_a_corrected_row_and_with_further_rows(start, city, observe):
+    observe(store := start(), SIXTH)
+    store.set_map(raised(city, 1))
+    assert observe(store, SIXTH[1:] + [(6, n, 90) for n in range(10)]) == (10, 29)
+
+
+def test_a_source_of_its_own_keeps_a_lone_row_from_the_road_that_had_its_id(start, city, observe):
+    observe(store := start(), SIXTH)
+    store.set_map(raised(city, 1))
+    assert [observe(store, FIFTH[4:5], "fifth") for _ in range(2)] == [(1, 0), (0, 1)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_sources_share_no_trip_though_one_s_name_ends_with_the_other_s(start, observe, order):
+    store = start()
+    for source in ("trips.csv", "lane2/trips.csv")[::order]:
+        assert observe(store, SIXTH, source) == (30, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: an id does not show where its source ends")
+def test_nor_do_they_if_their_equal_rows_have_equal_ids(start):
+    (store := start()).add([[trip(60, id=id) for id in ("trips.csv/1", "lane2/trips.csv/1")]])
+    assert store.count == 2

@@ -3,6 +3,7 @@
 import os
 import shutil
 import sqlite3
+import time
 from base64 import b64encode
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
@@ -334,28 +335,68 @@ def test_a_suspension_after_a_wipe_outlasts_a_restore_until_it_is_lifted(phone, 
     assert not phone.restore("monday", "data", "keys").wishes.suspended
 
 
-STILL_ERASED = pytest.mark.xfail(strict=True, reason="known issue: it is taken for an old copy")
-
-
 @pytest.mark.parametrize(
-    ("filters", "days_ahead", "left"),
-    [
-        ({"segments": [1]}, 0, 7),
-        ({"segments": [1]}, 400, 3),
-        pytest.param({"segments": [1]}, -1, 7, marks=STILL_ERASED),
-        pytest.param({}, 0, 7, marks=STILL_ERASED),
-    ],
+    ("filters", "days_ahead"),
+    [({"segments": [1]}, 0), ({"segments": [1]}, 400), ({"segments": [1]}, -1), ({}, 0)],
     ids=["fresh", "misdated", "backlog", "everything"],
 )
 def test_an_erase_is_not_done_again_on_a_store_that_ran_on_elsewhere(
-    phone, data, tmp_path, city, filters, days_ahead, left
+    phone, data, tmp_path, city, filters, days_ahead
 ):
     phone.back_up("new phone")
     with closing(Store(tmp_path / "new phone/data", city, MORNING.date())) as elsewhere:
         replace_store(data)
         erase(phone.start(), **filters)
         add(elsewhere, 70, time=datetime.now(UTC) + timedelta(days_ahead))
-    assert phone.put_back_store("new phone").count == left
+    store = phone.put_back_store("new phone")
+    assert store.count == 7 and not shown(store) and "erasures" in store.warnings[0]
+    assert phone.start().count == 7
+    assert erase(phone.start(), **filters).erased == (4 if filters else 7)
+
+
+def test_a_copy_from_a_clock_that_was_ahead_is_emptied_again(phone, monkeypatch):
+    store = phone.start()
+    with monkeypatch.context() as ahead:
+        ahead.setattr(time, "time_ns", lambda now=time.time_ns: now() + 10**16)
+        add(store, 70)
+    phone.back_up("monday")
+    erase(phone.start())
+    assert not phone.put_back_store("monday").count
+
+
+@pytest.mark.parametrize("has_obeyed", [True, False])
+def test_a_backup_s_waiting_erase_takes_no_later_trips(
+    phone, data, tmp_path, monkeypatch, has_obeyed
+):
+    def refuse(*_, **__):
+        raise StoreUnwritable("the disk is full")
+
+    with monkeypatch.context() as full:
+        full.setattr(Store, "_delete", refuse)
+        assert erase(phone.start(), segments=[1]).pending
+        phone.back_up("monday")
+        phone.start().switch(Switches(relay=False))
+    if has_obeyed:
+        add(phone.start(), 70, 71)
+    phone.back_up("tuesday")
+    replace_store(tmp_path / "monday/data", (tmp_path / "tuesday/data" / FILE_NAME).read_bytes())
+    assert phone.restore("monday", "data", "keys").count == (5 if has_obeyed else 3)
+
+
+def test_an_erase_by_id_spares_an_equal_trip_that_only_a_newer_copy_has(phone, data):
+    phone.back_up("monday")
+    phone.start().add([[trip(55, id="other van")]])
+    phone.back_up("tuesday")
+    erase(phone.put_back_store("monday"), ids=[trip(55).id])
+    assert phone.put_back_store("tuesday").count == 6 and "other van" in stored_ids(data)
+
+
+def test_resuming_lifts_the_suspension_of_a_former_installation(phone, data, stop, tmp_path):
+    phone.start().switch(Switches(suspended=True))
+    (tmp_path / "keys/stamp").unlink()
+    with_a_new_folder(phone, data, stop).switch(Switches(suspended=False))
+    phone.back_up("monday")
+    assert not phone.restore("monday", "data", "keys").wishes.suspended
 
 
 def test_a_suspension_that_was_lifted_does_not_come_back_with_a_restore(phone, tmp_path):

@@ -69,6 +69,8 @@ class Wishes(msgspec.Struct, frozen=True):
     """A store from before this may have erased trips that no fingerprint will find."""
     key: Key | None = None
     """With which the next erasure is sealed, for a store that is away."""
+    emptied_at: int = 0
+    """When everything was last erased. A store that missed that, and changed later, ran on."""
 
 
 def past_the_gap(wishes: Wishes) -> Wishes:
@@ -105,15 +107,16 @@ class ControlFiles:
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
 
-    def load(self, in_store: Wishes | None, version: int) -> None:
+    def load(self, in_store: Wishes | None = None, version: int = 0, added_under: int = 0) -> None:
         """`in_store` is the store's own copy, which is of use if the store came without these.
 
         `version` is its model's, which is the time of that model's last change.
+        `added_under` is the serial of its copy when it last took trips.
         """
         found = [_read(path, Wishes) for path in self._copies]
         own = max(filter(None, found), key=lambda wishes: wishes.serial, default=None)
         are_own, is_marked = any(map(_is_own, self._copies)), self._no_share.exists()
-        wishes = _reconciled(own, in_store, are_own and not is_marked)
+        wishes = _reconciled(own, in_store, are_own and not is_marked, added_under)
         stamp = _read(self._stamp, _Stamp) if self._stamp else None
         spoilt = own is None and all(map(Path.exists, self._copies))
         are_copies = bool(wishes.secret) and not are_own
@@ -264,10 +267,14 @@ class ControlFiles:
                 make_folder(self._marks)
                 self._mark(mark)
             elif mark.exists():
-                for lifted in self._outer_marks():
-                    lifted.unlink()
-                sync_folder(self._marks)
-                self._marks.rmdir()
+                self.lift_outer_marks()
+
+    def lift_outer_marks(self) -> None:
+        with suppress(OSError):
+            for lifted in self._outer_marks():
+                lifted.unlink()
+            sync_folder(self._marks)
+            self._marks.rmdir()
 
     def _may_be_outdated(self, wishes: Wishes, stamp: _Stamp | None, are_copies: bool) -> bool:
         if self._stamp is None or stamp is None:
@@ -302,14 +309,16 @@ def _is_own(path: Path) -> bool:
     return is_original(path) if has_note(path) else is_as_written(path)
 
 
-def _reconciled(own: Wishes | None, in_store: Wishes | None, own_is_latest: bool) -> Wishes:
+def _reconciled(
+    own: Wishes | None, in_store: Wishes | None, own_is_latest: bool, added_under: int
+) -> Wishes:
     if own is None or in_store is None:
         return own or in_store or Wishes()
     if own.secret == in_store.secret:
         if in_store.serial <= own.serial:
             return own
-        if not own_is_latest:
-            return replace(in_store, pending=own.pending)
+        if not own_is_latest:  # a store takes no trips while an erasure waits
+            return replace(in_store, pending=() if added_under > own.serial else own.pending)
     # The store is from another folder, an earlier format or a past that a restore has undone.
     # Neither is the later, so both hold.
     return replace(

@@ -37,7 +37,7 @@ from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally, new_line
 from hivewise.node.store.trip_table import Receipt as Receipt
-from hivewise.node.store.trip_table import Trip, count_trips, index_again, latest_trip_at
+from hivewise.node.store.trip_table import Trip, count_trips, index_again
 
 _MOST_UNPLACED: Final = 100
 _PIECES: Final = 16
@@ -97,17 +97,18 @@ class Store:
 
     def _read_file(self, city: CityMap, today: date, calendar: Calendar) -> None:
         state = on_disk = load_state(self._database)
-        if not self.unsaved:
-            self._controls.load(state.wishes if state else None, state.version if state else 0)
+        if state is not None and not self.unsaved:
+            self._controls.load(state.wishes, state.version, state.added_under)
+        elif not self.unsaved:
+            self._controls.load()
         if state is not None and (rows := count_trips(self._database)) != state.count:
             state = self._recounted(state, rows)
         if state is not None:
             self._controls.drop_missed_by_others(state.wishes)
+            state = self._spared_if_it_ran_on(state)
         if state is not None and self._may_have_erased_trips(state):
             self._stop_sharing()  # since some erasures may have left no trace
-            # Trips that change nothing that is published leave the version as it is.
-            changed_at = max(state.version, latest_trip_at(self._database, self._zone))
-            self._controls.take_up_missed(state.wishes, changed_at)
+            self._controls.take_up_missed(state.wishes, state.changed_at)
         if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
             former = None
             if state is not None and state.map_digest not in ("", city.digest):
@@ -136,7 +137,9 @@ class Store:
         self._stored.adopt(on_disk)
         self._database.accept()
         self._to_erase = set()
-        self._tend(today)
+        if wishes.pending:
+            self._withhold_doomed()
+        self._tend(today, in_pieces=False)  # those take too long for a start
         if self._follow_tally():
             self._stored.state = replace(self._stored.state, line=new_line())
             self._follow_tally()
@@ -155,6 +158,15 @@ class Store:
             self._stop_sharing()
         if (pending := tuple(filter(None, found))) != self.wishes.pending:
             self._controls.change(replace(self.wishes, pending=pending))
+
+    def _spared_if_it_ran_on(self, state: State) -> State:
+        """An erasure of everything did not mean the trips that a copy got later, elsewhere."""
+        wishes = self.wishes
+        ran_on = state.emptied < wishes.emptied and 0 < wishes.emptied_at < state.changed_at
+        if ran_on and state.count and state.wishes.secret == wishes.secret:
+            self._stop_sharing()
+            return replace(state, emptied=wishes.emptied, erased=0)
+        return state
 
     def _may_have_erased_trips(self, state: State) -> bool:
         """Whether the store may have some that doing the erasures again would miss."""
@@ -295,11 +307,11 @@ class Store:
         """Follows the date, publishes the trips that are due, and retries what the disk refused."""
         with suppress(StoreUnwritable):
             self._follow_file()
-        self._tend(today)
+        self._tend(today, in_pieces=True)
 
-    def _tend(self, today: date) -> None:
+    def _tend(self, today: date, *, in_pieces: bool) -> None:
         self._controls.retry()
-        self._carry_out_erasures()
+        self._carry_out_erasures(in_pieces=in_pieces)
         if today != self.today:
             self._review(today)
         with suppress(StoreError):  # a step waits until it can be stored
@@ -322,6 +334,8 @@ class Store:
                 suspended=before.suspended if changes.suspended is None else changes.suspended,
             )
         )
+        if changes.suspended is False:  # also one that was given in a former folder
+            self._controls.lift_outer_marks()
         if self.wishes.share != before.share:
             self._review(self.today)
         self._stored.save()
@@ -367,12 +381,13 @@ class Store:
         if erasure.everything:
             if self.erased_ids is not None:
                 self.erased_ids += stored_ids(self._database.path.parent)
-            wishes = past_the_gap(wishes)
+            emptied_at = max(wishes.emptied_at, wishes.erased_at, self._stored.state.changed_at)
+            wishes = replace(past_the_gap(wishes), emptied_at=emptied_at)
             self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
         else:
             new = [erasure] * (erasure not in wishes.pending)
             self._wish(replace(wishes, pending=(*wishes.pending, *new)))
-        self._carry_out_erasures()
+        self._carry_out_erasures(in_pieces=True)
         self._stored.save()
         self._follow_tally()
         count = before - self.count
@@ -419,17 +434,17 @@ class Store:
         behind = (state.emptied, state.erased) < (wishes.emptied, wishes.erased)
         return behind or bool(wishes.pending)
 
-    def _carry_out_erasures(self) -> None:
+    def _carry_out_erasures(self, *, in_pieces: bool) -> None:
         stored = self._stored
         try:
             if stored.state.emptied < self.wishes.emptied:
                 self._empty()
             if stored.state.erased < self.wishes.erased:
-                self._erase_again()
+                self._erase_again(in_pieces)
             while self.wishes.pending:
                 erasure = self.wishes.pending[0]
                 delete = partial(self._delete, erasure=erasure)
-                self._in_the_room_left(partial(self._matching, erasure), delete, delete)
+                self._in_the_room_left(partial(self._matching, erasure), delete, delete, in_pieces)
                 wishes = past_the_gap(self.wishes)  # not sooner, as the store must have saved it
                 self._wish(replace(wishes, erased=stored.state.erased, pending=wishes.pending[1:]))
             if stored.state.scrub_due:
@@ -445,11 +460,14 @@ class Store:
         find: Callable[[], Iterable[list[Trip]]],
         delete_some: Callable[[Iterable[list[Trip]]], object],
         delete_rest: Callable[[Iterable[list[Trip]]], object],
+        in_pieces: bool,
     ) -> None:
         """One road's trips may lie on every page, and a commit needs room for those twice."""
         try:
             delete_rest(find())
         except StoreUnwritable:
+            if not in_pieces:
+                raise
             numbers = [trip.number for trips in find() for trip in trips]
             if len(numbers) <= (size := max(_FEWEST_IN_A_PIECE, len(numbers) // _PIECES)):
                 raise
@@ -462,6 +480,8 @@ class Store:
         if (doomed := self._doomed()) != self._to_erase:
             self._to_erase = doomed
             self._review(self.today)
+            if doomed == set():  # the usual spread was last taken without the withheld roads
+                self._stored.renew_prior()
 
     def _doomed(self) -> set[int] | None:
         """The segments that must be withheld until the erasures that wait are carried out."""
@@ -485,7 +505,7 @@ class Store:
             stored.state, emptied=wishes.emptied, erased=wishes.erased, scrub_due=False
         )
 
-    def _erase_again(self) -> None:
+    def _erase_again(self, in_pieces: bool) -> None:
         """An old copy of the store has come back, with trips that were erased since."""
         controls, table = self._controls, self._stored.table
         erased = controls.fingerprints(self._stored.state.erased)
@@ -494,13 +514,14 @@ class Store:
             self._review(self.today)
 
         def was_erased(trip: Trip) -> bool:
-            names = trip.content(), trip.numbered_content()
+            names = trip.content(), trip.numbered_content(), trip.counted_content()
             return any(controls.fingerprint(name) in erased for name in names)
 
         self._in_the_room_left(
             lambda: (list(filter(was_erased, trips)) for trips in table.scan()),
             partial(self._stored.delete, record=lambda _: self._stored.state.erased),
             partial(self._stored.delete, record=lambda _: self.wishes.erased),
+            in_pieces,
         )
 
     def _delete(self, found: Iterable[list[Trip]], erasure: erasing.Pinned) -> None:
@@ -512,9 +533,8 @@ class Store:
             if trips:
                 may_have_equals = erasure.ids or table.former_zones or table.roads.moved
                 stay = table.contents_like(trips) if may_have_equals else set()
-                names = (
-                    t.numbered_content() if t.content() in stay else t.content() for t in trips
-                )
+                alone = Trip.counted_content if erasure.ids else Trip.content
+                names = (t.numbered_content() if t.content() in stay else alone(t) for t in trips)
                 if erasure.missed_at:  # they only count: a later copy may have these trips anew
                     names = (b"missed" for _ in trips)
                 self._controls.keep_fingerprints(erased, names)

@@ -45,6 +45,10 @@ class State(msgspec.Struct, frozen=True):
     line: int = 0
     """Copies of a store share it for as long as one only continues the other."""
     set_backs: SetBacks = ()
+    changed_at: int = 0
+    """When trips were last added or erased, in microseconds since 1970. It never goes back."""
+    added_under: int = 0
+    """The serial of the wishes when trips were last added. No erasure of those was waiting."""
 
     def save(self, database: Database) -> None:
         value = sealed(msgpack.encode(self))

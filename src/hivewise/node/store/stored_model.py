@@ -193,7 +193,8 @@ class StoredModel:
                     legs = self.table.numbered([number for number, _ in new] + ended)
                     self._follow_ends(ends.plus([legs]), first)
                     new += observations(self.table.numbered(free))
-                state = replace(self.state, count=count, zones=zones)
+                state = replace(_recounted(self.state, count), zones=zones)
+                state = replace(state, added_under=state.wishes.serial)
                 change = self._write(self._learn(new, state, held))
         except StoreError:
             self._follow_ends(ends)  # legs that are not stored must not move an end
@@ -355,7 +356,7 @@ class StoredModel:
             contexts |= self._contexts(behind & touched)
             state = replace(state, by_old_calendar=tuple(behind - touched))
             if count:
-                state = replace(state, count=state.count - count)
+                state = _recounted(state, state.count - count)
                 set_backs = after_erase(state.set_backs, self.table.last_number())
                 state = replace(state, cut_loose=self._cut_loose(whole), set_backs=set_backs)
                 contexts |= self._contexts(self._take_ends(self._find_ends(state)))
@@ -377,8 +378,8 @@ class StoredModel:
         cells = dict.fromkeys(self.model.cells)
         today, version = self.model.today, self._next_version()
         publication = self.model.review(today, version, replace=cells, renew_prior=True)
-        state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=(), set_backs=())
-        state = replace(state, by_old_calendar=())
+        state = replace(_recounted(self.state, 0), log=LogEnd(), held=(), cut_loose=())
+        state = replace(state, set_backs=(), by_old_calendar=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
         self.ends = TripEnds(self._secret, self.roads, self._zone)
         self.review(self.model.today, self._private)
@@ -499,3 +500,8 @@ class StoredModel:
         """
         now_us, last = time.time_ns() // 1000, self.model.version
         return now_us if last < now_us < 2**52 else last + 1 + int.from_bytes(os.urandom(3))
+
+
+def _recounted(state: State, count: int) -> State:
+    """An erase moves the time too, or that would show when the erased trips came."""
+    return replace(state, count=count, changed_at=max(state.changed_at, time.time_ns() // 1000))

@@ -37,6 +37,8 @@ of it at every commit, so they move there in sorted bulk."""
 _MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
 """Any `_name`, in the id that an import with a source gives a row."""
 _FEWEST_MATCHES: Final = 3
+_MOST_CORRECTED: Final = 0.02
+"""The share of a log's rows that may have been changed since it was last imported."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -106,6 +108,10 @@ class Trip(msgspec.Struct, gc=False):
         """Tells it from its equals in every copy of the store, whatever ids it had in each."""
         return self.content() + self.number.to_bytes(8)
 
+    def counted_content(self) -> bytes:
+        """Tells it from equals that came later, even in a store that numbers its trips anew."""
+        return self.content() + f"copy {self.copy}".encode()
+
     def observation(self) -> Observation:
         time = datetime.min + self.time * _MICROSECOND
         if self.clock is not None and (offset := offset_of(self.clock)):
@@ -150,7 +156,7 @@ class TripTable:
         ]
         if self.former_zones:
             _number_again(known, [self.zone, *self.former_zones])
-        for batch in batches if former else ():
+        for batch in batches if self.roads.moved else ():
             self._drop_coincidences(known, batch)
         admission = _Admission(known, self.last_number())
         receipts = [admission.add(*pair) for pair in zip(batches, trips, strict=True)]
@@ -191,10 +197,11 @@ class TripTable:
 
         They are that one's only in a log from before the change, where most rows match, up to the
         last that does. Rows that match by the present ids may be of another part or file, so they
-        count against it only if the matches are few.
+        count against it only if the matches are few. Few matches must also be a possible retry.
         """
-        present = {c for trip, ids in known for c in ids if _segment_in(c) == trip.segment}
-        moved = [(trip, ids) for trip, ids in known if trip.segment != trip.sent_as]
+        now = self.roads.now
+        present = {c for trip, ids in known for c in ids if _segment_in(c) == now(trip.road)}
+        moved = [(trip, ids) for trip, ids in known if now(trip.road) != trip.sent_as]
         former = {trip.content() for trip, _ in moved if self.roads.has(trip.sent_as)}
         taken = {_segment_in(content) for content in former}
         unnamed = [o for o in batch if o.segment in taken and (not o.id or _name(o) in o.id)]
@@ -204,13 +211,29 @@ class TripTable:
         until = max(matches)[0]
         rivals = [content for time, content in rows if time <= until]
         others = [content in former for content in rivals if content not in present]
-        if sum(others) >= _FEWEST_MATCHES and sum(others) > len(others) / 2:
-            return
-        if len(matches) <= max(len(rivals) / 2, len(rivals) - len(others)):
-            by_chance = {content for _, content in matches}
-            for trip, ids in moved:
-                if trip.content() in by_chance:
-                    ids.pop(trip.content(), None)
+        matched = {content for _, content in matches}
+        equals = [(trip, ids) for trip, ids in moved if trip.content() in matched]
+        is_new_source = all(o.id for o in unnamed) and not any(trip.id for trip, _ in equals)
+        is_old = (sum(others) >= _FEWEST_MATCHES and sum(others) > len(others) / 2) or (
+            len(matches) > max(len(rivals) / 2, len(rivals) - len(others)) and not is_new_source
+        )
+        if not is_old or self._contradict(set(rivals), set(rivals) - former - present):
+            for trip, ids in equals:
+                ids.pop(trip.content(), None)
+
+    def _contradict(self, rows: set[bytes], unknown: set[bytes]) -> bool:
+        """Whether many stand in the place of other trips that were sent with their id and time.
+
+        Two detectors that log in coarse units agree in most rows. A log agrees with itself in all.
+        """
+        fewest = max(_FEWEST_MATCHES, int(_MOST_CORRECTED * len(rows)))
+        if len(places := {_CONTENT.unpack(content)[:2] for content in unknown}) < fewest:
+            return False
+        sql = "SELECT sent_as, time, weather, seconds FROM trips WHERE time BETWEEN ? AND ?"
+        sql += f" AND sent_as IN ({','.join({str(place[0]) for place in places})})"
+        times, sent = [place[1] for place in places], {_CONTENT.unpack(row) for row in rows}
+        stored = self._database.select(sql, min(times), max(times))
+        return len(places & {row[:2] for row in stored if row not in sent}) >= fewest
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
@@ -426,14 +449,6 @@ def count_trips(database: Database) -> int:
     return rows
 
 
-def latest_trip_at(database: Database, zone: tzinfo) -> int:
-    """Roughly, in microseconds since 1970. Trips that are dated in the future do not count."""
-    now = datetime.now(zone)
-    wall = microseconds(now.replace(tzinfo=None))
-    latest = database.select("SELECT max(time) FROM trips WHERE time <= ?", wall)[0][0]
-    return 0 if latest is None else round(now.timestamp() * 1e6) - (wall - int(latest))
-
-
 def index_again(database: Database) -> None:
     """Inside a transaction."""
     database.may_change_all()
@@ -474,12 +489,16 @@ def _segment_in(content: bytes) -> int:
 
 
 def _shorter_ids(id: str) -> list[str]:
-    """What follows each slash, as a source's name may have some too, with or without a `.0`."""
-    parts = id.split("/")
+    """What follows each slash, as a source's name may have some too, with or without a `.0`.
+
+    In an id that an import made, all that comes before the row's name is the source.
+    """
+    made = _MADE_NAME.search(id)
+    parts = id[made.start() if made else 0 :].split("/")
     found = ["/".join(parts[first:]) for first in range(1, len(parts))]
     if id.endswith(".0") and parts[-1][:-2].isdigit():
         found += [name[:-2] for name in (id, *found)]
-    elif parts[-1].isdigit() and not _MADE_NAME.search(id):
+    elif parts[-1].isdigit() and not made:
         found += [f"{name}.0" for name in found]
     return found
 
