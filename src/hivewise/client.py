@@ -240,11 +240,13 @@ class Client:
         def timed(response: aiohttp.ClientResponse) -> None:
             with suppress(KeyError, ValueError):
                 held_s = float(response.headers[HELD_HEADER])
-                target.saw_round_trip(monotonic() - sent - held_s)
+                if (now := monotonic()) <= began + wait_s:  # a later reply may show only a stall
+                    target.saw_round_trip(now - sent - held_s)
 
-        body = from_afar() if target.may_be_far or target.round_trip_s() else data
+        is_far = target.may_be_far or target.round_trip_s() > 0
+        body = from_afar() if is_far else data
         try:
-            return await self._send("POST", "trip", Trip, body, wait_s, timed)
+            return await self._send("POST", "trip", Trip, body, wait_s, timed, see_through=is_far)
         except Unavailable:
             # It may be farther away than was thought, which a reply that is missed cannot show.
             if target.look_up is None:
@@ -376,20 +378,26 @@ class Client:
         timeout_s: float,
         on_head: Callable[[aiohttp.ClientResponse], None] = lambda _: None,
         more_headers: dict[str, str] | None = None,
+        see_through: bool = False,
     ) -> Result:
         line, tls = self._line(), self._target.tls or True
         session = line.session
+
+        async def exchange() -> tuple[aiohttp.ClientResponse, bytes]:
+            if session.closed:
+                raise Unavailable("this client was closed")
+            url, headers = self._target.locate()
+            headers = headers | (more_headers or {})
+            async with session.request(
+                method, f"{url}/v1/{path}", data=data, headers=headers, ssl=tls
+            ) as response:
+                on_head(response)
+                return response, await response.read()
+
         try:
             async with asyncio.timeout(timeout_s), line.places[method, path]:
-                if session.closed:
-                    raise Unavailable("this client was closed")
-                url, headers = self._target.locate()
-                headers = headers | (more_headers or {})
-                async with session.request(
-                    method, f"{url}/v1/{path}", data=data, headers=headers, ssl=tls
-                ) as response:
-                    on_head(response)
-                    content = await response.read()
+                call = line.see_through(exchange()) if see_through else exchange()
+                response, content = await call
             if response.status == 200:  # not strict, since a long id comes as a string
                 return msgspec.json.decode(content, type=returns, strict=False)
             failure = msgspec.json.decode(content, type=Failure)

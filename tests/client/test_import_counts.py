@@ -53,3 +53,12 @@ async def test_the_receipt_of_an_app_has_only_the_counts(box):
         "unknown_segments": [],
     }
     assert await client._call("POST", "observations", dict, rows) == {"stored": 1, "duplicates": 2}
+
+
+@pytest.mark.parametrize("is_gone", [False, True])
+async def test_a_log_is_stored_while_the_map_on_the_disk_is_unusable(town, box, observe, is_gone):
+    with (path := town.folder / "segments.csv").open("a") as file:
+        file.write("101,101,102,10100,0,100,\n")
+    if is_gone:
+        path.unlink()
+    assert await observe("box", [(2, 0), (3, 1)]) == (0, [2, 0, 0])

@@ -4,9 +4,9 @@ import asyncio
 import socket
 import weakref
 from collections import defaultdict
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Coroutine
 from contextlib import suppress
-from typing import Final
+from typing import Any, Final, TypeVar
 
 import aiohttp
 
@@ -16,6 +16,11 @@ from hivewise.api.target import Target
 
 CALLS_OF_A_KIND: Final = 100
 """At once. Each kind has its own places, so calls that wait for the store hold up no trip."""
+MOST_OVERDUE: Final = 16
+OVERDUE_S: Final = 5.0
+"""So many calls may go on for so long after their callers have given up."""
+
+Result = TypeVar("Result")
 
 
 class Line:
@@ -25,6 +30,7 @@ class Line:
             lambda: asyncio.Semaphore(CALLS_OF_A_KIND)
         )
         self._session: aiohttp.ClientSession | None = None
+        self._overdue: set[asyncio.Task[Any]] = set()
         self._ends_with_the_loop = self._close_at_last()
         with suppress(StopIteration):
             self._ends_with_the_loop.asend(None).send(None)
@@ -39,9 +45,33 @@ class Line:
             )
         return self._session
 
+    async def see_through(self, call: Coroutine[Any, Any, Result]) -> Result:
+        """Lets a call that changes nothing finish, even if its caller gives up.
+
+        Cancelling it would close its connection. Where it takes most of a deadline to connect,
+        every later call would then be late too.
+        """
+        task = asyncio.create_task(call)
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            wait_s = OVERDUE_S if len(self._overdue) < MOST_OVERDUE else 0
+            task.get_loop().call_later(wait_s, task.cancel)
+            self._overdue.add(task)
+            task.add_done_callback(self._forget)
+            raise
+        return task.result()
+
+    def _forget(self, task: asyncio.Task[Any]) -> None:
+        self._overdue.discard(task)
+        if not task.cancelled():
+            task.exception()  # or asyncio would log it
+
     async def close(self) -> None:
         """It connects again if it is used again."""
         self.asker.close()
+        for task in self._overdue:
+            task.cancel()
         session, self._session = self._session, None
         if session is not None:
             await session.close()

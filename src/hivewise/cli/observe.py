@@ -14,7 +14,7 @@ from zoneinfo import ZoneInfo
 
 import typer
 
-from hivewise.api.device import Itemized
+from hivewise.api.device import Itemized, Status
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
@@ -117,12 +117,7 @@ def observe(
     tallies, source = [Tally(path_text(path)) for path in files], source and path_text(source)
     with connect(config, api, token) as client:
         status = client.status()
-        on_disk, zone = (
-            read_map(local_path(status.map), status.map_decimal),
-            ZoneInfo(status.time_zone),
-        )
-        # A map that has been copied in but not loaded is no judge. The node then judges alone.
-        city = on_disk if on_disk.digest == status.map_digest else None
+        city, zone = _map_in_force(status), ZoneInfo(status.time_zone)
 
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
@@ -142,6 +137,15 @@ def observe(
         print_json(tallies)
     if any(tally.bad_rows or tally.stopped for tally in tallies):
         raise typer.Exit(1)
+
+
+def _map_in_force(status: Status) -> CityMap | None:
+    """None if the disk no longer has the map that the node loaded. The node then judges alone."""
+    try:
+        on_disk = read_map(local_path(status.map), status.map_decimal)
+    except FileError:
+        return None
+    return on_disk if on_disk.digest == status.map_digest else None
 
 
 def _entries(rows: Iterable[Row], tally: Tally) -> Iterator[_Entry]:

@@ -14,22 +14,22 @@ restart and in any order of upload.
 
 import struct
 from array import array
-from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
 from itertools import chain
-from typing import Final, NamedTuple, Protocol, Self
+from typing import Final, NamedTuple, Self
 from zlib import crc32
 
 from msgspec.structs import replace
 
-from hivewise.model.citymap import Segment, junctions
+from hivewise.model.citymap import junctions
 from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
+from hivewise.model.loose_legs import LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
-from hivewise.model.trips import LONGEST_LEG_S, Driven, Trip, find_pieces
+from hivewise.model.trips import Driven, Trip, find_pieces
 
 HOME_REACH_M: Final = 1000.0
 """The furthest that is hidden from a place that the rider leaves before noon, or reaches after."""
@@ -39,22 +39,12 @@ MOST_SHIFT_S: Final = 600.0
 
 _NEAR_HOURS: Final = range(-2, 3)
 """Whether a leg is part of a trip, or its end, depends on two more legs of an hour at most."""
-_GAP_S: Final = 900.0
-"""A lost signal may part a trip from its real end for this long."""
-_FASTEST_M_S: Final = 200 / 3.6
 _SHIFT_CHANGES_S: Final = 1800.0
 """After midnight. No shift takes a leg at half past to another hour, so the change never shows."""
 _DAY_S: Final = 86_400
 _LEG: Final = struct.Struct("<dqd")
 _SECOND: Final = timedelta(seconds=1)
 _LAST_DAY: Final = (datetime.max - datetime.min).days
-
-
-class Streets(Protocol):
-    @property
-    def segments(self) -> Mapping[int, Segment]: ...
-
-    def distance_m(self, segment: Segment, x: float, y: float) -> float: ...
 
 
 class _End(NamedTuple):
@@ -166,45 +156,21 @@ class Ends:
 
     def _ends_of(self, pieces: Sequence[Trip]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
-        loose = sorted(leg for p in pieces if len(p.legs) < FEWEST_LEGS for leg in p.legs)
+        short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
+        loose = LooseLegs([leg for piece in short for leg in piece.legs], self._city)
         for piece in pieces:
             if len(legs := piece.legs) < 2:
                 continue
-            since = bisect(loose, (legs[0][0] - _GAP_S - LONGEST_LEG_S,))
-            until = bisect(loose, (legs[-1][0] + min(legs[-1][2], LONGEST_LEG_S) + _GAP_S,))
-            near = [leg for leg in loose[since:until] if leg not in legs]
-            earlier = [leg for leg in near if self._may_lead_to(leg, legs[0])]
-            later = [leg for leg in near if self._may_lead_to(legs[-1], leg)]
+            earlier, later = loose.first_before(legs), loose.last_after(legs)
             if len(legs) >= FEWEST_LEGS or earlier or later:
                 first, last, either_way = _hour(legs[0]), _hour(legs[-1]), not piece.is_timed
                 leaves_home = self._wall_s(legs[0][0]) % _DAY_S < _DAY_S / 2
                 comes_home = self._wall_s(legs[-1][0]) % _DAY_S >= _DAY_S / 2
-                outwards = self._cut_off(legs[0], near, earlier[:1])
+                outwards = earlier + loose.around(legs, [legs[0], *earlier], HOME_REACH_M)
                 yield first, self._end(piece.origin, leaves_home or either_way, legs, outwards)
-                outwards = self._cut_off(legs[-1], near, later[-1:])
+                outwards = later + loose.around(legs, [legs[-1], *later], HOME_REACH_M)
                 at_home = comes_home or either_way
                 yield last, self._end(piece.destination, at_home, legs[::-1], outwards)
-
-    def _may_lead_to(self, leg: Driven, next_leg: Driven) -> bool:
-        """Whether the rider could have driven on from one to the other, with no signal."""
-        city, apart_s = self._city, next_leg[0] - leg[0]
-        if not 0 < apart_s < min(leg[2], LONGEST_LEG_S) + _GAP_S:
-            return False
-        road, next_road = city.segments[leg[1]], city.segments[next_leg[1]]
-        between_m = city.distance_m(next_road, road.x, road.y) - next_road.length_m / 2
-        is_another = road.segment != next_road.segment
-        return is_another and between_m - road.length_m / 2 <= _FASTEST_M_S * apart_s
-
-    def _cut_off(self, end: Driven, loose: list[Driven], outermost: list[Driven]) -> list[Driven]:
-        """The loose legs round a trip's end, and round what may be its real end."""
-        return outermost + [
-            leg
-            for leg in loose
-            if any(
-                abs(leg[0] - other[0]) <= _GAP_S and self._away_m(leg[1], other) <= HOME_REACH_M
-                for other in (end, *outermost)
-            )
-        ]
 
     def _end(
         self, junction: int, may_be_home: bool, legs: Sequence[Driven], cut_off: list[Driven]
@@ -218,19 +184,13 @@ class Ends:
         yield legs[0]
         covered = 0.0
         for leg in legs[1:]:
-            share = (self._away_m(leg[1], legs[0]) / reach_m) ** 2
+            share = (away_m(self._city, leg, legs[0]) / reach_m) ** 2
             # By its junctions, so that the way there and the way back stop at the same place.
             street = sorted(junctions(self._city.segments[leg[1]]))
             if secret_share(self._secret, b"end", *street) * (1 - covered) < share - covered:
                 return
             yield leg
             covered = max(covered, share)
-
-    def _away_m(self, segment: int, end: Driven) -> float:
-        """At most: a map does not place a junction, but it is within half a road of the middle."""
-        city = self._city
-        road = city.segments[end[1]]
-        return city.distance_m(city.segments[segment], road.x, road.y) + road.length_m / 2
 
 
 def _hour(leg: Driven) -> int:

@@ -1,0 +1,148 @@
+"""The legs that belong to no trip, found by their place and time.
+
+A lost signal parts such legs from a trip's end. A fleet's or a sensor's log has thousands of them
+in one minute, so they are kept in nested boxes, and a search opens only those that could match.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from math import copysign
+from operator import itemgetter
+from typing import Final, Protocol, TypeAlias
+
+from hivewise.model.citymap import Segment
+from hivewise.model.trips import LONGEST_LEG_S, Driven
+
+_GAP_S: Final = 900.0
+"""A lost signal may part a trip from its real end for this long."""
+_FASTEST_M_S: Final = 200 / 3.6
+_MOST_IN_A_BOX: Final = 8
+_LEAST_SCALE: Final = 0.8
+"""A map in degrees has no one scale, so a leg may be a little nearer than its box seems."""
+
+_Point: TypeAlias = tuple[float, float, float, float, float, Driven]
+"""A leg's time as a distance, its x and y, its road's length, its `_until_s`, and the leg.
+x has no sign, which would flip at longitude 180."""
+
+
+class Streets(Protocol):
+    @property
+    def segments(self) -> Mapping[int, Segment]: ...
+
+    def distance_m(self, segment: Segment, x: float, y: float) -> float: ...
+
+
+class _Box:
+    def __init__(self, points: list[_Point]) -> None:
+        *axes, lengths_m, untils_s, _ = zip(*points, strict=True)
+        legs = [point[-1] for point in points]
+        self.first, self.last = min(legs), max(legs)
+        self.until_s: float = max(untils_s)
+        self.longest_m: float = max(lengths_m)
+        spans = [(min(axis), max(axis)) for axis in axes]
+        self.xs: tuple[float, float] = spans[1]
+        self.ys: tuple[float, float] = spans[2]
+        self.legs = legs if len(legs) <= _MOST_IN_A_BOX else []
+        widths = [most - least for least, most in spans]
+        self._widest = widths.index(max(widths))
+        self._unsplit = [] if self.legs else points
+        self._halves: list[_Box] = []
+
+    @property
+    def halves(self) -> list["_Box"]:
+        """Made when they are first needed."""
+        if self._unsplit:
+            points, self._unsplit = sorted(self._unsplit, key=itemgetter(self._widest)), []
+            self._halves = [_Box(points[: len(points) // 2]), _Box(points[len(points) // 2 :])]
+        return self._halves
+
+
+class LooseLegs:
+    def __init__(self, legs: list[Driven], city: Streets) -> None:
+        self._city = city
+        roads = [(leg, city.segments[leg[1]]) for leg in legs]
+        points = [
+            (leg[0] * _FASTEST_M_S, abs(road.x), road.y, road.length_m, _until_s(leg), leg)
+            for leg, road in roads
+        ]
+        self._all = [_Box(points)] if points else []
+
+    def first_before(self, legs: list[Driven]) -> list[Driven]:
+        """The earliest, if any, from which the rider could have driven on to these."""
+        end = legs[0]
+
+        def may_hold(box: _Box) -> bool:
+            return end[0] < box.until_s and self._in_reach(box, end, end[0] - box.first[0])
+
+        return self._outermost(may_hold, lambda leg: self._may_lead_to(leg, end), False)
+
+    def last_after(self, legs: list[Driven]) -> list[Driven]:
+        """The latest, if any, to which the rider could have driven on from these."""
+        end = legs[-1]
+
+        def may_hold(box: _Box) -> bool:
+            return box.first[0] < _until_s(end) and self._in_reach(box, end, box.last[0] - end[0])
+
+        return self._outermost(may_hold, lambda leg: self._may_lead_to(end, leg), True)
+
+    def around(self, legs: list[Driven], ends: list[Driven], reach_m: float) -> list[Driven]:
+        """The others that are so near to one of these ends, in the time that a signal may be lost.
+
+        They are also near to the legs in time, so that a trip's ends depend on nearby hours alone.
+        """
+        first_s, last_s = legs[0][0] - _GAP_S - LONGEST_LEG_S, _until_s(legs[-1])
+        found = {leg for end in ends for leg in self._around(end, reach_m)}
+        return sorted(leg for leg in found.difference(legs) if first_s <= leg[0] < last_s)
+
+    def _around(self, end: Driven, reach_m: float) -> Iterator[Driven]:
+        boxes = self._all[:]
+        while boxes:
+            box = boxes.pop()
+            in_time = box.first[0] - _GAP_S <= end[0] <= box.last[0] + _GAP_S
+            if in_time and self._least_m(box, end) <= reach_m:
+                boxes += box.halves
+                for leg in box.legs:
+                    if abs(leg[0] - end[0]) <= _GAP_S and away_m(self._city, leg, end) <= reach_m:
+                        yield leg
+
+    def _outermost(
+        self, may_hold: Callable[[_Box], bool], fits: Callable[[Driven], bool], latest: bool
+    ) -> list[Driven]:
+        best: list[Driven] = []
+        boxes = self._all[:]
+        while boxes:
+            box = boxes.pop()
+            is_beaten = bool(best) and (box.last < best[0] if latest else box.first > best[0])
+            if not is_beaten and may_hold(box):
+                best = sorted([*best, *filter(fits, box.legs)], reverse=latest)[:1]
+                boxes += box.halves if latest else box.halves[::-1]
+        return best
+
+    def _may_lead_to(self, leg: Driven, next_leg: Driven) -> bool:
+        """Whether the rider could have driven on from one to the other, with no signal."""
+        if not leg[0] < next_leg[0] < _until_s(leg):
+            return False
+        city, apart_s = self._city, next_leg[0] - leg[0]
+        road, next_road = city.segments[leg[1]], city.segments[next_leg[1]]
+        between_m = city.distance_m(next_road, road.x, road.y) - next_road.length_m / 2
+        is_another = road.segment != next_road.segment
+        return is_another and between_m - road.length_m / 2 <= _FASTEST_M_S * apart_s
+
+    def _in_reach(self, box: _Box, end: Driven, apart_s: float) -> bool:
+        halves_m = (box.longest_m + self._city.segments[end[1]].length_m) / 2
+        return apart_s > 0 and self._least_m(box, end) - halves_m <= _FASTEST_M_S * apart_s
+
+    def _least_m(self, box: _Box, end: Driven) -> float:
+        road = self._city.segments[end[1]]
+        x = copysign(min(max(abs(road.x), box.xs[0]), box.xs[1]), road.x)
+        return _LEAST_SCALE * self._city.distance_m(road, x, min(max(road.y, box.ys[0]), box.ys[1]))
+
+
+def away_m(city: Streets, leg: Driven, end: Driven) -> float:
+    """At most: a map does not place a junction, but it is within half a road of the middle."""
+    road = city.segments[end[1]]
+    return city.distance_m(city.segments[leg[1]], road.x, road.y) + road.length_m / 2
+
+
+def _until_s(leg: Driven) -> float:
+    """A leg that begins later cannot be the next of its trip."""
+    return leg[0] + min(leg[2], LONGEST_LEG_S) + _GAP_S
