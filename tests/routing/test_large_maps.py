@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.same_road import Place
-from hivewise.routing.messages import pack
+from hivewise.routing.hub.home import registration
+from hivewise.routing.messages import pack, unpack
 from hivewise.routing.other_maps import OtherMap, OtherMaps, describe
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
@@ -54,3 +55,17 @@ def test_a_hub_looks_for_a_phone_s_roads_a_few_at_a_time(monkeypatch):
     story.publish("van", later)
     story.run(GRACE_S)
     assert story.status("f0").gauges["contexts_kept"] == 3000 and max(sought) < 200
+
+
+def test_each_part_of_a_summary_is_placed_without_reading_all_the_earlier_ones(monkeypatch):
+    city, van, read = CityMap(ROADS), registration.Registration("van", b"", 1), []
+    monkeypatch.setattr(registration, "unpack", lambda some: read.append(some) or unpack(some))
+    for road in ROADS[::10]:
+        van.place([(city.zone_of[road.segment], 1, pack([(road.segment << 8, 500)]))], city, False)
+    assert max(len(unpack(some)) for some in read) <= 2
+
+
+def test_a_year_of_weekly_editions_are_each_matched_once():
+    maps = OtherMaps(CityMap(ROADS[:100]))
+    editions = [OtherMaps(CityMap(ROADS[: 101 + week])).landmarks() for week in range(52)]
+    assert list(map(maps.with_landmarks, editions)) == list(map(maps.with_landmarks, editions))

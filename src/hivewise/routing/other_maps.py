@@ -36,8 +36,8 @@ _ACROSS_A_ZONE_M: Final = 1.5 * ZONE_M
 _SAMPLED: Final = 256
 _BY_CHANCE: Final = 2
 """Of so many roads, so many may meet another by chance: the two directions of one street."""
-_KEPT: Final = 8
-"""Other maps."""
+_KEPT: Final = 64
+"""Other maps, of those that were met last: a year of weekly editions."""
 
 
 def number_of(city: CityMap) -> int:
@@ -262,8 +262,8 @@ class OtherMaps:
 
     def with_landmarks(self, landmarks: Landmarks) -> OtherMap:
         key = encode(landmarks)
-        if key not in self._known:
-            if len(self._known) >= _KEPT:
-                del self._known[next(iter(self._known))]
-            self._known[key] = OtherMap(self._city, landmarks)
-        return self._known[key]
+        other = self._known.pop(key, None) or OtherMap(self._city, landmarks)
+        self._known[key] = other
+        if len(self._known) > _KEPT:
+            del self._known[next(iter(self._known))]
+        return other

@@ -41,7 +41,7 @@ class Registration:
     __slots__ = (
         "acked", "address", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
         "incarnation", "link", "lost_at", "name", "nudge", "offers", "rebuilt", "recalled",
-        "refreshed", "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
+        "refreshed", "rests_until", "sent_in", "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -55,6 +55,8 @@ class Registration:
         self.stamps: dict[int, int] = {}
         self.as_sent: dict[int, Offers] | None = None
         """By the phone's own zones but this hub's ids, if it has another map."""
+        self.sent_in: dict[int, set[int]] | None = None
+        """For each of this hub's zones, those of the phone that have had offers for it."""
         self.rebuilt: set[int] = set()
         """The segments among those that have had an offer for another length than this hub's."""
         self.cut_offs: dict[int, ZoneCutOffs] = {}
@@ -87,13 +89,17 @@ class Registration:
         offers are then passed on, and any other keeper leaves them out.
         """
         as_sent = self.as_sent = self.as_sent or {}
+        sent_in = self.sent_in = self.sent_in or {}
         stamp, touched = 0, dict[int, list[tuple[int, int]]]()
         for theirs, their_stamp, offers in zones:
             for context in unpack(as_sent.get(theirs, b"") + offers):
                 if (zone := city.zone_of.get(context >> 8)) is not None:
                     touched[zone] = []
+                    sent_in.setdefault(zone, set()).add(theirs)
             as_sent[theirs], stamp = offers, max(stamp, their_stamp)
-        for offer in unpack(b"".join(as_sent.values())).items() if touched else ():
+        sources = {theirs for zone in touched for theirs in sent_in[zone]}
+        near = [offers for theirs, offers in as_sent.items() if theirs in sources]
+        for offer in unpack(b"".join(near)).items():
             found = touched.get(city.zone_of.get(offer[0] >> 8, -1))
             if found is not None and (mixed or not self._is_rebuilt(*offer, city)):
                 found.append(offer)
