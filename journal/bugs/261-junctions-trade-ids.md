@@ -12,15 +12,17 @@ changed direction when their node took such a map, as in 0.5.0.
 
 **Fix.** A store now keeps where a road at each end lies, as peers send it. One rule, `MapChange.facing`, lets those
 roads decide for both, even if the two directions trade their own ids as well. So a two-way street also keeps its
-trips under new junction ids.
+trips under new junction ids. A store of 0.5.0 has no such offsets at its first start. If a road's id and junctions
+disagree then, the other roads in the store give them.
 
 **Cost.** Two offsets for each stored road, and an index of the map's junctions on every device that stores a trip.
 
-**What failed.** A store of 0.5.0 gains the offsets at its first start. If that very start brings such a map, it
-cannot tell it from two directions that swapped ids, which it must follow. Upgrade first, and change the map afterwards.
+**What failed.** If that very start brings such a map, and the store has no road at either end, it cannot tell it from
+two directions that swapped ids, which it must follow. Both leave the same row and the same two segments. Upgrade first,
+and change the map afterwards.
 
 **Test.** `tests/sim/test_other_maps.py::test_a_street_whose_junctions_trade_ids_keeps_its_direction` and
-`tests/store/test_exports_of_a_grid.py`. The rest is expected to fail in
+`tests/store/test_exports_of_a_grid.py`. The upgrade, with an expected failure for the rest, is in
 `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids`.
 A second reader saw the first test fail with the peers' part of the fix taken out.
 

@@ -12,15 +12,16 @@ map, like one for a road that is gone.
 
 **Fix.** The hub lays the landmarks over its own map by lengths and distances alone (`model/overlay.py`), and files
 each offer as in doubt under the like roads there. That is a guess, so it only has poorer answers labelled. A node
-that can find none of its hub's landmarks warns in its status.
+that can find none of its hub's landmarks warns in its status. A map that fits in no upright way is tried turned and
+mirrored.
 
 **Cost.** Such a phone still gives and gets no answers. The search runs once for each such map, on the hub's loop.
 
 **What failed.** Keeping only the best way to lay the map chose the next street on a grid that had lost an edge.
 So up to four that fit equally well are all kept.
 
-**What is left.** A map that fits in many places, such as a small part of an even grid, cannot be laid, nor one
-that is turned or mirrored. Its offers are dropped, and only the phone's warning tells. Filing them under every
+**What is left.** A map that fits in many places, such as a small part of an even grid, cannot be laid.
+Its offers are dropped, and only the phone's warning tells. Filing them under every
 like road would let one phone have the whole city's answers labelled.
 
 **Test.** `tests/sim/test_other_maps.py`: `test_an_expert_whose_map_shares_no_id_or_origin_has_poorer_answers_labelled`

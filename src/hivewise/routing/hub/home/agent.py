@@ -365,7 +365,8 @@ class Agent:
             self._place_again(r)
 
     def _place_again(self, r: Registration) -> None:
-        sent = [(zone, 0, offers) for zone, offers in (r.as_sent or {}).items() if r.rebuilt]
+        as_sent = r.as_sent.offers if r.as_sent is not None and r.rebuilt else {}
+        sent = [(zone, 0, offers) for zone, offers in as_sent.items()]
         for zone, _, offers in r.place(sent, self._city, self._mixed) if sent else ():
             if offers != r.offers.get(zone):
                 self._take_zone(r, zone, r.stamps.get(zone, 0), offers, _RECENT_S)

@@ -37,11 +37,20 @@ class ZoneCutOffs:
         return new
 
 
+class AsSent:
+    """A summary by the phone's own zones, but this hub's ids."""
+
+    def __init__(self) -> None:
+        self.offers: dict[int, Offers] = {}
+        self.sources: dict[int, set[int]] = {}
+        """For each of this hub's zones, those of the phone that have had offers for it."""
+
+
 class Registration:
     __slots__ = (
         "acked", "address", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
         "incarnation", "link", "lost_at", "name", "nudge", "offers", "rebuilt", "recalled",
-        "refreshed", "rests_until", "sent_in", "shown", "stamps", "unchecked", "version", "waiting",
+        "refreshed", "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -53,10 +62,8 @@ class Registration:
         self.lost_at = inf
         self.offers: dict[int, Offers] = {}
         self.stamps: dict[int, int] = {}
-        self.as_sent: dict[int, Offers] | None = None
-        """By the phone's own zones but this hub's ids, if it has another map."""
-        self.sent_in: dict[int, set[int]] | None = None
-        """For each of this hub's zones, those of the phone that have had offers for it."""
+        self.as_sent: AsSent | None = None
+        """If it has another map."""
         self.rebuilt: set[int] = set()
         """The segments among those that have had an offer for another length than this hub's."""
         self.cut_offs: dict[int, ZoneCutOffs] = {}
@@ -88,17 +95,16 @@ class Registration:
         While the hubs' maps are `mixed`, a keeper may have a rebuilt road as the phone does. Its
         offers are then passed on, and any other keeper leaves them out.
         """
-        as_sent = self.as_sent = self.as_sent or {}
-        sent_in = self.sent_in = self.sent_in or {}
+        sent = self.as_sent = self.as_sent or AsSent()
         stamp, touched = 0, dict[int, list[tuple[int, int]]]()
         for theirs, their_stamp, offers in zones:
-            for context in unpack(as_sent.get(theirs, b"") + offers):
+            for context in unpack(sent.offers.get(theirs, b"") + offers):
                 if (zone := city.zone_of.get(context >> 8)) is not None:
                     touched[zone] = []
-                    sent_in.setdefault(zone, set()).add(theirs)
-            as_sent[theirs], stamp = offers, max(stamp, their_stamp)
-        sources = {theirs for zone in touched for theirs in sent_in[zone]}
-        near = [offers for theirs, offers in as_sent.items() if theirs in sources]
+                    sent.sources.setdefault(zone, set()).add(theirs)
+            sent.offers[theirs], stamp = offers, max(stamp, their_stamp)
+        sources = {theirs for zone in touched for theirs in sent.sources[zone]}
+        near = [offers for theirs, offers in sent.offers.items() if theirs in sources]
         for offer in unpack(b"".join(near)).items():
             found = touched.get(city.zone_of.get(offer[0] >> 8, -1))
             if found is not None and (mixed or not self._is_rebuilt(*offer, city)):

@@ -1,0 +1,18 @@
+# 425. A volunteer forgot the boxes' map
+
+**Status:** fixed
+
+**Found by:** a reading of the fix of 370
+
+**How it showed.** In simulation, a volunteer was cut off and loaded another map. It stepped up again without the 30 s
+wait of 370.
+
+**Cause.** What a hub saves for its next run left out the boxes' map.
+
+**Fix.** It is saved in either role.
+
+**Cost.** None.
+
+**What failed.** Nothing.
+
+**Test.** `tests/sim/test_standbys.py::test_a_volunteer_that_gets_another_map_while_cut_off_does_not_step_up_again`.

@@ -1,0 +1,27 @@
+# 433. A grid that also fits one block further on has its trips set aside
+
+**Status:** open
+
+**Found by:** a comparison of the manual of 0.5.0 with the fix of 260
+
+**How it showed.** 0.5.0 promised that trips stay under a new origin or `lon,lat` (F13). Twenty grids with evenly spaced
+streets were moved in five ways. None was in doubt after the move alone, or with 3% of its roads closed. If it also lost
+its first or last street, 17 to 20 were, in all cases but one. After a move by exactly one block, all 20 were if a
+corner had changed too, or if the landmarks were those of 0.5.0, which lack the corners. The node warns, the trips stay
+on the disk, and the old map brings them back.
+
+**Cause.** The fix of 260 doubts a move that may be out by a block.
+
+**Fix.** None is possible for a lost edge. A grid that has lost its north street, and one that has lost its south street
+and is numbered afresh, are the same file if their origins differ by a block. Following the ids is right for one, and
+gives every road of the other the next street's time with no label, as 0.5.0 did. Change the coordinates in a map of
+their own, with the same roads, and after the upgrade.
+
+**Cost.** None.
+
+**What failed.** No fix was tried for the moves by exactly one block. There the ids say that the roads moved and the
+places say that they were numbered afresh, and only the corners decide.
+
+**Test.** `tests/store/test_exports_of_a_grid.py`:
+`test_a_grid_with_a_new_origin_is_one_file_whichever_edge_it_has_lost` shows the two files, and the next is expected to
+fail.
