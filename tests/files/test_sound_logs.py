@@ -222,7 +222,7 @@ def test_a_log_whose_rows_are_all_commented_out_stores_none(tmp_path):
 
 @pytest.mark.parametrize("note", ["", "jam"])
 @pytest.mark.parametrize("end", ["", ","])
-@pytest.mark.parametrize("split", [range(1), range(29), range(20, 30)], ids=str)
+@pytest.mark.parametrize("split", [range(1), range(20), range(20, 30)], ids=str)
 def test_a_row_with_a_split_cell_is_named_though_its_last_is_empty(tmp_path, split, end, note):
     cells = {True: "High St, north,15,120,", False: f"Mill Rd,15,120,{note}"}
     rows = [f"1,2027-01-04T08:10,clear,{cells[n in split]}{end}" for n in range(30)]
@@ -270,3 +270,24 @@ def test_a_map_s_row_that_lacks_its_length_is_named(tmp_path, others):
 
 def test_a_map_whose_writer_leaves_out_empty_last_cells_is_read(tmp_path):
     assert len(map_with_lanes(tmp_path, SOME_LACK_LANES).segments) == 60
+
+
+def test_a_map_s_short_rows_are_counted_over_the_whole_file(tmp_path):
+    assert map_with_lanes(tmp_path, ["20,2", *["500,36,2"] * 2100, *["500,36"] * 9])
+
+
+@pytest.mark.parametrize("last", ["2", "66"])
+def test_a_road_that_was_added_to_a_map_without_its_last_cell_is_read(tmp_path, last):
+    assert map_with_lanes(tmp_path, [*[f"500,36,{last}"] * 40, "500,36"])
+
+
+@pytest.mark.parametrize("others", [1, 15, 29])
+def test_rows_with_a_spare_delimiter_are_read_beside_others_that_end_with_no_note(tmp_path, others):
+    rows = [f"{row},15," + "," * (n >= others) for n, row in enumerate(ROWS)]
+    found, errors = read(tmp_path, [f"{HEAD},speed,note", *rows])
+    assert (len(found), errors) == (30, [])
+
+
+def test_one_row_without_the_spare_delimiter_casts_no_doubt_on_the_rest(tmp_path):
+    found, errors = read(tmp_path, [f"{HEAD},speed", *(f"{r},15," for r in ROWS), f"{ROWS[0]},"])
+    assert (len(found), errors) == (31, [])

@@ -7,7 +7,6 @@ Likewise a row with empty cells to spare may have had one split by a delimiter t
 
 import re
 from collections.abc import Sequence
-from functools import cached_property
 from math import asinh, log
 from typing import Final, Literal
 
@@ -18,7 +17,7 @@ _MEASURES: Final = re.compile(
 """A column whose name ends with such a word holds numbers, if no cell shows what it holds."""
 _DIGITS: Final = re.compile(r"[-+]?[\d.,][\d.,\s]*")
 _TIME: Final = re.compile(r"\d.*\d:\d\d")
-_HABIT: Final = 10
+HABIT: Final = 10
 """So many short rows show a writer that leaves out empty last cells."""
 _FAR: Final = log(2)
 
@@ -30,9 +29,9 @@ class ShortRows:
         """`last` is the last column that is needed. Every one of `rows` reaches it."""
         self._last, self._width = last, len(header)
         whole = [row for row in rows if len(row) >= len(header)]
-        self.is_habit = len(rows) - len(whole) >= _HABIT
-        self._narrowest = min(map(len, whole), default=len(header))
-        self._narrow = [row for row in whole if len(row) == self._narrowest]
+        self._is_habit = len(rows) - len(whole) >= HABIT
+        self._whole = whole
+        self._narrower: dict[int, list[set[str]]] = {}
         self._kinds: dict[int, set[str]] = {}
         self._ranges: dict[int, _Range] = {}
         for column, name in list(enumerate(header))[last:]:
@@ -56,20 +55,31 @@ class ShortRows:
             for column in range(self._last + 1, self._width - len(rest))
         )
 
+    def is_like_a_later_cell(self, row: list[str]) -> bool:
+        """Whether the last number that is needed lies among those of a later column."""
+        size, ranges = _size(row[self._last]), self._ranges.items()
+        return size is not None and any(a <= size <= b for n, (a, b) in ranges if n > self._last)
+
     def may_be_split(self, row: list[str]) -> bool:
-        """Whether the last cell that is needed may have been pushed on, in a long row."""
-        kind, more = _kind(row[self._last].strip()), len(row) - self._narrowest
-        return kind != "text" and any(
-            _kind(cell.strip()) == kind and (column, kind) not in self._usual
-            for column, cell in enumerate(row[self._last + 1 :][:more], self._last + 1)
+        """Whether the last needed cell may have been pushed on, and one is out of place."""
+        last, more = self._last, len(row) - self._width
+        kinds = [_kind(cell) if cell else "" for cell in map(str.strip, row)]
+        if kinds[last] == "text" or kinds[last] not in kinds[last + 1 :][:more]:
+            return False
+        columns = enumerate(zip(kinds, self._kinds_below(len(row)), strict=False))
+        return any(
+            kind not in usual and (kind == "number" if column > last else kind and usual)
+            for column, (kind, usual) in columns
         )
 
-    @cached_property
-    def _usual(self) -> set[tuple[int, str]]:
-        """What each column holds in the narrowest whole rows, if they all fill the last one."""
-        if not all(row[self._width - 1].strip() for row in self._narrow):
-            return set()
-        return {(n, _kind(cell.strip())) for row in self._narrow for n, cell in enumerate(row)}
+    def _kinds_below(self, width: int) -> list[set[str]]:
+        """What each column holds in the narrower whole rows, unless those are the odd ones."""
+        if width not in self._narrower:
+            rows = [row for row in self._whole if len(row) < width]
+            is_odd = len(rows) < min(HABIT, len(self._whole) - len(rows))
+            columns = [] if is_odd else [set(map(str.strip, c)) for c in zip(*rows, strict=False)]
+            self._narrower[width] = [set(map(_kind, cells - {""})) for cells in columns]
+        return self._narrower[width]
 
     def _fits(self, cell: str, column: int) -> bool:
         return (kind := _kind(cell)) == "text" or kind in self._kinds[column]
@@ -77,7 +87,7 @@ class ShortRows:
     def _is_far_from(self, cell: str, column: int) -> bool:
         """Whether the two columns' numbers lie well apart, and this one is with its own."""
         own, other, size = self._ranges.get(self._last), self._ranges.get(column), _size(cell)
-        if not (self.is_habit and own and other) or size is None or _gap(own, other) < _FAR:
+        if not (self._is_habit and own and other) or size is None or _gap(own, other) < _FAR:
             return False
         return _gap((size, size), own) < _gap((size, size), other)
 

@@ -15,7 +15,7 @@ from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
 from hivewise.files.rows import MANY_ROWS, Rows, form_of, is_only_short_one, looks_cut, looks_whole
-from hivewise.files.short_rows import ShortRows
+from hivewise.files.short_rows import HABIT, ShortRows
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
@@ -25,6 +25,8 @@ _NEARBY: Final = 2000
 """A short row is judged by so many rows above it and below."""
 _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
+_IF_LONG: Final = "quote a cell that holds the delimiter"
+_IF_SHORT: Final = "keep the delimiter of each empty cell"
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -90,7 +92,7 @@ def read_table(
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
     Such a log's short or long rows are refused if a cell may have slipped into another column.
-    With `may_slip` so are those of another file, unless its writer often leaves out last cells.
+    With `may_slip`, such rows of another file are named at its end, if it has only a few.
     """
     with open_lines(path) as text:
         above, delimiter, header, mark = _find_header(path, text, required)
@@ -104,6 +106,7 @@ def read_table(
         earlier: deque[list[str]] = deque(maxlen=_NEARBY)
         survey: tuple[int, ShortRows] | None = None  # with the line up to which it holds
         first_cells: tuple[int, set[str]] | None = None  # their forms, and likewise
+        odd: list[FileError | None] = []  # with `may_slip`, for each row of another width
 
         def is_header(row: list[str]) -> bool:
             return set(required) <= {column_name(cell[:64]) for cell in row}
@@ -151,23 +154,26 @@ def read_table(
 
         def may_have_slipped(row: list[str]) -> bool:
             nonlocal survey
-            if needed == len(header) or not (may_be_cut or may_slip):
+            if needed == len(header):
                 return False
             if survey is None or survey[0] < rows.line:
                 nearby = [*earlier, row, *rows_below()]
                 survey = rows.line + _NEARBY // 2, ShortRows(header, needed - 1, nearby)
             if len(row) > len(header):
                 return survey[1].may_be_split(row)
-            return (bool(may_be_cut) or not survey[1].is_habit) and survey[1].may_have_slipped(row)
+            is_suspect = bool(may_be_cut) or survey[1].is_like_a_later_cell(row)
+            return is_suspect and survey[1].may_have_slipped(row)
 
         def check_width(row: list[str]) -> None:
             cause = f"the header has {len(header)} cells, but this row {len(row)}"
             if len(row) < needed or "".join(row[len(header) :]).strip():
                 raise ValueError(cause)
-            if may_have_slipped(row):
-                if len(row) > len(header):
-                    raise ValueError(f"{cause}; quote a cell that holds the delimiter")
-                raise ValueError(f"{cause}; keep the delimiter of each empty cell")
+            is_long = len(row) > len(header)
+            cause += f"; {_IF_LONG if is_long else _IF_SHORT}"
+            if may_be_cut and may_have_slipped(row):
+                raise ValueError(cause)
+            if may_slip and len(odd) < HABIT:
+                odd.append(FileError(path, rows.line, cause) if may_have_slipped(row) else None)
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
@@ -214,6 +220,8 @@ def read_table(
                 yield line, cells
             if needed < len(header) and looks_whole(row, columns[0], needed):
                 earlier.append(row)
+        for error in filter(None, odd if len(odd) < HABIT else ()):
+            on_error(error)
 
 
 class _Peekable(Iterator[str]):
