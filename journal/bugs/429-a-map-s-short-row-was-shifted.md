@@ -9,13 +9,14 @@ the same.
 
 **Cause.** The test for slipped cells (116) was made only in logs.
 
-**Fix.** It is made in maps too, unless 10 or more rows nearby are short.
+**Fix.** It is made in maps too, if the file has under 10 rows of another width, and the row's last number lies among
+those of a later column.
 
-**Cost.** A map in which under 10 of some thousands of rows leave out a last number is refused, with the line and the
-remedy. 0.5.0 read it.
+**Cost.** A sound map is refused, with the line and the remedy, if one of its few short rows ends with such a number, as
+2 s is among lanes of 1 to 4. 0.5.0 read it.
 
-**What failed.** Among many short rows a faulty one is still loaded. It has the bytes of a sound one, and the rule for
-logs would refuse the whole map of any writer that leaves out empty last cells, so that no node would start.
+**What failed.** Among many short rows a faulty one is still loaded, and so is one whose slipped number is like no
+other. Each has the bytes of a sound row, and a stricter rule kept nodes from starting (437).
 
 **Test.** `tests/files/test_sound_logs.py::test_a_map_s_row_that_lacks_its_length_is_named`, which has an expected
 failure, and the next. Its script passes on an installed build.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
 from hivewise.model.context import SLOTS, context_of
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
@@ -519,3 +520,11 @@ def test_a_fit_that_is_out_by_kilometres_files_no_offer_under_another_road(seed)
     story.phone("van", knows, relay=False, city=edition(2, 200))
     story.settle()
     assert story.status("f0").gauges["contexts_kept"] == len(knows)
+
+
+@pytest.mark.xfail(strict=True, reason="435: the hub names it by the zone on its own map")
+def test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists(seed):
+    theirs = CityMap(replace(road, x=road.x + 100_000) for road in ROADS)
+    story = town(seed, van=theirs)
+    listed = alias(story.devices["van"].alias_key, theirs.zone_of[7])
+    assert story.ask("rider", ROAD).outcome.answer.node == listed

@@ -220,8 +220,8 @@ def read_table(
                 yield line, cells
             if needed < len(header) and looks_whole(row, columns[0], needed):
                 earlier.append(row)
-        for error in filter(None, odd if len(odd) < HABIT else ()):
-            on_error(error)
+        for doubt in filter(None, odd if len(odd) < HABIT else ()):
+            on_error(doubt)
 
 
 class _Peekable(Iterator[str]):

@@ -1,0 +1,19 @@
+# 437. A map whose unnamed roads left out the last cell was refused
+
+**Status:** fixed
+
+**Found by:** the independent test of the fixes of 428 and 429
+
+**How it showed.** A map of 20,000 roads had 40 short rows, and some streets were named `66`. The node did not start. No
+release did this.
+
+**Cause.** The first fix of 429 counted short rows only nearby, and any number in a later column raised the doubt.
+
+**Fix.** They are counted over the whole file, and the row's last number must lie among that column's.
+
+**Cost.** See 429.
+
+**What failed.** Nothing.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_map_s_short_rows_are_counted_over_the_whole_file`, and the next. Its
+script passes on an installed build.
