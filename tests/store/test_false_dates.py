@@ -1,6 +1,7 @@
 """Trips that were stored before the clock was set back."""
 
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
@@ -27,17 +28,51 @@ def test_trips_from_a_clock_that_was_ahead_do_not_come_back(start, restarts):
         assert n < 59 or shown(store)[ROAD].seconds > 22
 
 
-@unless_spared("a week off looks like a clock that was behind and is put right")
-def test_nor_do_they_after_the_node_was_off_for_over_a_week(start, struck):
+@pytest.mark.parametrize("is_off", [True, False])
+def test_nor_do_they_after_the_node_was_off_for_over_a_week(start, is_off):
     store = start(today=DAYS[39].date())
     for n in range(90):
         day = MORNING + timedelta(n // 5 * 7 + n % 5)
         clock = day + timedelta(56 * (40 <= n < 48))
-        if not (struck and 50 <= n < 56):
+        if not (is_off and 50 <= n < 56):
             store.tend(max(clock, DAYS[39]).date())
             drive(store, n, 15 if n < 48 else 25, clock)
-        if n >= 75:
-            should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
+        assert n < 75 or shown(store)[ROAD].seconds > 22
+
+
+def with_a_changed_road(start):
+    store = start(today=DAYS[-1].date())
+    for n, day in enumerate(DAYS):
+        drive(store, n, 15 if n < len(DAYS) - 12 else 25, day)
+    return store
+
+
+def test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back(start):
+    store = with_a_changed_road(start)
+    for n in range(1, 4):
+        store.tend((clock := DAYS[-1] + timedelta(n - 364)).date())
+        drive(store, 100 + n, 25, clock)
+        assert shown(store)[ROAD].seconds > 22
+
+
+@unless_spared("the trips that the clock went back over are mixed with those before them")
+def test_nor_does_one_that_is_weeks_behind_when_the_road_is_learned_again(start, struck):
+    store = with_a_changed_road(start)
+    store.tend(DAYS[-1].date() - timedelta(28 * struck))
+    erase(store, until=DAYS[1])
+    should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
+
+
+@pytest.mark.parametrize("wrong_by", [(3000, -20_000), (-20_000, -3000), (364, -30)], ids=str)
+def test_true_dates_count_again_after_the_clock_was_wrong_in_two_ways(start, tmp_path, wrong_by):
+    def after(errors):
+        store = with_a_changed_road(partial(start, tmp_path / str(errors)))
+        for days in (*errors, 0):
+            store.tend(DAYS[-1].date() + timedelta(days))
+        erase(store, until=DAYS[1])
+        return store.history_of(ROAD)
+
+    assert after(wrong_by) == after(())
 
 
 def test_dates_count_again_once_a_clock_that_was_behind_is_put_right(start):

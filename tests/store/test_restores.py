@@ -16,6 +16,7 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.node.store import controls
 from hivewise.node.store.database import FILE_NAME, KEY_TABLES, Database, stored_ids
+from hivewise.node.store.sealed_erasures import SealedErasures
 from hivewise.node.store.store import Store, StoreUnwritable
 from tests.store.trips import (
     MORNING,
@@ -301,15 +302,7 @@ def test_a_missed_erase_waits_only_for_the_store_that_missed_it(
 
 
 @pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)
-@pytest.mark.parametrize(
-    "length_m",
-    [
-        200.0,
-        pytest.param(
-            201.0, marks=pytest.mark.xfail(strict=True, reason="known issue: no map has its road")
-        ),
-    ],
-)
+@pytest.mark.parametrize("length_m", [200.0, 201.0])
 def test_a_missed_erase_outlasts_new_maps_before_and_after_it(
     phone, start, stop, data, city, tmp_path, filters, length_m
 ):
@@ -323,6 +316,59 @@ def test_a_missed_erase_outlasts_new_maps_before_and_after_it(
     stop()
     replace_store(data, (tmp_path / "monday/data" / FILE_NAME).read_bytes())
     assert list(shown(sharing(start_on([first, *others[:-2]])))) == [OTHER_ROAD]
+
+
+@pytest.mark.parametrize("filters", [{"segments": [11]}, {"area": HOME}], ids=str)
+@pytest.mark.parametrize("change", ["ids", "origin", "closed"])
+def test_a_missed_erase_follows_its_road_and_takes_no_other(
+    phone, start, stop, data, city, tmp_path, filters, change
+):
+    def start_on(roads):
+        return start(city=CityMap(roads), stamp=tmp_path / "keys/stamp")
+
+    first, _, *others = roads = list(city.segments.values())
+    phone.back_up("monday")
+    replace_store(data)
+    erase(start_on(replace(road, segment=road.segment + 10) for road in roads), **filters)
+    stop()
+    replace_store(data, (tmp_path / "monday/data" / FILE_NAME).read_bytes())
+    maps = {
+        "ids": [replace(road, segment=road.segment + 1) for road in roads],
+        "origin": [replace(road, x=road.x - 1000) for road in roads],
+        "closed": [replace(first, segment=2), *others],
+    }
+    assert not shown(start_on(maps[change])) and "trip-2-55" in stored_ids(data)
+    assert change != "ids" or "trip-1-55" not in stored_ids(data)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: the present map lacks its road")
+def test_a_missed_erase_outlasts_a_map_that_has_closed_its_road(phone, start, stop, data, city):
+    roads = list(city.segments.values())
+    phone.back_up("monday")
+    replace_store(data)
+    erase(start(city=CityMap(roads[:-1])), segments=[1])
+    stop()
+    replace_store(data, (data.parent / "monday/data" / FILE_NAME).read_bytes())
+    assert start(city=CityMap(roads[1:])).count == 3
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: it is kept for a store that may come back")
+def test_an_erase_on_a_restored_device_leaves_no_filter(phone, data):
+    key = phone.start().wishes.key
+    phone.back_up("monday")
+    erase(store := phone.restore("monday", "data"), area=HOME)
+    assert not list(SealedErasures(data).missed(key, store.wishes.key, 0))
+
+
+def test_an_erase_after_a_restore_reaches_a_store_that_had_others_since_the_backup(phone):
+    phone.back_up("sunday")
+    phone.restore("sunday", "data")
+    phone.back_up("monday")
+    add(store := phone.start(), 55, 60, 65, segment=3)
+    erase(store, segments=[2])
+    phone.back_up("tuesday")
+    erase(phone.restore("monday", "data", "keys"), segments=[3])
+    assert list(shown(sharing(phone.put_back_store("tuesday")))) == [ROAD]
 
 
 def test_a_suspension_after_a_wipe_outlasts_a_restore_until_it_is_lifted(phone, data):

@@ -22,6 +22,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hivewise.model.areas import Area, Landmarks
+from hivewise.model.citymap import CityMap
 from hivewise.node.folder import Folder
 from hivewise.node.originals import (
     has_note,
@@ -31,7 +32,7 @@ from hivewise.node.originals import (
     note_original,
 )
 from hivewise.node.store.database import StoreError, explained, sealed, unsealed
-from hivewise.node.store.erasing import Pinned
+from hivewise.node.store.erasing import Pinned, for_any_map
 from hivewise.node.store.sealed_erasures import Key, SealedErasures
 from hivewise.pki.disk import make_folder, sync_folder
 
@@ -147,6 +148,8 @@ class ControlFiles:
             wishes = _with_past_of(in_store, wishes)
         if not wishes.secret:
             wishes = replace(wishes, secret=secrets.token_bytes(32), key=wishes.key or Key.new())
+        if is_outdated and wishes.key is not None:
+            wishes = replace(wishes, key=wishes.key.after_restore())
         self.wishes = wishes
         if is_outdated or is_foreign or (stamp is not None and not is_same):
             self.note_gap()
@@ -172,11 +175,11 @@ class ControlFiles:
         """Trips have gone missing, and may come back with another copy of the store."""
         self.change(replace(self.wishes, gap_at=self._next_serial()))
 
-    def erasing(self, erasure: Pinned) -> Wishes:
+    def erasing(self, erasure: Pinned, city: CityMap) -> Wishes:
         """The wishes, as they are to be changed for a new erasure."""
         serial, key = self._next_serial(), self.wishes.key
         if key is not None and self.wishes.gap_at:
-            key = self._sealed.keep(erasure, serial, key)
+            key = self._sealed.keep(for_any_map(erasure, city), serial, key)
         return replace(self.wishes, erased_at=serial, key=key)
 
     def take_up_missed(self, in_store: Wishes, changed_at: int) -> None:

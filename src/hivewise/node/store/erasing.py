@@ -10,7 +10,9 @@ from msgspec import msgpack
 from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
+from hivewise.model.areas import Landmarks
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.same_road import MapChange, Place
 from hivewise.node.store.clocks import zones_named
 from hivewise.node.store.database import StoreError
 from hivewise.node.store.roads import Described, RoadKey, Roads
@@ -19,6 +21,8 @@ from hivewise.node.store.trip_table import Trip, TripTable, microseconds
 _TWO_DAYS_US: Final = 2 * 86_400_000_000  # more than any two zones differ by
 _MOST_LISTED: Final = 400
 """Roads, of all the erasures that wait. So many fit in the room that the controls have reserved."""
+_MOST_PLACES: Final = 10
+"""Segments that a sealed erasure describes. More would show in its size."""
 
 
 class Pinned(Erasure, frozen=True, omit_defaults=True):
@@ -34,6 +38,9 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
     """Of the roads that it names on its map. It means the same on any map that has just those."""
     missed_at: int = 0
     """The serial at which a store was found to have missed it. Other copies go by their keys."""
+    places: tuple[Place, ...] = ()
+    landmarks: Landmarks | None = None
+    """These two show its segments and its area to a store that missed it, on a later map."""
 
     @property
     def needs_map(self) -> bool:
@@ -49,6 +56,13 @@ def as_meant(erasure: Erasure, city: CityMap, zone: tzinfo) -> Pinned:
     return Pinned(
         **asdict(erasure), map_digest=city.digest, zone=str(zone), roads_digest=roads_digest
     )
+
+
+def for_any_map(erasure: Pinned, city: CityMap) -> Pinned:
+    ids = sorted(set(erasure.segments or ()))[:_MOST_PLACES]
+    places = tuple(Place.of(city, city.segments[id]) for id in ids if id in city.segments)
+    landmarks = None if erasure.area is None else Landmarks.of(erasure.area, city)
+    return replace(erasure, places=places, landmarks=landmarks)
 
 
 def _roads_digest(erasure: Erasure, city: CityMap) -> int:
@@ -74,7 +88,23 @@ def at_start(erasure: Pinned, city: CityMap, roads: Roads, stored_map: str) -> P
     if meant == stored_map:
         return pinned(erasure, None, roads)
     is_alike = erasure.roads_digest and erasure.roads_digest == _roads_digest(erasure, city)
-    return replace(erasure, map_digest=city.digest) if is_alike else None
+    return replace(erasure, map_digest=city.digest) if is_alike else _followed(erasure, city, roads)
+
+
+def _followed(erasure: Pinned, city: CityMap, roads: Roads) -> Pinned | None:
+    """In this map's ids. None unless it has all the segments, and has not moved the area."""
+    if erasure.area is not None and not (erasure.landmarks and erasure.landmarks.stand(city)):
+        return None
+    if erasure.segments is not None:
+        change = MapChange(city)
+        ids = {now.segment for place in erasure.places if (now := change.find(place))}
+        # A road that the map has lost goes by its old id, and may not be the one that was meant.
+        rows = roads.described(ids).values()
+        is_clear = all(row is None or change.find(row.lies_at) for row in rows)
+        if len(ids) < len(set(erasure.segments)) or not is_clear:
+            return None
+        erasure = replace(erasure, segments=sorted(ids))
+    return replace(erasure, map_digest=city.digest, roads_digest=_roads_digest(erasure, city))
 
 
 def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:

@@ -7,31 +7,42 @@ from collections.abc import Callable
 from datetime import date
 from typing import Final, TypeAlias
 
+import msgspec
+from msgspec.structs import replace
+
 _LEAP_DAYS: Final = 7
 
-SetBacks: TypeAlias = tuple[tuple[int, int], ...]
-"""Each is the number of the last trip before the clock went back, and the ordinal it went to."""
+
+class SetBack(msgspec.Struct, frozen=True, array_like=True):
+    last_number: int
+    """Of the last trip before the clock went back."""
+    to_day: int
+    by_days: int = 0
+
+
+SetBacks: TypeAlias = tuple[SetBack, ...]
 
 
 def after_day_change(
     set_backs: SetBacks, before: date, today: date, last_number: Callable[[], int]
 ) -> SetBacks:
-    """A leap forward may show that the clock had been behind, and the dates true after all."""
-    if (today - before).days > _LEAP_DAYS:
-        return ()
-    if (before - today).days > _LEAP_DAYS:
-        return *set_backs, (last_number(), today.toordinal())
+    """A leap forward may put right a clock that was behind, so it undoes that much of each."""
+    if (days := (today - before).days) > _LEAP_DAYS:
+        later = [SetBack(s.last_number, s.to_day + days, s.by_days - days) for s in set_backs]
+        return tuple(one for one in later if one.by_days > _LEAP_DAYS)
+    if -days > _LEAP_DAYS:
+        return *set_backs, SetBack(last_number(), today.toordinal(), -days)
     return set_backs
 
 
 def after_erase(set_backs: SetBacks, last_number: int) -> SetBacks:
     """The numbers of the latest trips are given out again, once those are erased."""
-    return tuple((min(number, last_number), day) for number, day in set_backs)
+    return tuple(replace(one, last_number=min(one.last_number, last_number)) for one in set_backs)
 
 
 def true_day(set_backs: SetBacks, number: int, day: float) -> float:
-    """The latest that this trip can have been, at its own time of day."""
-    for last_number, latest in set_backs:
-        if number <= last_number and day >= latest + 1:
-            day = latest + day % 1
+    """Trips that the clock went back over go back with it, and so keep their order."""
+    for one in set_backs:
+        if number <= one.last_number and day >= one.to_day + 1:
+            day = min(day - one.by_days, one.to_day + day % 1)
     return day

@@ -21,17 +21,25 @@ from hivewise.node.store.erasing import Pinned
 from hivewise.pki.disk import write_over
 
 _NONCE_BYTES: Final = 12
-_PADDED_BYTES: Final = 512
+_PADDED_BYTES: Final = 4000
 """So that the size does not tell one kind of filter from another."""
+_LEAP: Final = 1024
+"""More erasures than a restore is likely to undo."""
 
 
 class Key(msgspec.Struct, frozen=True):
     value: bytes
     step: int = 0
+    seals_at: int = 0
+    """No erasure is sealed before this step."""
 
     @staticmethod
     def new() -> "Key":
         return Key(secrets.token_bytes(32))
+
+    def after_restore(self) -> "Key":
+        """A store from the past that was undone may be many steps ahead, and cannot go back."""
+        return Key(self.value, self.step, max(self.step, self.seals_at) + _LEAP)
 
     def following(self) -> "Key":
         return Key(blake2b(self.value, digest_size=32, person=b"erasures").digest(), self.step + 1)
@@ -48,6 +56,9 @@ class SealedErasures:
 
     def keep(self, erasure: Pinned, serial: int, key: Key) -> Key:
         """Returns the key for the next one. With no room on the disk, nothing is kept."""
+        before = key
+        for _ in range(key.step, key.seals_at):
+            key = key.following()
         content, nonce = (
             msgspec.json.encode(_Missed(serial, erasure)),
             secrets.token_bytes(_NONCE_BYTES),
@@ -57,7 +68,7 @@ class SealedErasures:
             content = nonce + AESGCM(key.value).encrypt(nonce, content, None)
             write_over(self._path(key), content, secret=True)
         except OSError:
-            return key
+            return before
         if erasure.everything:
             with suppress(OSError):
                 for earlier in set(self._folder.glob("erasure.*")) - {self._path(key)}:

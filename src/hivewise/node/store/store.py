@@ -375,7 +375,7 @@ class Store:
             self._follow_file()
         city, roads = self._stored.city, self._stored.roads
         erasing.check(erasure, city, roads, self._zone)
-        wishes = self._controls.erasing(meant := erasing.as_meant(erasure, city, self._zone))
+        wishes = self._controls.erasing(meant := erasing.as_meant(erasure, city, self._zone), city)
         before, by_area = self.count, erasure.area is not None
         erasure = erasing.to_wait(meant, city, roads, wishes.pending)
         if erasure.everything:
