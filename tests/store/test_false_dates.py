@@ -57,9 +57,12 @@ def test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back(start):
 
 @unless_spared("the trips that the clock went back over are mixed with those before them")
 def test_nor_does_one_that_is_weeks_behind_when_the_road_is_learned_again(start, struck):
-    store = with_a_changed_road(start)
-    store.tend(DAYS[-1].date() - timedelta(28 * struck))
-    erase(store, until=DAYS[1])
+    days = [MORNING + timedelta(n // 5 * 7 + n % 5) for n in range(100)]
+    store = start(today=days[-1].date())
+    for n, day in enumerate(days):
+        drive(store, n, 15 if n < 88 else 25, day)
+    store.tend(days[-1].date() - timedelta(28 * struck))
+    erase(store, until=days[1])
     should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
 
 

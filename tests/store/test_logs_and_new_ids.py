@@ -60,7 +60,7 @@ def test_an_erase_that_is_done_again_spares_the_other_road(start, stop, city, da
 
 def test_a_log_that_got_its_source_between_two_maps_counts_once(start, city, observe):
     observe(store := start(), SIXTH + SIXTH[:1])
-    for by in (100, 200, 300):
+    for by in (100, 200, 300, 0):
         store.set_map(raised(city, by))
         log = [(n + by, at, s) for n, at, s in SIXTH + SIXTH[:1]]
         assert observe(store, log, "van") == (0, 31)

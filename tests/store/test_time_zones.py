@@ -18,6 +18,7 @@ from tests.store.test_clock_changes import sent
 from tests.store.trips import add, erase, files_limited_to, replace_store, shown
 
 ZONE, THIRD = ZoneInfo("Europe/Copenhagen"), ZoneInfo("Asia/Kathmandu")
+LONDON = ZoneInfo("Europe/London")
 
 
 @pytest.fixture
@@ -108,7 +109,9 @@ def test_a_sourced_log_with_no_ids_is_stored_once_after_its_road_has_a_new_id(st
 
 
 @pytest.mark.parametrize("source", ["van", None])
-@pytest.mark.parametrize("zones", [(UTC, ZONE, UTC), (ZONE, UTC, THIRD, ZONE)], ids=len)
+@pytest.mark.parametrize(
+    "zones", [(UTC, ZONE, UTC), (ZONE, UTC, THIRD, ZONE), (LONDON, UTC)], ids=len
+)
 @pytest.mark.parametrize("hours", [(0, 1), (0, 1, 1), (0, 0, 1), (1,)], ids=str)
 def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(
     start, tmp_path, source, zones, hours

@@ -179,7 +179,8 @@ class TripTable:
 
         A retry has the road's id as it was, and a later export has it as it is now.
         """
-        if trip.segment == trip.sent_as and (trip.clock is None or not self.former_zones):
+        is_as_sent = trip.segment == trip.sent_as and (trip.clock is None or not self.former_zones)
+        if is_as_sent and not (trip.repeat and trip.id):
             return {trip.content(): trip.id}
         o, found = trip.observation(), dict[bytes, str | None]()
         names = [_name(form) for form in self._forms(o, [trip.sent_as])]
@@ -415,12 +416,14 @@ def _number_again(known: list[_Known], zones: Sequence[tzinfo]) -> None:
     """A file's equal rows are numbered by the city's clock, on which autumn repeats an hour.
 
     So trips of that hour which another zone numbered take the lowest numbers that are free.
+    The first of `zones` is the present one.
     """
 
     def is_misnumbered(trip: Trip) -> bool:
         time = trip.observation().time
-        is_moved = trip.clock not in (None, clock_of(time))
-        return is_moved and any(len(moments_like(on_clock(time, z), z)) > 1 for z in zones)
+        repeats = [len(moments_like(on_clock(time, zone), zone)) > 1 for zone in zones]
+        is_as_sent = trip.clock is None or (trip.clock == clock_of(time) and repeats[0])
+        return any(repeats) and not is_as_sent
 
     taken: set[tuple[bytes, str, str]] = set()
 
