@@ -10,14 +10,14 @@
 **Cause.** A context is learned again when such dates come, in case the clock had been behind. Nothing records that
 they were found false.
 
-**Fix.** When the date goes back by over a week, the store notes its last trip's number and the new date
-(`node/store/false_dates.py`). Whenever those trips are learned again, they count as no later than that date. A leap
-forward of over a week drops the note, as the clock may have been behind.
+**Fix.** When the date goes back by over a week, the store notes its last trip's number, the new date and how far it
+went (`node/store/false_dates.py`). Whenever those trips are learned again, the later ones move back by as much (414). A
+leap forward of over a week undoes only that much of the note, as the clock may have been behind, or the node off.
 
 **Cost.** One more field in the store's state. It holds a date on which the clock was set back.
 
-**What failed.** Nothing, but two cases are left. A node that is off for over a week before the false dates have come
-looks like one whose clock was put right, and loses the note. And if an app gives false dates while the node's clock
-is right, there is no note.
+**What failed.** Dropping the note at any leap forward: a week off lost it. Two cases are left. A node that is off for
+about as long as the clock was ahead has seen the same dates as one whose clock was behind and is put right. And if an
+app gives false dates while the node's clock is right, there is no note.
 
-**Test.** `tests/store/test_false_dates.py`. The case of a week off is an expected failure there.
+**Test.** `tests/store/test_false_dates.py`. The case of an app's clock is an expected failure there.

@@ -15,8 +15,10 @@ fingerprints also spare the equal trip of the other road.
 
 **Cost.** None measured.
 
-**What is left.** Rows are judged a call at a time, so a call whose few rows are all equal by chance is still taken
-for a repeat. It has the same bytes as a retry from before the change. A `--source` of its own keeps such a log apart.
+**What is left.** Rows are judged a call at a time, so a call whose few rows are all equal by chance is still taken for
+a repeat. It has the same bytes as a retry from before the change. A `--source` of its own keeps such a log apart. No
+rule can do better: the store and the call are the same in both cases, and one must be stored while the other must not.
+The same holds for a longer log that differs from the other road's in under 2% of its rows (407).
 
 **What failed.** Nothing was undone. Never matching by a former id was not chosen: an old log that is imported again
 would then be stored on the wrong roads.

@@ -1,6 +1,6 @@
 # 296. An erase that a store had missed took the trips that it got later
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a second reading of the fix of 44
 
@@ -10,15 +10,14 @@ place, its store lost a trip that was made after the erase. It was never release
 **Cause.** A store was taken to have stood still since its model's version. Trips that change nothing that is published
 leave that as it is.
 
-**Fix.** A store has also run on if it has a trip that is dated after the erase, and not in the future.
+**Fix.** A store notes when its trips last changed, and the controls when everything was last erased. A store that
+changed after an erase that it missed keeps its trips. Nothing is shared then, and the rider is told to repeat the
+erase.
 
-**Cost.** A trip that is misdated into that time stops the erase from being done again. Nothing is shared then, and the
-rider is told to repeat it.
+**Cost.** One more field in each. A store that was away, and had taken trips while its clock was ahead, is spared in the
+same way. An erase moves the time too, so that it does not show when erased trips came.
 
-**What is left.** Trips that the copy got later but that are dated before the erase are still erased. An erase of
-everything empties any copy of the device's store that has not obeyed it.
+**What failed.** Going by the date of the store's latest trip: it missed backdated trips.
 
-**What failed.** Nothing. Storing the time of the last upload was not tried.
-
-**Test.** `tests/store/test_restores.py::test_an_erase_is_not_done_again_on_a_store_that_ran_on_elsewhere`. Two of its
-cases are expected to fail.
+**Test.** `tests/store/test_restores.py::test_an_erase_is_not_done_again_on_a_store_that_ran_on_elsewhere` and the test
+after it.

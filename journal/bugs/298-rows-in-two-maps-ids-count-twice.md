@@ -16,7 +16,7 @@ So were two exports in one command, from before and after the change. The first 
 **What is left.** One or two such rows in a longer log are still stored again. They have the bytes of new rows that are
 equal by chance, and to drop those would lose trips.
 
-**What failed.** Nothing.
+**What failed.** Nothing. No rule can tell the two cases apart, as the store and the call are the same in both.
 
 **Test.** `tests/store/test_logs_and_new_ids.py::test_a_log_in_the_ids_of_two_maps_counts_once_when_the_first_is_back`
 and the two after it. The cases with two rows are expected to fail.

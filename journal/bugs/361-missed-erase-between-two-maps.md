@@ -9,14 +9,18 @@ returned store kept its trips, and offered them after `control --share`.
 
 **Cause.** The erase knew its map only by a digest, which was neither the store's nor the present one.
 
-**Fix.** It also has a digest of the roads that it names, and holds on any map that has just those.
+**Fix.** It also has a digest of the roads that it names, and holds on any map that has just those. Its sealed copy also
+describes up to 10 segments and the five roads nearest its area, by which it is followed to any later map.
 
-**Cost.** None measured.
+**Cost.** Each sealed erase takes 4 KB, not 540 bytes, so that its size shows none of that.
 
-**What is left.** If the present map has changed those roads, and the store's map is not the erase's, it is still
-dropped. Nothing is shared until the rider says so.
+**What is left.** It is still dropped if the present map lacks one of its segments, has moved its area, or has changed
+the roads of a longer list. Nothing is shared until the rider says so. Also, the promise is that an erase leaves only a
+40-bit hash, but a device whose store was ever lost or restored keeps the sealed filter. Both that and the promise to
+erase again cannot hold: trips that are away leave no hash, so only something that decides the filter can find them
+later.
 
-**What failed.** Nothing. Keeping the roads themselves, to follow them to the new map, was not tried.
+**What failed.** Nothing.
 
-**Test.** `tests/store/test_restores.py::test_a_missed_erase_outlasts_new_maps_before_and_after_it`. The cases with a
-changed road are expected to fail.
+**Test.** `tests/store/test_restores.py::test_a_missed_erase_outlasts_new_maps_before_and_after_it` and the test after
+it. The next two are expected to fail.

@@ -101,3 +101,13 @@ def test_trips_that_take_the_numbers_of_erased_ones_keep_their_dates(start):
         drive(store, n, 15 if n < 45 else 25, day)
     erase(store, until=DAYS[0] + timedelta(1))
     assert shown(store)[ROAD].seconds > 22
+
+
+@unless_spared("nothing shows that it was the app's clock that was wrong, and not the node's")
+def test_trips_from_an_app_whose_clock_was_ahead_do_not_come_back(start, struck):
+    store = start(today=DAYS[39].date())
+    for n, day in enumerate(DAYS):
+        store.tend(max(day, DAYS[39]).date())
+        drive(store, n, 15 if n < 48 else 25, day + timedelta(28 * (struck and 40 <= n < 48)))
+        if n >= 59:
+            should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")

@@ -126,3 +126,15 @@ def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(
 
     assert {observe(zone, hours) for zone in zones} == {len(hours)}
     assert {observe(zone, (*hours, 1)) for zone in zones[::-1]} == {len(hours) + 1}
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a row is taken for its equal an hour later")
+def test_so_do_they_if_one_was_erased_between_two_corrections(start, tmp_path):
+    def observe(zone):
+        (store := start(zone=zone)).add([[o for _, o in read_rows(path, None, zone)]])
+        return store
+
+    rows = (f"1,2026-10-25T0{hour}:20:00Z,rain,60\n" for hour in (0, 1))
+    (path := tmp_path / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(rows))
+    erase(observe(ZONE), until=datetime(2026, 10, 25, 0, 30, tzinfo=UTC))
+    assert [observe(zone).count for zone in (LONDON, UTC)] == [2, 2]

@@ -428,7 +428,8 @@ def _number_again(known: list[_Known], zones: Sequence[tzinfo]) -> None:
     taken: set[tuple[bytes, str, str]] = set()
 
     def number(content: bytes, series: str, own: str | None) -> str:
-        free = own or next(n for n in map(str, count(1)) if (content, series, n) not in taken)
+        wanted = chain([own] if own else [], map(str, count(1)))
+        free = next(n for n in wanted if (content, series, n) not in taken)
         taken.add((content, series, free))
         return free
 

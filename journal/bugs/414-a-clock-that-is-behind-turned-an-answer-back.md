@@ -1,0 +1,22 @@
+# 414. A clock that is behind turned a changed road's answer back
+
+**Status:** partly fixed
+
+**Found by:** an independent test of the model, as a lead
+
+**How it showed.** A road went from 15 to 25 s. With the clock then a year behind, the store said 15 to 17 s for five to
+eight days. It now says 24 to 26 s.
+
+**Cause.** Every trip that the clock had gone back over was put on one day, where the trips lost their order.
+
+**Fix.** They move back by as much as the clock did.
+
+**Cost.** None measured.
+
+**What is left.** If the history reaches back further than the clock went, the trips that move are mixed with those
+before them. With the clock four or eight weeks behind, a road that an erase made the store learn again said 17 s.
+
+**What failed.** Moving every trip was not chosen: after a clock that was ahead, true trips would look old for good.
+
+**Test.** `tests/store/test_false_dates.py::test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back`. The test
+after it is expected to fail.
