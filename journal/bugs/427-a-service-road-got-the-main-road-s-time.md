@@ -11,8 +11,8 @@ its id to the other. 0.5.0 had only the last fault.
 **Cause.** Each road was looked for as if nothing had lain beside it (271).
 
 **Fix.** A road's description, in a store and between peers, has its *twins*: the other roads between its junctions. A
-segment that keeps a road's ids stays that road unless it is more like a twin, or another is the road exactly. If one of
-them has gone, a segment that is more like a twin is not this road.
+segment that keeps a road's ids stays that road unless it is more like a twin. If one of them has gone, a segment that
+is more like a twin is not this road.
 
 In 1,000 random towns with one to three changes, 26,580 such roads were sought by a store's rule and by a peer's. Wrong
 finds fell from 47 and 53 to 12 each, and right ones rose by 26 and 32. The counts for other roads did not change.

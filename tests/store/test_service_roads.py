@@ -56,3 +56,21 @@ def test_a_service_road_that_takes_a_closed_road_s_id_and_moves_towards_it_is_to
     city = CityMap([*TOWN, replace(SERVICE, segment=100, y=4)])
     other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
     assert other.find(describe(OLD, 100)) is None
+
+
+LOOP = replace(MAIN, to_node=30)
+EQUALLY_LONG = {
+    "a loop becomes one-way": ([LOOP, replace(LOOP, segment=101)], 0, [None, 101]),
+    "a bus lane closes": ([MAIN, replace(MAIN, segment=101)], 0, [None, 101]),
+    "it closes, and the road is surveyed": ([MAIN, replace(MAIN, segment=101)], 5, [None, 101]),
+    "both move": ([MAIN, replace(MAIN, segment=101, y=12)], 12, [100, 101]),
+}
+
+
+@pytest.mark.parametrize("change", EQUALLY_LONG)
+def test_two_roads_of_one_length_are_told_by_their_ids(change):
+    pair, north_m, expected = EQUALLY_LONG[change]
+    left = [replace(road, y=road.y + north_m) for road in pair if road.segment in expected]
+    old = CityMap([*TOWN, *pair])
+    found = MapChange(CityMap([*TOWN, *left]), [Place(False, r) for r in sample_of(old)]).find
+    assert [(now := found(Place.of(old, road))) and now.segment for road in pair] == expected

@@ -96,8 +96,8 @@ class Place(NamedTuple):
         )
         return max(0.0, hypot(east, north) - self.slack_m) + abs(longer_m)
 
-    def has_twin_like(self, segment: Segment) -> bool:
-        return any(self.misfit(segment, twin) < self.misfit(segment) for twin in self.twins)
+    def twins_misfit(self, segment: Segment) -> float:
+        return min([self.misfit(segment, twin) for twin in self.twins], default=inf)
 
     def is_copied_by(self, segment: Segment) -> bool:
         return _equally_long(segment, self.road) and self.away_m(segment) <= _ROUNDING_M
@@ -242,9 +242,11 @@ class MapChange:
         None if one of the roads between its junctions has gone, and this is more like another.
         """
         faced = self._faced(place, found)
-        if faced and place.has_twin_like(faced) and len(self._joining(faced)) <= len(place.twins):
-            return None
-        return faced
+        if faced is None or not place.twins or len(self._joining(faced)) > len(place.twins):
+            return faced
+        own, other = place.misfit(faced), place.twins_misfit(faced)
+        is_named = faced.segment == place.road.segment  # a loop's directions differ in nothing else
+        return faced if own < other or (own == other and is_named) else None
 
     def _faced(self, place: Place, found: Segment) -> Segment | None:
         if self.runs_like(place, found) >= 0:
@@ -302,7 +304,7 @@ class MapChange:
         is_chance = sum(s in alike for s in self._joining(road)) > 1 and self._is_surveyed
         if joined and not (self.renames_junctions or is_chance):
             exact = [s for s in joined if (s.x, s.y, s.length_m) == (road.x, road.y, road.length_m)]
-            if named and named not in joined and not exact and self._has_left(place, named, joined):
+            if named and named not in joined and self._has_left(place, named, joined):
                 return named
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
@@ -327,7 +329,9 @@ class MapChange:
         if junctions(named) != junctions(place.road) or self._renumbers_roads:
             return False
         own_m, *others_m = (abs(s.length_m - place.road.length_m) for s in (named, *copies))
-        return not place.has_twin_like(named) if place.twins else own_m < min(others_m)
+        if len(self._joining(named)) == 1 + len(place.twins):
+            return place.misfit(named) < place.twins_misfit(named)
+        return own_m < min(others_m)
 
     def _alone_between(self, place: Place, alike: list[Segment]) -> Segment | None:
         """After new ids and a survey at once. With no road beside it, none can be taken for it."""
