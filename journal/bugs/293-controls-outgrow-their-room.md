@@ -16,7 +16,8 @@ erase of 1,000 long ids. The call failed, and a restart then shared nothing and 
 **What is left.** More than that, asked for while the disk is full, still cannot be saved. The call says so, and the
 controls hold until a restart.
 
-**What failed.** No reserve covers every list of ids, so a larger one was not chosen.
+**What failed.** No reserve covers every list of ids, so a larger one was not chosen. A reserve of one bit for each
+stored trip would cover the store that is in place, but no copy that takes its place. It was not tried.
 
 **Test.** `tests/store/test_rider_control.py::test_many_areas_leave_room_for_an_erase_on_a_full_disk`. The test after it
 is expected to fail.

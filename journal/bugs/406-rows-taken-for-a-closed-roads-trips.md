@@ -13,6 +13,7 @@ there". 0.5.0 did the same.
 
 **Cost.** A rebuilt road counts as another. So its old rows are stored again if three or more, and 2%, of them were
 corrected in the log.
+So they are if the store lacks most of the log's earlier rows for that road.
 
 **What failed.** Nothing.
 
