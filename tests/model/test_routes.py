@@ -15,6 +15,7 @@ from bench.model.trip import ROADS_WITH_STOPS, Oracle, Road
 from hivewise.api.trips import ask_trip
 from hivewise.cli.show import describe_trip
 from hivewise.model.citymap import Segment
+from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_distance, slot_of
 from hivewise.model.publishing import Model
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
@@ -198,14 +199,22 @@ async def test_a_route_of_lights_and_a_ferry_takes_a_time_that_real_trips_take(f
     )
 
 
-async def covered(road, riders, days, legs, mapped=False):
-    """The share of real trips in the intervals of routes over such roads."""
+async def covered(road, riders, days, legs, mapped=False, plain=0):
+    """The share of real trips in the intervals of routes over such roads.
+
+    Each rider also knows so many `plain` roads, which have no stops.
+    """
     random, offered = Random(riders), defaultdict(list)
     city = [Segment(n, n, n + 1, 0, 0, 14 * road.moving_s, road.moving_s) for n in range(100)]
     contexts = [context_of(leg.segment, slot_of("weekday", 8, "clear")) for leg in city]
     roads = {leg.segment: leg for leg in city if mapped}
     for _ in range(riders):
         samples = [(c, DAY - ago, road.drive(random)) for c in contexts for ago in range(days)]
+        samples += [
+            (context_of(len(city) + n, 0), DAY - ago, road._replace(share=0).drive(random))
+            for n in range(plain)
+            for ago in range(days)
+        ]
         for context, estimate in Model.from_history(samples, TODAY, roads=roads).estimates.items():
             offered[context].append(estimate)
     ask_all = Oracle(offered).ask_all
@@ -267,8 +276,39 @@ async def test_a_sole_riders_route_allows_for_lights_that_were_taken_for_walks()
     assert await covered(ROADS_WITH_STOPS["a light, 2 in 3"], 1, 6, legs=2, mapped=True) > 0.7
 
 
+async def test_an_unknown_leg_does_not_leap_when_another_becomes_known_on_the_hour():
+    route = [ROUTE[0], Segment(1, 1, 2, 0, 0, 90, 6), *ROUTE[2:4]]
+    ask_all = offering({7: commuted(trips(3, 120))}, route[:1]).ask_all
+    before, after = [
+        await ask_trip(route, at(7) - dt.timedelta(seconds=early), "clear", ask_all)
+        for early in (1, 0)
+    ]
+    assert (before.legs[0].source, after.legs[0].source) == ("free_flow", "answer")
+    for one, two in zip(before.legs, after.legs, strict=True):
+        assert (one.seconds, one.high_s) == pytest.approx((two.seconds, two.high_s), rel=0.01)
+    assert (before.seconds, before.high_s) == pytest.approx((after.seconds, after.high_s), rel=0.02)
+
+
+async def test_a_few_trips_on_green_and_red_add_more_than_their_middle_to_a_route():
+    said = commuted([4, 44, 4, 44])
+    route = await ask_trip(ROUTE, at(8, 20), "clear", offering({8: said}, ROUTE).ask_all)
+    assert 1.2 * said.seconds < route.seconds / len(ROUTE) < 24
+
+
+def test_a_rider_whose_few_trips_all_met_green_does_not_pull_down_the_consensus():
+    green, both = commuted([4, 4.2, 3.9, 4.1]), commuted([4, 44, 4, 44])
+    pooled, _, disputed = weigh([green, both, both])
+    assert pooled.seconds == both.seconds and not disputed
+
+
 async def test_a_short_route_allows_for_a_crossing_that_four_trips_cannot_show():
     assert await covered(ROADS_WITH_STOPS["a crossing"], 4, 4, legs=3) > 0.7
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: most of a sole rider's few reds are not shown")
+async def test_a_route_allows_for_lights_that_are_mostly_red_in_a_city_of_steady_roads():
+    road = ROADS_WITH_STOPS["a light, 2 in 3"]
+    assert await covered(road, 1, 4, legs=20, mapped=True, plain=900) > 0.7
 
 
 UNSEEN = pytest.mark.xfail(strict=True, reason="known issue: a lone long wait does not count")
@@ -277,7 +317,11 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="known issue: a lone long wait do
 @pytest.mark.parametrize(
     ("riders", "days", "legs"),
     [(20, 7, 1), (20, 7, 5), (20, 7, 20)]
-    + [pytest.param(n, 4, legs, marks=UNSEEN) for n in (1, 4, 20) for legs in (1, 5, 20)],
+    + [
+        pytest.param(n, 4, legs, marks=[] if (n, legs) in {(1, 5), (4, 5), (4, 20)} else UNSEEN)
+        for n in (1, 4, 20)
+        for legs in (1, 5, 20)
+    ],
 )
 async def test_a_route_allows_for_ferries_that_riders_of_few_trips_missed(riders, days, legs):
     assert await covered(ROADS_WITH_STOPS["a ferry"], riders, days, legs) > 0.7

@@ -27,6 +27,7 @@ TAIL_CANCELS: Final = 0.98
 """Those delays also widen a trip's interval, as if a little less of the variance cancelled."""
 SLOW_PACE: Final = 2.5
 """Legs are also asked for the hour that this multiple of the free-flow time would reach."""
+_OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
 _HALF_HOUR: Final = dt.timedelta(minutes=30)
 
 AskAll: TypeAlias = Callable[[Sequence[Context]], Awaitable[dict[Context, Reply]]]
@@ -48,6 +49,9 @@ class _Walked(NamedTuple):
     segment: Segment
     entry: _Entry
     times: Times
+    """Between those of its own hour and the other."""
+    own: Times
+    other: Times
 
 
 class _Departure:
@@ -70,20 +74,20 @@ class _Departure:
         return contexts
 
     def walk(
-        self, route: Sequence[Segment], replies: Mapping[Context, Reply], known: KnownLegs
+        self, route: Sequence[Segment], replies: Mapping[Context, Reply], known: list[KnownLegs]
     ) -> tuple[list[_Walked], list[Context]]:
         """The legs that have their replies, and the contexts that the others still need."""
         legs, missing, after_s = [], [], 0.0
-        for segment in route:
+        for segment, rest in zip(route, known, strict=True):
             entry = self._enter(after_s)
             own, other = contexts = _contexts(segment, entry)
             if own in replies and other in replies:
-                times = between(
-                    times_of(segment, entry.slot, replies[own], known),
-                    times_of(segment, entry.other_slot, replies[other], known),
-                    entry.weight,
+                hours = (
+                    times_of(segment, entry.slot, replies[own], rest),
+                    times_of(segment, entry.other_slot, replies[other], rest),
                 )
-                legs.append(_Walked(segment, entry, times))
+                times = between(*hours, entry.weight)
+                legs.append(_Walked(segment, entry, times, *hours))
                 after_s += times.with_delay_s
             else:
                 missing += [context for context in contexts if context not in replies]
@@ -132,10 +136,10 @@ async def ask_trip(
         replies |= await ask_all(list(dict.fromkeys(wanted)))
         wanted = []
         for number, departure in list(waiting.items()):
-            legs, missing = departure.walk(route, replies, KnownLegs())
-            if not missing and any(leg.times.source == "free_flow" for leg in legs):
-                known = KnownLegs(_slower(legs), _with_stops(legs))
-                legs, missing = departure.walk(route, replies, known)
+            legs, missing = departure.walk(route, replies, [KnownLegs()] * len(route))
+            sources = {times.source for leg in legs for times in (leg.own, leg.other)}
+            if not missing and "free_flow" in sources:
+                legs, missing = departure.walk(route, replies, _known(legs))
             if not missing:
                 trips[number] = _total(legs, replies)
                 del waiting[number]
@@ -148,22 +152,37 @@ def _contexts(segment: Segment, entry: _Entry) -> tuple[Context, Context]:
     return context_of(segment.segment, entry.slot), context_of(segment.segment, entry.other_slot)
 
 
-def _slower(legs: list[_Walked]) -> float:
-    """From the usual pace toward that of the known legs, by their share of the route."""
-    slower = sum(
-        segment.free_flow_s * math.log(times.seconds / segment.free_flow_s / pace_of(entry.slot))
-        for segment, entry, times in legs
-        if times.source != "free_flow" and min(times.seconds, segment.free_flow_s) > 0
-    )
-    return math.exp(slower / sum(leg.segment.free_flow_s for leg in legs)) if slower else 1.0
+def _known(legs: list[_Walked]) -> list[KnownLegs]:
+    """For each leg, from the others. Their pace counts by their share of the route."""
+    shown = [_shown(leg) for leg in legs]
+    totals = [sum(column) for column in zip(*shown, strict=True)]
+    free_flow_s = sum(leg.segment.free_flow_s for leg in legs) or 1.0
+    each = []
+    for own in shown:
+        known, slower, stops = (total - part for total, part in zip(totals, own, strict=True))
+        stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
+        each.append(KnownLegs(math.exp(slower / free_flow_s), stops / max(known, 1.0)))
+    return each
 
 
-def _with_stops(legs: list[_Walked]) -> float:
-    """How far the known legs may stop half of their trips. If none is known, one leg in all may."""
-    known = [leg.times for leg in legs if leg.times.source != "free_flow"]
-    if not known:
-        return 1 / len(legs)
-    return sum(min(2 * t.stops.share, 1.0) if t.stops else t.blind for t in known) / len(known)
+def _shown(leg: _Walked) -> tuple[float, float, float]:
+    """How far a leg is known, its log pace times its free-flow time, and how far it may stop.
+
+    Each of its two hours counts by its weight, so that nothing leaps on the hour.
+    """
+    known = slower = stops = 0.0
+    entry, free_s = leg.entry, leg.segment.free_flow_s
+    hours = (leg.own, entry.slot, 1 - entry.weight), (leg.other, entry.other_slot, entry.weight)
+    for times, slot, weight in hours:
+        if times.source != "free_flow":
+            known += weight
+            if times.stops:
+                stops += weight * min(times.stops.share / _OFTEN_RED, 1) ** 2
+            elif times.blind:
+                stops += weight
+            if min(times.seconds, free_s) > 0:
+                slower += weight * free_s * math.log(times.seconds / free_s / pace_of(slot))
+    return known, slower, stops
 
 
 def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
@@ -175,7 +194,7 @@ def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
         seconds, low_s, high_s = in_a_row(stops, unseen, moving.seconds, moving.deviation)
     legs = [
         times.leg(segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
-        for segment, entry, times in walked
+        for segment, entry, times, _, _ in walked
     ]
     sources = [times.source for times in every]
     whole_s = sum(times.with_delay_s for times in every)
@@ -223,7 +242,9 @@ def _to_mean(leg: Times) -> float:
     """From its median, in log time. Where a leg has stops, its rare delays are among them."""
     deviation = leg.deviation
     lift = deviation * (TAIL * (not leg.stops) + deviation / 2)
-    return min(lift, MOST_TAIL) if leg.source == "answer" else lift
+    # A few trips that are far apart may be of green and red lights, which they cannot show.
+    most = max(MOST_TAIL, leg.blind * deviation**2)
+    return min(lift, most) if leg.source == "answer" else lift
 
 
 def _products(values: list[float]) -> float:

@@ -95,7 +95,7 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     rivals = _agreed_against(first, voters)
     contradicted = bool(rivals) or _outvoted(first, voters)
     disputed = first not in voters or (contradicted and _is_apart(first, voters))
-    if rivals and first in voters:
+    if first in voters and (rivals or _met_only_green(first, voters)):
         voters.remove(first)  # the pool loses little by that, even where it was only unlucky
     while outvoted := [opinion for opinion in voters if _outvoted(opinion, voters)]:
         middle = fsum([opinion.time for opinion in voters]) / len(voters)
@@ -120,11 +120,12 @@ def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, fl
     return min(round(low_s / more, 2), low_s), max(round(high_s * more, 2), high_s)
 
 
-def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...]) -> int:
+def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...], capped: bool = False) -> int:
     """1 if `other` says that `one` is far too slow, -1 if far too quick, and otherwise 0."""
     errors, least = limits
     gap = one.time - other.time
-    if abs(gap) <= max(errors * sqrt(one.doubt + other.own_doubt), least):
+    doubt = one.doubt + (other.doubt if capped else other.own_doubt)
+    if abs(gap) <= max(errors * sqrt(doubt), least):
         return 0
     # Where about half of the trips stop, the median falls among the quick or the slow by chance.
     # And a rider with few trips may have met the one kind only.
@@ -169,6 +170,13 @@ def _explains(one: _Opinion, other: _Opinion) -> bool:
 def _outvoted(one: _Opinion, opinions: list[_Opinion]) -> bool:
     """Whether two others contradict it from the same side."""
     return abs(sum(_side(one, other, TWO_AGAINST) for other in opinions)) >= 2
+
+
+def _met_only_green(one: _Opinion, opinions: list[_Opinion]) -> bool:
+    """Whether its few trips are far quicker than two others', who may be too unsure to vote."""
+    if one.count > COUNTS[0]:
+        return False
+    return sum([_side(one, other, TWO_AGAINST, capped=True) for other in opinions]) <= -2
 
 
 def _is_apart(one: _Opinion, opinions: list[_Opinion]) -> bool:
