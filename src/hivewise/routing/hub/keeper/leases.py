@@ -26,7 +26,7 @@ from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.messages import Ask, AskReply, Loan, in_ms
 from hivewise.routing.neighbour import public_name
 from hivewise.routing.other_maps import describe, number_of
-from hivewise.routing.params import LEASE_S
+from hivewise.routing.params import LEASE_S, SOONEST_S
 from hivewise.routing.recent import Recent
 
 HELD_FOR_CAPACITY: Final = 40
@@ -201,13 +201,21 @@ class Leases:
         if dead_end or silent or (fetch.tries % 2 == 0 and not fetch.refused):
             dead_end = not self._reroute(fetch, dead_end or silent) and dead_end
         if fetch.tries >= MAX_TRIES or dead_end:
-            expert.failing, expert.failed_at = True, self._agenda.now
-            self._table.recheck(expert)
-            self._given_up.new[fetch.nonce] = fetch
-            self._end(fetch, "expert_lost")
+            self._give_up(fetch, dead_end)
             return
         self._transmit(fetch)
         self._wake(fetch, None)
+
+    def _give_up(self, fetch: Fetch, dead_end: bool) -> None:
+        """For a query that has the time, a slow link is first given as long as an idle radio."""
+        now, expert, until = self._agenda.now, fetch.expert, fetch.sent_at + PAGING_S
+        if not dead_end and any(now < until < call.deadline for call in fetch.waiters):
+            fetch.timer = self._agenda.at(until + SOONEST_S, fetch.on_timer)
+            return
+        expert.failing, expert.failed_at = True, now
+        self._table.recheck(expert)
+        self._given_up.new[fetch.nonce] = fetch
+        self._end(fetch, "expert_lost")
 
     def _reroute(self, fetch: Fetch, must: bool) -> bool:
         reaching, expert, starter = self._reaching, fetch.expert, fetch.starter
