@@ -1,6 +1,6 @@
 # 319. A hub turns to a keeper that has become slow, and half a second of questions time out
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the review of the checks, in the simulator
 
@@ -11,12 +11,12 @@ later 10 s are refused as `timeout`. No answer is wrong.
 keeps its first or an old figure. Once the keeper in use has a little `fault`, `Neighbour.cost` favours the slow one. Its `fault` rises only when
 the first query expires, so all that are sent in those 0.4 s are lost.
 
-**Fix.** None.
+**Fix.** A hub probes each volunteer that it has lately had to choose from, about every 2 s. After two slow probes in a row, their round trip
+counts at once. On the 25 seeds no question goes to the slow keeper, where 48 did. Three seeds still have 2.5 to 3% refused, at other
+keepers, since the slow volunteer is also the road's best expert.
 
-**Cost.** None.
+**Cost.** 4% more packets in that story. A hub still sends at most four probes a second, and none of these while it forwards nothing.
 
-**What failed.** Nothing was measured. A heartbeat cannot give a round trip as it is: `heard_ms` does not say which packet was heard.
-A query cannot go to another keeper on its third try, since the silent one may have passed it on, and a node would be visited twice.
-Left to try: a probe on a link with no recent sample, at the price of more packets between hubs.
+**What failed.** Nothing. Links between two boxes are not probed, and a question can still go to a volunteer in the first seconds after it slows.
 
-**Test.** `tests/known/test_slow_hubs.py`, expected to fail. It passes where phones are not keepers.
+**Test.** `tests/sim/test_slow_hubs.py`.

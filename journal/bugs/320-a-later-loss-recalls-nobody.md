@@ -1,6 +1,6 @@
 # 320. After recalled phones leave, the next resting phone is sometimes not recalled
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the routing and calendar fixes
 
@@ -10,10 +10,13 @@ runs on real processes a running phone was not recalled, in one for 96 s. In the
 **Cause.** A keeper tells only its own `checkers` to reopen. If another keeper's `Reopen` comes first, `Row.reopen` lowers `recalled` to the best
 that is present. The keeper then sees no fall, and its checkers are never told.
 
-**Fix.** Another keeper's `Reopen` no longer lowers `recalled`.
+A recalled phone was also missed by questions that came through its only home. The keeper refers those back to the home, with the first six
+entries of its row. Those were the six lost experts.
+
+**Fix.** Another keeper's `Reopen` no longer lowers `recalled`. A referral names the experts that can be asked first.
 
 **Cost.** None.
 
-**What failed.** Nothing. On one other seed the first phone is not recalled within 8 s, with or without that change. It was not traced.
+**What failed.** Nothing.
 
-**Test.** `tests/known/test_later_losses.py`. Its test of the first phone is expected to fail.
+**Test.** `tests/sim/test_later_losses.py`.
