@@ -296,3 +296,15 @@ async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer
     await warned(expert, "holidays")
     await expert.observe([*rush(MONDAY, 8, count=20), *rush(FRIDAY, 8, 160, count=1)])
     await answered(box, 1)
+
+
+@pytest.mark.source
+async def test_a_box_that_is_back_on_a_release_with_no_vote_loses_its_own(town, monkeypatch):
+    async def leads():
+        return not await outvoted(last)
+
+    async with last_of_three(town, holidays=(FRIDAY,)) as last:
+        monkeypatch.setattr(other_calendars.OtherCalendars, "tell", lambda self, hello: None)
+        for name in "box", "box1":
+            await town.start(name, seeds=((await last.status()).advertised,), kind="fog")
+        await eventually(leads)

@@ -322,6 +322,8 @@ class Hello(Message, tag=6):
     """From a hub: its own, and the winners of the hubs' vote unless that is its own alone."""
     clock: ZoneClock | None = None
     """Of the zone in its `dating`."""
+    from_boxes: Count = 0
+    """From a volunteer: 2 if `leading` is from a box that it is linked to, and 1 if it was."""
 
 
 class Landmarks(Message, tag=52):

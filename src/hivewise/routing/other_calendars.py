@@ -2,7 +2,7 @@
 
 The city dates each moment as most boxes do, and hubs tell that to their phones. A node that differs
 dates its questions that way, and offers no answer which it would change. A date on which boxes are
-evenly split is refused.
+evenly split is refused. A volunteer that loses the boxes goes by their last word.
 """
 
 from collections.abc import Callable, Iterable
@@ -21,6 +21,11 @@ _A_TURN: Final = 100
 _PAUSE_S: Final = 0.005
 """So many contexts are gone over at once, with this long between for questions."""
 
+# How a node came by the boxes' result
+_UNHEARD: Final = 0
+_REMEMBERED: Final = 1
+_LINKED: Final = 2
+
 
 class OtherCalendars:
     def __init__(self, host: Host) -> None:
@@ -32,6 +37,10 @@ class OtherCalendars:
         """The boxes that have greeted this router. Any other's vote may be out of date."""
         self.leading: tuple[Dating, ...] = ()
         """Empty if this node's own leads alone."""
+        self._from_boxes = _UNHEARD
+        self._last_word: set[Dating] = set()
+        self._last_word_list = 0
+        """The boxes' latest result, and the list then. A later list may have retired them."""
         self.withheld: set[Context] = set()
         self.on_change: Callable[[list[Context]], None] = lambda contexts: None
         self._unreviewed: dict[Context, None] = {}
@@ -43,9 +52,10 @@ class OtherCalendars:
         """For a hub's greeting."""
         if (dates := self._dates) is not None:
             hello.dating, hello.leading, hello.clock = dates.own, self.leading, dates.clock()
+            hello.from_boxes = self._from_boxes
 
     def heard(self, link: Neighbour, is_hub: bool) -> bool:
-        """After a link's greeting or its end. Returns whether `leading` has changed."""
+        """After a link's greeting or its end. Returns whether this node's greeting has changed."""
         if self._dates is None or (link.member is None and link not in self._hubs):
             return False
         self._hubs.pop(link, None)
@@ -54,13 +64,15 @@ class OtherCalendars:
             if hello.dating and self._is_box and link.session.role == "fog":
                 self._dates.note(link.name, hello.dating)
                 self._met.add(link.name)
+        elif link.open and link.member is not None and self._is_box:
+            self._dates.forget(link.name)  # it is back on a release that has no vote
         return self.recount(is_hub)
 
     def recount(self, is_hub: bool) -> bool:
-        """Returns whether `leading` has changed."""
-        dates = self._dates
+        """Returns whether this node's greeting has changed."""
+        dates, from_boxes = self._dates, self._from_boxes
         if dates is None or (leading := self._leading(dates, is_hub)) == self.leading:
-            return False
+            return self._from_boxes != from_boxes
         self.leading = leading
         dates.follow(leading)
         self._put_off(self._model.estimates)
@@ -68,22 +80,44 @@ class OtherCalendars:
 
     def _leading(self, dates: Dates, is_hub: bool) -> tuple[Dating, ...]:
         """Riders' phones have a say only where there is no box."""
-        own = dates.own
-        boxes = [hello for link, hello in self._hubs.items() if link.session.role == "fog"]
-        votes = is_hub and (self._is_box or not boxes)
-        hellos = boxes if boxes or (votes and self._is_box) else list(self._hubs.values())
-        if votes:
-            present = [own, *[hello.dating or own for hello in hellos]]
-            away = self._away(dates)
-            found = dates.elect(present, list(away.values()))
-            if not self._met.issuperset(away):  # old votes settle a tie, but overrule nobody
-                lately = dates.elect(present, [away[name] for name in away if name in self._met])
-                found = found if found <= lately else found | lately
-        elif hellos:
-            found = {one for hello in hellos for one in hello.leading or [hello.dating or own]}
-        else:
+        found = set[Dating]() if is_hub and self._is_box else self._by_boxes(is_hub)
+        if not found:
+            found = self._vote(dates) if is_hub else _results(self._hubs.values())
+        if not found:
             return self.leading
-        return () if found == {own} else tuple(sorted(found)[:MAX_LEADING])
+        return () if found == {dates.own} else tuple(sorted(found)[:MAX_LEADING])
+
+    def _by_boxes(self, is_hub: bool) -> set[Dating]:
+        """Their result, from the nearest source. It is empty if nobody in reach knows it.
+
+        What another hub only remembers is not handed on, or it would outlast every restart.
+        """
+        told: dict[int, list[Hello]] = {}
+        for hello in self._hubs.values():
+            told.setdefault(hello.from_boxes, []).append(hello)
+        boxes = self._boxes()
+        if fresh := boxes or told.get(_LINKED):
+            self._last_word = _results(fresh)
+            self._last_word_list = max([hello.list_number for hello in fresh])
+        elif self._list.current.number > self._last_word_list:
+            self._last_word = set()
+        self._from_boxes = _LINKED if boxes else _REMEMBERED if self._last_word else _UNHEARD
+        if fresh or (is_hub and self._last_word):
+            return self._last_word
+        return _results(told.get(_REMEMBERED, []))
+
+    def _boxes(self) -> list[Hello]:
+        return [hello for link, hello in self._hubs.items() if link.session.role == "fog"]
+
+    def _vote(self, dates: Dates) -> set[Dating]:
+        own, away = dates.own, self._away(dates)
+        hellos = self._boxes() if self._is_box else list(self._hubs.values())
+        present = [own, *[hello.dating or own for hello in hellos]]
+        found = dates.elect(present, list(away.values()))
+        if not self._met.issuperset(away):  # old votes settle a tie, but overrule nobody
+            lately = dates.elect(present, [away[name] for name in away if name in self._met])
+            found = found if found <= lately else found | lately
+        return found
 
     def _away(self, dates: Dates) -> dict[str, Dating]:
         """Listed boxes with no link, as each was last heard. Where not all hubs link to each other,
@@ -127,6 +161,10 @@ class OtherCalendars:
             self._agenda.at(self._agenda.now + _PAUSE_S, self._go_over)
         if changed := self._review(some):
             self.on_change(changed)
+
+
+def _results(hellos: Iterable[Hello]) -> set[Dating]:
+    return {one for hello in hellos for one in hello.leading or [hello.dating] if one is not None}
 
 
 def _in_known_names(hello: Hello, dates: Dates) -> Hello:

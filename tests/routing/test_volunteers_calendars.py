@@ -1,0 +1,72 @@
+"""Volunteers go by the boxes' calendar, whether or not they can reach a box."""
+
+from types import SimpleNamespace as Fake
+
+import pytest
+
+from hivewise.model.calendar import Dating
+from hivewise.node.runtime.calendar_vote import elect
+from hivewise.routing.messages import Hello
+from hivewise.routing.other_calendars import OtherCalendars
+
+pytestmark = pytest.mark.source
+PLAIN, HOLIDAY, LATER = (Dating("UTC", (5, 6), days) for days in [(), (739_983,), (739_984,)])
+
+
+class Hub:
+    """It stands for a node, and for every link to that node."""
+
+    def __init__(self, name, own):
+        kind, role = ("fog", "fog") if name == "box" else ("phone", "relay")
+        dates = Fake(own=own, boxes={}, clock=lambda: None, follow=lambda leading: None)
+        dates.elect = lambda present, away: elect(present, away, str)
+        self.list = Fake(number=1, seat_of={"box": 32})
+        self.name, self.member, self.open, self.session = name, True, True, Fake(role=role)
+        host = Fake(dates=dates, settings=Fake(kind=kind), hubs=Fake(current=self.list))
+        host.agenda, host.model = None, Fake(estimates={})
+        self.calendars = OtherCalendars(host)
+
+    def hears(self, *others):
+        for other in others:
+            other.open, other.hello = True, Hello("", 0, b"", 1, None, True, other.list.number)
+            other.calendars.tell(other.hello)
+            self.calendars.heard(other, is_hub=True)
+        return self.calendars.leading
+
+    def loses(self, other):
+        other.open = False
+        return self.calendars.heard(other, is_hub=True)
+
+
+def cut_off_from_the_box():
+    box, ann, bob = Hub("box", HOLIDAY), Hub("ann", PLAIN), Hub("bob", PLAIN)
+    assert ann.hears(box, bob) == bob.hears(box, ann) == (HOLIDAY,)
+    assert ann.loses(box), "the others must be told"
+    return box, ann, bob
+
+
+def test_a_volunteer_follows_the_boxes_by_way_of_another():
+    box, ann, bob = cut_off_from_the_box()
+    assert ann.hears(bob) == (HOLIDAY,)
+    bob.loses(box)
+    bob.hears(Hub("box", LATER))
+    assert ann.hears(bob) == (LATER,)
+
+
+def test_volunteers_keep_the_last_word_of_a_dead_box_and_tell_a_new_one():
+    box, ann, bob = cut_off_from_the_box()
+    bob.loses(box)
+    new = Hub("new", PLAIN)
+    assert ann.hears(bob) == bob.hears(ann) == new.hears(ann) == (HOLIDAY,)
+    new.loses(ann)
+    assert new.hears(Hub("ann", PLAIN)) == ()
+
+
+def test_volunteers_vote_once_the_box_is_retired():
+    box, ann, bob = cut_off_from_the_box()
+    bob.loses(box)
+    for _ in range(3):
+        ann.hears(bob)
+        bob.hears(ann)
+        ann.list.number = bob.list.number = 2
+    assert ann.calendars.leading == bob.calendars.leading == ()
