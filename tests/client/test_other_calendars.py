@@ -13,6 +13,7 @@ from hivewise import Observation, embed
 from hivewise.node.config import load_config
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.calendars import Calendars
+from hivewise.node.runtime.desk import Desk
 from hivewise.routing import other_calendars
 from tests.client.town import MONDAY, answered, eventually, trips
 
@@ -308,3 +309,28 @@ async def test_a_box_that_is_back_on_a_release_with_no_vote_loses_its_own(town, 
         for name in "box", "box1":
             await town.start(name, seeds=((await last.status()).advertised,), kind="fog")
         await eventually(leads)
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("whole_trip", [False, True])
+async def test_today_turns_out_to_be_another_day_while_a_question_waits(
+    town, monkeypatch, whole_trip
+):
+    def today(self, zone=None):
+        return SUNDAY if (zone or self.zone).key == "Etc/GMT+12" else MONDAY
+
+    def ask_and_learn(desk, *args, **named):
+        send(desk, *args, **named)
+        desk.calendars.follow((replace(desk.calendars.own, zone="Etc/GMT+12"),))
+
+    _, join = await boxes(town, 1)
+    _, rider = await town.start("rider", **join)
+    await answered(rider, 2)
+    send = Desk.ask
+    monkeypatch.setattr(Calendars, "today", today)
+    monkeypatch.setattr(Desk, "ask", ask_and_learn)
+    if whole_trip:
+        reply = (await rider.trip([2], "08:30", "rain", deadline_ms=5000)).legs[0].reply
+    else:
+        reply = await ask(rider, 2, None)
+    assert reply.outcome == "refusal", "the box knows that road on weekdays only"

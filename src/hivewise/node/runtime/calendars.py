@@ -11,7 +11,7 @@ from zoneinfo import ZoneInfo
 import msgspec
 
 from hivewise.model.calendar import DAY_NAMES, Calendar, Dating, ZoneClock
-from hivewise.model.context import Context
+from hivewise.model.context import Context, Days
 from hivewise.model.other_days import rests_on
 from hivewise.node.config import Config
 from hivewise.node.runtime.calendar_vote import elect
@@ -73,15 +73,16 @@ class Calendars:
         for warning in self.warnings():
             _log.warning("%s", warning)
 
-    def today(self) -> date:
-        if self.zone.key == self.own.zone:
+    def today(self, zone: ZoneInfo | None = None) -> date:
+        zone = zone or self.zone
+        if zone.key == self.own.zone:
             return self._config.city_today()
-        return self._config.today or datetime.now(self.zone).date()
+        return self._config.today or datetime.now(zone).date()
 
-    def doubts(self, day: date, asked_by: Calendar) -> bool:
+    def doubts(self, day: date, asked_as: Days) -> bool:
         """Whether the leaders differ on a date, or came only after a question was dated."""
         first, *rest = self._leading
-        outdated = asked_by.days_of(day) != self.calendar.days_of(day)
+        outdated = asked_as != self.calendar.days_of(day)
         return outdated or _disputed(first, rest, day.toordinal())
 
     def misleads(self, context: Context) -> bool:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 from typing import Final
+from zoneinfo import ZoneInfo
 
 from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
@@ -54,7 +55,7 @@ class _Asked:
         self.date: dt.date | None = None
         """None for today."""
         self._desk, self._calendar = desk, desk.calendars.calendar
-        self._query_id = query_id
+        self._query_id, self._zone = query_id, desk.calendars.zone
         self._done: Callable[[Reply], None] | None = done
 
     def __call__(self, outcome: Outcome) -> None:
@@ -62,7 +63,7 @@ class _Asked:
         if done is not None:
             calendars = self._desk.calendars
             if calendars.others or calendars.calendar is not self._calendar:
-                outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
+                outcome = self._desk.for_its_date(outcome, self.date, self._calendar, self._zone)
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
             reply = reply_to(self._query_id, outcome)
@@ -147,10 +148,13 @@ class Desk:
             self._calendar = calendar
         return segment << 8 | self._todays_slots[weather][hour]
 
-    def for_its_date(self, outcome: Outcome, date: dt.date | None, asked_by: Calendar) -> Outcome:
+    def for_its_date(
+        self, outcome: Outcome, date: dt.date | None, asked_by: Calendar, asked_in: ZoneInfo
+    ) -> Outcome:
         """Where its date is in doubt, the network may have answered another question."""
         bare = outcome.answer is None and outcome.nearby is None and outcome.reason != "unknown"
-        if bare or not self.calendars.doubts(date or self.today, asked_by):
+        asked_as = asked_by.days_of(date or self.calendars.today(asked_in))
+        if bare or not self.calendars.doubts(date or self.today, asked_as):
             return outcome
         own = outcome.answer is not None and outcome.answer.node == self.name
         kept = Outcome(outcome.path, outcome.answer if own else None, "no_route")

@@ -54,7 +54,10 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
             )
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
-        return await _written(trip, off_map, job)
+        if route.date or desk.calendars.today(zone) == desk.today:
+            return await _written(trip, off_map, job)
+    # It has since learned the city's clock, by which today is another day.
+    return await plan(desk, route, arrived, by_rider)
 
 
 async def _ask_all(
