@@ -210,6 +210,7 @@ class Leases:
         """For a query that has the time, a slow link is first given as long as an idle radio."""
         now, expert, until = self._agenda.now, fetch.expert, fetch.sent_at + PAGING_S
         if not dead_end and any(now < until < call.deadline for call in fetch.waiters):
+            cancel(fetch.timer)
             fetch.timer = self._agenda.at(until + SOONEST_S, fetch.on_timer)
             return
         expert.failing, expert.failed_at = True, now
