@@ -1,6 +1,6 @@
 # 319. A hub turns to a keeper that has become slow, and half a second of questions time out
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** the review of the checks, in the simulator
 
@@ -11,12 +11,17 @@ later 10 s are refused as `timeout`. No answer is wrong.
 keeps its first or an old figure. Once the keeper in use has a little `fault`, `Neighbour.cost` favours the slow one. Its `fault` rises only when
 the first query expires, so all that are sent in those 0.4 s are lost.
 
-**Fix.** A hub probes each volunteer that it has lately had to choose from, about every 2 s. After two slow probes in a row, their round trip
-counts at once. On the 25 seeds no question goes to the slow keeper, where 48 did. Three seeds still have 2.5 to 3% refused, at other
-keepers, since the slow volunteer is also the road's best expert.
+**Fix.** None.
 
-**Cost.** 4% more packets in that story. A hub still sends at most four probes a second, and none of these while it forwards nothing.
+**Cost.** None.
 
-**What failed.** Nothing. Links between two boxes are not probed, and a question can still go to a volunteer in the first seconds after it slows.
+**What failed.** A heartbeat cannot give a round trip as it is: `heard_ms` does not say which packet was heard.
+A query cannot go to another keeper on its third try, since the silent one may have passed it on, and a node would be visited twice.
 
-**Test.** `tests/sim/test_slow_hubs.py`.
+A probe about every 2 s of each volunteer that a hub may turn to, with two slow ones counting at once, mends the story. On the 25 seeds no question went to
+the slow keeper, where 48 did, for 4% more packets. It was not kept, since two other tests then failed. Both may be at fault themselves:
+
+- `test_one_hot_question_fills_none_of_its_five_experts` had 1,001 queries served, of 1,000 allowed. Without the probes it is over on 5 of 10 seeds.
+- `test_a_node_s_state_levels_off_under_churn` had one sample of 1,674 KiB between two of about 320. That was not traced.
+
+**Test.** `tests/known/test_slow_hubs.py`, expected to fail. It passes where phones are not keepers.

@@ -14,8 +14,6 @@ UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
 """An answer that must be labelled counts as this much less confident."""
 _RETEST_S: Final = 2.0
-_SAMPLED_S: Final = 2.0
-"""A volunteer's delay can change at any time, so an older round trip is no guide for questions."""
 _PACED_S: Final = 5.0
 """A share holds for this long after the latest reply."""
 _JITTER_S: Final = 0.02
@@ -32,8 +30,7 @@ class Neighbour(Link):
     __slots__ = (
         "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "gap_s",
         "hello", "late", "layout", "leaving", "linked", "load", "load_at", "member", "other_map",
-        "phones", "retest_at", "seat", "slow_s", "spares", "steady", "trusted", "turn_at",
-        "usual_rtt_s", "weighed_at",
+        "phones", "retest_at", "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -72,10 +69,6 @@ class Neighbour(Link):
         self.fault = 0.0
         """The share of recent calls to it that drew no reply."""
         self.usual_rtt_s, self.retest_at = self.rtt_s, -inf
-        self.weighed_at = -inf
-        """When it was last among the ways for a question."""
-        self.slow_s = 0.0
-        """The round trip before its latest probe, if that was poor. One alone may be a stall."""
 
     @property
     def usable(self) -> bool:
@@ -105,17 +98,11 @@ class Neighbour(Link):
         return public_name(self.name, self.alias_key, zone)
 
     def retest(self) -> bool:
-        """A link that did badly is given no calls, so only probes can show that it is well.
-
-        Nor do heartbeats show that an unused link has become slow, before questions turn to it.
-        """
+        """A link that did badly is given no calls, so only probes can show that it is well."""
         now = self._endpoint.agenda.now
         poor = max(self.rtt_s, self._sample_s) > 2 * self.usual_rtt_s + _JITTER_S
-        mobile = self.usual_rtt_s > _JITTER_S
-        unknown = mobile and self._sampled_at < now - _SAMPLED_S < self.weighed_at
-        due = now >= self.retest_at and (poor or unknown or self.fault > _FORGIVEN)
+        due = now >= self.retest_at and (poor or self.fault > _FORGIVEN)
         if due:
-            self.slow_s = self._sample_s if poor and mobile else 0.0
             self.fault, self.retest_at = self.fault * _FORGIVING, now + _RETEST_S
             self.probe()
         return due
@@ -124,6 +111,5 @@ class Neighbour(Link):
         """What an estimate through it is discounted by. A second's delay costs all of it."""
         if not self.open:
             return UNUSABLE
-        rtt_s = max(self.rtt_s, min(self.slow_s, self._sample_s))
-        cost = 3 * self.fault + rtt_s + (0.0 if self.trusted else UNTRUSTED) + self.late
+        cost = 3 * self.fault + self.rtt_s + (0.0 if self.trusted else UNTRUSTED) + self.late
         return cost if self.suspect_since is None and not self.leaving else cost + UNUSABLE / 2

@@ -117,7 +117,6 @@ class Paths:
             if (link := mesh.link_to(seat)) is not None:
                 luck = crc32(link.name.encode(), zone & 0xFFFFFFFF) * 2654435761 % 1024 / 1024
                 ways[link.name] = Way(link, KEEPS + _AFFINITY * (luck - 1))
-                link.weighed_at = self._agenda.now
         late = [seat for seat in keepers if mesh.is_late(seat)]
         for seat in keepers:
             if mesh.link_to(seat) is None and mesh.is_present(seat):
