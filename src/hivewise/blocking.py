@@ -24,6 +24,11 @@ Result = TypeVar("Result")
 
 
 class _Loop(asyncio.SelectorEventLoop):
+    def __init__(self) -> None:
+        super().__init__()
+        self.runners: list[_Runner] = []
+        """Those that have yet to finish. It stops with the last."""
+
     def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
         """The default pool, which looks up names, stops when the main thread returns."""
         if executor is None:
@@ -32,17 +37,25 @@ class _Loop(asyncio.SelectorEventLoop):
 
 
 class _Runner:
-    """A loop on its own thread. Every call that it accepts ends, however the loop does."""
+    """A loop on its own thread. Every call that it accepts ends, however the loop does.
+
+    gevent's threads are one real thread, which can run only one loop. There, runners share it.
+    """
 
     def __init__(self) -> None:
         self.closing = AsyncExitStack()
-        self._loop = _Loop()
         self._lock = threading.RLock()  # a signal's handler may close the client
         self._open = True
         self._calls: set[Future[Any]] = set()
         self._tasks: dict[Future[Any], asyncio.Task[Any]] = {}
-        self._thread = threading.Thread(target=self._run, name="hivewise", daemon=True)
-        self._thread.start()
+        host = _runner_here()
+        self._loop: _Loop = host._loop if host else _Loop()
+        self._loop.runners.append(self)
+        if host:
+            self._thread: threading.Thread = host._thread
+        else:
+            self._thread = threading.Thread(target=self._run, name="hivewise", daemon=True)
+            self._thread.start()
 
     def wait(self, work: Callable[[], Awaitable[Result]]) -> Result:
         call: Future[Result] = Future()
@@ -60,7 +73,9 @@ class _Runner:
     def close(self) -> None:
         call: Future[None] = Future()
         if self._start(self._finish, call, last=True):
-            self._thread.join()
+            wait([call])
+            if not self._loop.runners:
+                self._thread.join()
             call.result()
 
     def _start(
@@ -102,9 +117,16 @@ class _Runner:
         try:
             await self.closing.aclose()
         finally:
-            if others := asyncio.all_tasks() - {asyncio.current_task()}:
+            runners = self._loop.runners
+            own = asyncio.all_tasks() if runners == [self] else set(self._tasks.values())
+            if others := own - {asyncio.current_task()}:
                 await asyncio.wait(others, timeout=GRACE_S)
-            self._loop.stop()
+            runners.remove(self)
+            if runners:
+                for task in others:
+                    task.cancel()
+            else:
+                self._loop.stop()
 
     def _run(self) -> None:
         loop = self._loop
@@ -120,10 +142,21 @@ class _Runner:
 
     def _refuse_the_rest(self) -> None:
         """It takes no lock, as the thread that waits for this one may hold it."""
-        self._open = False
-        for call in list(self._calls):
-            if not call.done():
-                call.set_exception(Unavailable(_CLOSED))
+        runners, self._loop.runners = {self, *self._loop.runners}, []
+        for runner in runners:
+            runner._open = False
+            for call in list(runner._calls):
+                if not call.done():
+                    call.set_exception(Unavailable(_CLOSED))
+
+
+def _runner_here() -> _Runner | None:
+    """One whose loop is running, though Python takes this for another thread."""
+    with suppress(RuntimeError):
+        if isinstance(loop := asyncio.get_running_loop(), _Loop):
+            here = threading.current_thread()
+            return next((runner for runner in loop.runners if runner._thread is not here), None)
+    return None
 
 
 def _blocking(

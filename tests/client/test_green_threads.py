@@ -1,0 +1,39 @@
+"""Under gevent every thread is the same real one, which can run only one event loop."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from hivewise import Unavailable
+from hivewise.blocking import _Runner
+
+
+async def running_loop():
+    return asyncio.get_running_loop()
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_clients_share_the_loop_until_both_have_closed(monkeypatch, order):
+    async def as_another_green_thread():
+        with monkeypatch.context() as patch:
+            patch.setattr(threading, "current_thread", threading.main_thread)
+            return _Runner()
+
+    async def for_ever():
+        begun.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("hivewise.blocking.GRACE_S", 0.01)
+    begun, host = threading.Event(), _Runner()
+    first, last = [host, host.wait(as_another_green_thread)][::order]
+    loop = first.wait(running_loop)
+    with ThreadPoolExecutor() as pool:
+        pending = pool.submit(first.wait, for_ever)
+        begun.wait()
+        first.close()
+        assert isinstance(pending.exception(), Unavailable)
+    assert last.wait(running_loop) is loop
+    last.close()
+    assert loop.is_closed()
