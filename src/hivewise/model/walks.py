@@ -11,7 +11,6 @@ from hivewise.model.posterior import STEP, Evidence
 from hivewise.model.sifting import slowest_moving
 
 _WALKING_KMH: Final = (2.5, 8.0)
-_USUAL_WALKING_KMH: Final = (3.8, 5.8)  # most walkers keep within it, and a queue only by chance
 _WALKING_PACE: Final = 3  # times the free-flow time, at least
 LONGEST_LIGHT_S: Final = 120  # a steady delay that is shorter may be a signal's cycle
 _RED_S: Final = 40.0  # an ordinary wait at a light
@@ -25,7 +24,7 @@ _STEADY: Final = 0.226
 _STEADY_IF_FEW: Final = 0.32  # in under two steps of trips
 _STEADY_IF_DRIVEN: Final = 0.21  # beside drives, where a jam is likelier
 _ONE_WALKER: Final = 0.1
-"""To drop most of a road's trips and publish the rest takes this, or a walker's usual pace."""
+"""To drop most of a road's trips and publish the rest is the worse mistake, so it takes more."""
 _CHANCE: Final = 1.5  # over the root of their number, by which a sample's deviation may exceed it
 
 _TRIPS_A_DAY: Final = 2.5  # within one hour, day after day. A walk there and back makes two
@@ -84,14 +83,13 @@ def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip], each: float
     # The figures are of those that met no stop, which may be just the luckiest.
     if 2 * evidence.count <= len(trips) or _are_traffic(trips, drives, each):
         return False
-    seconds, (slowest, fastest) = exp(evidence.mean), _USUAL_WALKING_KMH
     if not drives:
         most = _STEADY if evidence.count >= 2 * STEP else _STEADY_IF_FEW
-    elif STEP <= len(drives) < len(trips) and not slowest <= _kmh(road, seconds) < fastest:
+    elif STEP <= len(drives) < len(trips):
         most = _ONE_WALKER * (1 + _CHANCE / sqrt(len(trips)))
     else:
         most = _STEADY_IF_DRIVEN
-    return _is_walking_pace(road, seconds) and _spread(evidence) < most
+    return _is_walking_pace(road, exp(evidence.mean)) and _spread(evidence) < most
 
 
 def _are_traffic(slow: list[Trip], drives: list[Trip], each: float) -> bool:
