@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import nullcontext
 
 import pytest
 
@@ -9,7 +10,8 @@ from hivewise import Unavailable
 from hivewise.api import trips as trips_module
 from hivewise.node.runtime import workload
 from hivewise.routing.interface import Outcome
-from tests.client.town import answered
+from tests.client.town import answered, eventually
+from tests.known.issues import known_issue, should
 
 DAY = [f"{minute // 60}:{minute % 60:02}" for minute in range(1, 1440)]
 
@@ -85,3 +87,35 @@ async def test_an_earlier_trip_goes_first():
         assert not resumed.done()
         first.working = False
         await resumed
+
+
+@pytest.mark.parametrize("has_stops", [False, True])
+async def test_a_trip_whose_stops_would_make_it_late_is_refused_once_they_are_known(
+    box, monkeypatch, has_stops
+):
+    _, client = box
+    row = {"segment": 9, "weather": "rain"}
+    await client.observe(
+        row | {"time": f"2026-12-{day:02}T08:00", "seconds": 30 + day % 2 * 90 * has_stops}
+        for day in range(1, 24)
+    )
+
+    async def known():
+        return (await client.ask(9, "08:30", "rain")).seconds
+
+    await eventually(known)
+    leg_takes(monkeypatch, 0.025)
+    trip = client.trip([9] * 10, "08:20", "rain", deadline_ms=5000, also_at=["08:20"] * 10)
+    with pytest.raises(Unavailable, match="raise deadline_ms") if has_stops else nullcontext():
+        await trip
+
+
+async def test_a_trip_stops_asking_in_time_for_legs_that_all_have_stops():
+    assert workload.Job([], 100, 10, 0.001, time.monotonic() + 1000).will_ask(200) > 3
+
+
+@known_issue("a trip on a processor that slows down is refused only at its deadline (451)")
+async def test_a_trip_that_can_no_longer_finish_is_refused_then():
+    job = workload.Job([], 100, 10, 1.0, time.monotonic() + 100)
+    [result] = await asyncio.gather(job.resume(), return_exceptions=True)
+    should(isinstance(result, Unavailable), "it went on")

@@ -72,6 +72,7 @@ async def _ask_all(
     job.working = False
     replies = await batch.replies()
     await job.resume()
+    job.heard(replies.values())
     return replies
 
 

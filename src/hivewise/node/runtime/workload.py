@@ -8,7 +8,7 @@ was accepted is not made late by those that come after it.
 import asyncio
 import datetime as dt
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from contextlib import asynccontextmanager
 from math import inf
 from typing import Final
@@ -30,7 +30,9 @@ _DEPARTURE_LEGS: Final = 0.8
 _ASK_LEGS: Final = 1.5
 """Likewise a question. About a third of that comes after its time is up."""
 _SLACK: Final = 1.1
-"""Legs with stops cost more than those that are timed here, and others need turns too."""
+"""Others need turns too."""
+_STOPS_LEGS: Final = 2.0
+"""What a leg with stops costs beyond any other. Its first departure costs that again."""
 _CAUTION: Final = 2.0
 """A shared processor's speed varies this much from moment to moment. A trip allows for that behind
 others, and also after its questions if that leaves them `_ASKING_S`."""
@@ -49,6 +51,8 @@ class Job:
         """False while it waits for replies."""
         self._earlier, self._leg_s, self._ends = earlier, leg_s, ends
         self._work_s = (segments + _DEPARTURE_LEGS) * departures * leg_s
+        self._stops_s = segments * (departures + 1) * _STOPS_LEGS * leg_s
+        """More work if every leg has stops, until it is known how many do."""
         self._guess_s = segments * min(2 * departures, 24) * _ASK_LEGS * leg_s
         """For its questions, until it is known how many they are."""
         self._slice_began = time.monotonic()
@@ -67,7 +71,16 @@ class Job:
         self.check()
         after_s = self.ahead_s() - asking_s * 2 / 3
         spare_s = self._ends - time.monotonic() - _ASKING_S
-        return max(after_s, min(_CAUTION * after_s, spare_s))
+        return max(after_s, min(max(_CAUTION * after_s, after_s + self._stops_s), spare_s))
+
+    def heard(self, replies: Collection[Reply]) -> None:
+        """Only the replies show how many legs have stops."""
+        if self._ends == inf or not self._stops_s:
+            return
+        share = sum(map(_has_stops, replies)) / len(replies)
+        self._work_s, self._stops_s = self._work_s + share * self._stops_s, 0.0
+        if share:
+            self.check()
 
     def check(self) -> None:
         left_s, needs_s = self._ends - time.monotonic(), self.ahead_s()
@@ -127,8 +140,12 @@ class Workload:
             job.end()
 
 
+def _has_stops(reply: Reply) -> bool:
+    return (reply.consensus or reply.nearby or reply).stops is not None
+
+
 async def _time_a_leg() -> float:
-    """Machines differ tenfold. A leg that must be guessed is about the dearest kind."""
+    """Machines differ tenfold. A leg that must be guessed is the dearest with no stops."""
 
     async def refuse(contexts: Sequence[Context]) -> dict[Context, Reply]:
         return dict.fromkeys(contexts, Reply(0, "refusal", [], "timeout"))

@@ -1,0 +1,18 @@
+# 449. A trip's time leapt on the hour over a road whose free-flow time is 0
+
+**Status:** fixed
+
+**Found by:** the independent test of the clients and connectors
+
+**How it showed.** A two-road trip took 40 s at 06:59, with a label, and 77 s at 07:00. 0.5.0 does the same.
+
+**Cause.** Times are blended by their ratios, so a leg that was filled with 0 s was not blended at all.
+
+**Fix.** In a blend, 0 s counts as 0.01 s.
+
+**Cost.** None.
+
+**What failed.** Nothing.
+
+**Test.** `tests/model/test_blending.py::test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour`.
+The finder's script gives 76.7 s and 76.9 s.

@@ -1,0 +1,62 @@
+"""From one hour's times to the next's, where a road has stops."""
+
+import datetime as dt
+from itertools import pairwise
+
+import pytest
+from msgspec.structs import replace
+
+from hivewise.api.trips import ask_trip
+from hivewise.model.estimate import Stops
+from hivewise.model.stops import times_with
+from tests.known.issues import known_issue, should
+from tests.model.test_consensus import expert
+from tests.model.test_routes import ROUTE, at, offering
+
+
+def stopping(share, wait_s, spread):
+    stops = Stops(share, wait_s, wait_s / 4, 2.3, spread)
+    seconds, low_s, high_s = times_with(stops)
+    return replace(expert(seconds, 24), low_s=low_s, high_s=high_s, stops=stops)
+
+
+async def times(route, hours, first, *others):
+    trip = await ask_trip(route, first, "clear", offering(hours).ask_all, also_at=others)
+    return [(one.seconds, one.low_s, one.high_s) for one in (trip, *trip.also)]
+
+
+HOURS = {
+    "half stop": {8: stopping(0.5, 311.0, 0.05), 9: stopping(0.57, 12.0, 0.26)},
+    "a tenth stop": {8: stopping(0.1, 364.0, 0.11), 9: stopping(0.5, 38.0, 0.28)},
+    "past a half": {8: stopping(0.4, 30.0, 0.1), 9: stopping(0.6, 30.0, 0.1)},
+}
+
+
+@pytest.mark.parametrize("legs", [1, 2])
+@pytest.mark.parametrize("name", HOURS)
+async def test_no_time_leaps_within_a_second(name, legs):
+    second = dt.timedelta(seconds=1)
+    for minutes in range(0, 61, 5):
+        now = at(8, 30) + dt.timedelta(minutes=minutes)
+        three = await times(ROUTE[:legs], HOURS[name], now - second, now, now + second)
+        assert all(after == pytest.approx(before, rel=0.02) for before, after in pairwise(three))
+
+
+@pytest.mark.parametrize("name", HOURS)
+async def test_a_legs_interval_lies_between_those_of_its_hours(name):
+    minutes = [at(8, 30) + dt.timedelta(minutes=n) for n in range(61)]
+    for series in zip(*await times(ROUTE[:1], HOURS[name], *minutes), strict=True):
+        assert {min(series), max(series)} == {series[0], series[-1]}
+
+
+async def test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour():
+    route = [replace(ROUTE[0], free_flow_s=0.0)]
+    before, after = await times(route, {7: expert(37.0)}, at(7) - dt.timedelta(seconds=1), at(7))
+    assert before == pytest.approx(after, rel=0.02)
+
+
+@known_issue("with stops on several legs, a trip's time may lie beyond both hours' (450)")
+async def test_a_trip_with_stops_on_two_legs_lies_between_its_hours():
+    ask_all = offering({8: stopping(0.25, 300.0, 0.1), 9: stopping(0.6, 12.0, 0.1)}, ROUTE).ask_all
+    trip = await ask_trip(ROUTE[:2], at(9), "clear", ask_all, also_at=[at(8, 30), at(9, 30)])
+    should(trip.seconds <= max(one.seconds for one in trip.also), trip.seconds)
