@@ -5,11 +5,10 @@ import os
 import sys
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
-from concurrent.futures import Future, wait
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, Concatenate, Final, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, Final, Generic, ParamSpec, Self, TypeVar
 
 from hivewise.api.errors import BadRequest, Unavailable
 from hivewise.client import Client
@@ -36,6 +35,38 @@ class _Loop(asyncio.SelectorEventLoop):
         return super().run_in_executor(executor, func, *args)
 
 
+class _Call(Generic[Result]):
+    """Not a `Future`, whose lock a signal's handler can leave held, so that the loop would hang."""
+
+    _result: Result
+
+    def __init__(self) -> None:
+        self._error: BaseException | None = None
+        self._done, self._pending = False, threading.Lock()
+        self._pending.acquire()
+
+    def done(self) -> bool:
+        return self._done
+
+    def set_result(self, result: Result) -> None:
+        self._result, self._done = result, True
+        self._pending.release()
+
+    def set_exception(self, error: BaseException) -> None:
+        self._error, self._done = error, True
+        self._pending.release()
+
+    def wait(self, timeout_s: float = -1) -> None:
+        if not self._done:
+            self._pending.acquire(timeout=timeout_s)
+
+    def result(self) -> Result:
+        self.wait()
+        if self._error is not None:
+            raise self._error
+        return self._result
+
+
 class _Runner:
     """A loop on its own thread. Every call that it accepts ends, however the loop does.
 
@@ -46,8 +77,8 @@ class _Runner:
         self.closing = AsyncExitStack()
         self._lock = threading.RLock()  # a signal's handler may close the client
         self._open = True
-        self._calls: set[Future[Any]] = set()
-        self._tasks: dict[Future[Any], asyncio.Task[Any]] = {}
+        self._calls: set[_Call[Any]] = set()
+        self._tasks: dict[_Call[Any], asyncio.Task[Any]] = {}
         host = _runner_here()
         self._loop: _Loop = host._loop if host else _Loop()
         self._loop.runners.append(self)
@@ -58,7 +89,7 @@ class _Runner:
             self._thread.start()
 
     def wait(self, work: Callable[[], Awaitable[Result]]) -> Result:
-        call: Future[Result] = Future()
+        call: _Call[Result] = _Call()
         try:
             if not self._start(work, call, last=False):
                 raise Unavailable(_CLOSED)
@@ -68,18 +99,18 @@ class _Runner:
             if call in self._calls and not call.done():
                 with suppress(RuntimeError):  # the loop has closed
                     self._loop.call_soon_threadsafe(self._abandon, call)
-                wait([call], GRACE_S)
+                call.wait(GRACE_S)
 
     def close(self) -> None:
-        call: Future[None] = Future()
+        call: _Call[None] = _Call()
         if self._start(self._finish, call, last=True):
-            wait([call])
+            call.wait()
             if not self._loop.runners:
                 self._thread.join()
             call.result()
 
     def _start(
-        self, work: Callable[[], Awaitable[Result]], call: Future[Result], last: bool
+        self, work: Callable[[], Awaitable[Result]], call: _Call[Result], last: bool
     ) -> bool:
         if threading.current_thread() is self._thread:
             raise BadRequest("a BlockingClient cannot be called from its own thread")
@@ -93,7 +124,7 @@ class _Runner:
             self._loop.call_soon_threadsafe(self._begin, work, call)
         return True
 
-    def _begin(self, work: Callable[[], Awaitable[Result]], call: Future[Result]) -> None:
+    def _begin(self, work: Callable[[], Awaitable[Result]], call: _Call[Result]) -> None:
         async def run() -> None:
             try:
                 call.set_result(await work())
@@ -109,7 +140,7 @@ class _Runner:
         self._tasks[call] = self._loop.create_task(run())
         self._tasks[call].add_done_callback(end)
 
-    def _abandon(self, call: Future[Any]) -> None:
+    def _abandon(self, call: _Call[Any]) -> None:
         if call in self._tasks:
             self._tasks[call].cancel()
 

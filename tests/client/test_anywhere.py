@@ -197,6 +197,32 @@ def test_a_blocking_call_that_a_signal_interrupts_has_ended_when_it_raises(silen
         signal.signal(signal.SIGUSR1, before)
 
 
+INTERRUPTED = """
+    async def work():
+        await asyncio.sleep(0.005)
+
+    def interrupt(frame, event, _):
+        global left
+        if event == "c_return" and (left := left - 1) < 0:  # where a signal's handler may run
+            raise KeyboardInterrupt
+
+    runner = hivewise.BlockingClient(hivewise.Client(config, "token"))._runner()
+    for left in range(60):
+        try:
+            sys.setprofile(interrupt)
+            runner.wait(work)
+            sys.setprofile(None)
+        except KeyboardInterrupt:
+            pass
+        runner.wait(work)
+    print("went on")
+"""
+
+
+async def test_an_interrupt_at_any_point_of_a_blocking_call_leaves_the_client_working(silent):
+    assert await app(INTERRUPTED, silent) == ["went", "on"]
+
+
 async def test_a_blocking_client_goes_through_a_generator_on_the_callers_thread(box):
     node, _ = box
 
