@@ -26,6 +26,10 @@ CHANGES = {
         [None, 101],
     ),
     "the service road closes": ([*TOWN, replace(MAIN, y=4)], [100, None]),
+    "a bypass replaces the main road": (
+        [*TOWN, replace(SERVICE, segment=100), replace(MAIN, segment=101, y=200, length_m=600)],
+        [None, 100],
+    ),
     "the main road closes": ([*TOWN, replace(SERVICE, segment=100)], [None, 100]),
 }
 OLD = CityMap([*TOWN, MAIN, SERVICE])

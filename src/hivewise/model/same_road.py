@@ -242,11 +242,16 @@ class MapChange:
         None if one of the roads between its junctions has gone, and this is more like another.
         """
         faced = self._faced(place, found)
-        if faced is None or not place.twins or len(self._joining(faced)) > len(place.twins):
+        if faced is None or not place.twins or self._left(place, faced) > len(place.twins):
             return faced
         own, other = place.misfit(faced), place.twins_misfit(faced)
         is_named = faced.segment == place.road.segment  # a loop's directions differ in nothing else
         return faced if own < other or (own == other and is_named) else None
+
+    def _left(self, place: Place, found: Segment) -> int:
+        """How many segments between its junctions may be this road or a twin of it."""
+        misfits = (min(place.misfit(s), place.twins_misfit(s)) for s in self._joining(found))
+        return sum(misfit <= 2 * place.reach_m for misfit in misfits)
 
     def _faced(self, place: Place, found: Segment) -> Segment | None:
         if self.runs_like(place, found) >= 0:
@@ -304,7 +309,7 @@ class MapChange:
         is_chance = sum(s in alike for s in self._joining(road)) > 1 and self._is_surveyed
         if joined and not (self.renames_junctions or is_chance):
             exact = [s for s in joined if (s.x, s.y, s.length_m) == (road.x, road.y, road.length_m)]
-            if named and named not in joined and self._has_left(place, named, joined):
+            if named and named not in joined and self._has_moved_off(place, named, joined):
                 return named
             return (exact or joined)[0] if len(exact or joined) == 1 else None
         turned = road.to_node, road.from_node
@@ -324,12 +329,12 @@ class MapChange:
             copies = [s for s in copies if junctions(s) != junctions(named)[::-1]]
         return named if copies == [named] else None
 
-    def _has_left(self, place: Place, named: Segment, copies: list[Segment]) -> bool:
+    def _has_moved_off(self, place: Place, named: Segment, copies: list[Segment]) -> bool:
         """Whether a road kept its ids, and one beside it has merely moved to where it was."""
         if junctions(named) != junctions(place.road) or self._renumbers_roads:
             return False
         own_m, *others_m = (abs(s.length_m - place.road.length_m) for s in (named, *copies))
-        if len(self._joining(named)) == 1 + len(place.twins):
+        if self._left(place, named) == 1 + len(place.twins):
             return place.misfit(named) < place.twins_misfit(named)
         return own_m < min(others_m)
 
