@@ -219,6 +219,7 @@ INTERRUPTED = """
 """
 
 
+@pytest.mark.long
 async def test_an_interrupt_at_any_point_of_a_blocking_call_leaves_the_client_working(silent):
     assert await app(INTERRUPTED, silent) == ["went", "on"]
 
