@@ -1,6 +1,7 @@
 """When every box dies among many willing phones, one standby steps up, and fills the seats."""
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import CityMap
@@ -156,3 +157,23 @@ def test_a_volunteer_that_gets_another_map_while_cut_off_remembers_the_boxes_map
     story.partition("relay")
     story.remap("relay", CityMap(list(grid_city().segments.values())[:-1]))
     assert story.devices["relay"].router.links.boxes_map == grid_city().digest
+
+
+def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed):
+    story, relays = Story(Peer, seed=seed), [f"r{n}" for n in range(4)]
+    *roads, last = grid_city().segments.values()
+    maps = CityMap(roads), CityMap([*roads, replace(last, free_flow_s=22.0)])
+    story.boxes(f"f{n}" for n in range(3))
+    for n, name in enumerate(relays):
+        story.phone(name, {road("p2"): 0.5}, city=maps[n % 2])
+    story.phone("rider", {road("p1"): 0.8}, dialable=False)
+    story.settle()
+    for _ in range(3):
+        story.load(relays, [road("p1")], 4, 4 * GRACE_S)
+        heals = [story.partition(name) for name in relays]
+        story.load(relays, [road("p1")], 4, 2 * GRACE_S)
+        assert {story.status(name).role for name in relays} == {"volunteer"}
+        for heal in heals:
+            heal()
+        story.run(2 * GRACE_S)
+        assert story.ask("rider", road("p1")).vouched
