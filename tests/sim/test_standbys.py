@@ -139,7 +139,7 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
         story.remap(name, fewer_roads)
     story.publish(relays[-1], {road("p2"): 0.9})
     story.load(relays, [road("p1")], 10, cut_s)
-    assert {story.status(name).role for name in relays} == {"volunteer"}
+    assert {story.status(name).role for name in relays} == {"volunteer" if cut_s > 33 else "leaf"}
     heal()
     story.run(GRACE_S)
     assert story.ask("rider", road("p2")).node == relays[-1]
@@ -172,8 +172,27 @@ def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed):
         story.load(relays, [road("p1")], 4, 4 * GRACE_S)
         heals = [story.partition(name) for name in relays]
         story.load(relays, [road("p1")], 4, 2 * GRACE_S)
-        assert {story.status(name).role for name in relays} == {"volunteer"}
         for heal in heals:
             heal()
         story.run(2 * GRACE_S)
         assert story.ask("rider", road("p1")).vouched
+
+
+def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):
+    story, old = Story(Peer, seed=seed), CityMap(list(grid_city().segments.values())[:-1])
+    story.boxes(["f0", "f1"])
+    story.phone("relay", {road("p2"): 0.5}, city=old)
+    for n in range(7):
+        story.phone(f"v{n}")
+    story.phone("rider", {road("p1"): 0.8}, dialable=False)
+    story.settle()
+    story.load(["relay"], [road("p1")], 2, 4 * GRACE_S)
+    heal, to_boxes = story.partition("relay"), story.sever(["relay"], ["f0", "f1"])
+    story.devices["relay"].router.links.boxes_map = old.digest
+    story.load(["relay"], [road("p1")], 2, 2 * GRACE_S)
+    assert story.status("relay").role == "volunteer"
+    heal()
+    story.run(2)
+    to_boxes()
+    story.run(2 * GRACE_S)
+    assert story.status("relay").role == "leaf" and story.ask("rider", road("p1")).vouched

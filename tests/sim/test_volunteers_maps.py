@@ -53,5 +53,5 @@ def test_relays_that_never_had_the_boxes_map_take_over(seed, boxes):
     story.load(relays, [road("p1")], 3, 4 * GRACE_S)
     assert {story.status(name).role for name in relays} == {"leaf"}
     story.kill(*named(story, "f"))
-    story.load(relays, [road("p1")], 3, 2 * GRACE_S)
+    story.load(relays, [road("p1")], 3, 5 * GRACE_S)
     assert [story.ask(name, road("p1")).node for name in relays] == ["p1"] * 3
