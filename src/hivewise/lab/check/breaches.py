@@ -10,6 +10,7 @@ import numpy as np
 from hivewise.lab.check.findings import Findings, found, listed
 from hivewise.lab.check.labels import Labels
 from hivewise.lab.check.lookup import Bools
+from hivewise.lab.check.news import News
 from hivewise.lab.check.quality import poor_periods
 from hivewise.lab.check.run import Run
 from hivewise.lab.check.tally import Judge
@@ -17,10 +18,15 @@ from hivewise.lab.world import Event
 
 LABEL: Final = "missing_label"
 PERIOD: Final = "poor_stable_period"
+UNPOOLED: Final = "unpooled_offer"
 
 
 def _labels(judge: Judge) -> Labels:
     return Labels(judge.run, judge.offers, judge.scores, judge.journeys)
+
+
+def _unpooled(judge: Judge) -> Bools:
+    return News(judge.run, judge.offers, judge.scores).unpooled()
 
 
 class Breaches:
@@ -32,6 +38,7 @@ class Breaches:
         self._labels = _labels(self._judge)
         self._unlabelled, self._describe = self._labels.unlabelled()
         self._low = self._judge.scores.low.copy()
+        self._unpooled = _unpooled(self._judge)
         self._supposed: list[Event] = []
         self._cuts_of = defaultdict[str, list[Event]](list)
 
@@ -58,6 +65,13 @@ class Breaches:
             return Counter()
         self._supposed += cuts
         return self._excuse_poor(~self._with(self._supposed).scores.low)
+
+    def excuse_unpooled(self, cuts: Sequence[Event]) -> Counter[str]:
+        """The replies that leave out only offers which these cuts would hide."""
+        before = int(self._unpooled.sum())
+        if cuts and before:
+            self._unpooled &= _unpooled(self._with(cuts))
+        return +Counter({UNPOOLED: before - int(self._unpooled.sum())})
 
     def excuse_spells(self, spells: Iterable[tuple[float, float]]) -> Counter[str]:
         """The poor answers from one time to another."""
@@ -88,5 +102,6 @@ class Breaches:
         """Those that nothing has excused."""
         return {
             LABEL: found(self._unlabelled, self._describe),
+            UNPOOLED: found(self._unpooled, self._judge.scores.describe),
             PERIOD: listed([*self._poor_periods().values()]),
         }

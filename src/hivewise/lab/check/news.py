@@ -20,6 +20,10 @@ _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
 _CHANCES: Final = 3
 """In so many different seconds a hub must have replied without an opinion, and never with it."""
+_KEPT_S: Final = 7.0
+_WARY_S: Final = 130.0 + STABLE_AFTER_S
+"""For so long after an event, a hub may not count on being told of changes. It must then let each
+opinion go within the 10 s, so one that it fetched can be demanded only for the shorter time."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
 
 
@@ -121,14 +125,16 @@ class News:
         """
         scores, unpooled = self._scores, np.zeros(len(self._answers), bool)
         due = self._due_opinions()
-        due = due.with_columns(
-            voucher=scores.replies["vouched_by"].gather(due["reply"]),
-            second=scores.asked.due_s[due["reply"].to_numpy()] // 1,
-        )
-        chances = due.group_by("offer", "voucher").agg("reply", seconds=pl.col("second").n_unique())
-        for offer, _, replies, _ in chances.filter(pl.col("seconds") >= _CHANCES).iter_rows():
-            unpooled[replies] |= not any(self._may_pool(reply, offer) for reply in replies[::-1])
+        due = due.with_columns(voucher=scores.replies["vouched_by"].gather(due["reply"]))
+        for offer, _, replies in due.group_by("offer", "voucher").agg("reply").iter_rows():
+            if self._chances(np.sort(scores.asked.due_s[replies])) >= _CHANCES:
+                unpooled[replies] |= not any(self._may_pool(one, offer) for one in replies[::-1])
         return unpooled
+
+    def _chances(self, due_s: Floats) -> int:
+        """The seconds with the first reply, or one that could use what the last had fetched."""
+        calm = self._run.timeline.stable_period(due_s - _WARY_S + STABLE_AFTER_S, due_s) >= 0
+        return len(np.unique(due_s[calm | (np.diff(due_s, prepend=due_s[0]) < _KEPT_S)] // 1))
 
     def _due_opinions(self) -> pl.DataFrame:
         """Each unlabelled `reply`, and each of its context's best four `offer`s that is news.

@@ -12,7 +12,7 @@ from random import Random
 from typing import Final, NamedTuple
 
 from hivewise.lab.check import check_run
-from hivewise.lab.check.breaches import LABEL, PERIOD, Breaches
+from hivewise.lab.check.breaches import LABEL, PERIOD, UNPOOLED, Breaches
 from hivewise.lab.check.durability import READY_WITHIN_S, describe_start, late_starts
 from hivewise.lab.check.findings import Finding, Findings, listed
 from hivewise.lab.check.news import NO_OFFERS
@@ -293,7 +293,7 @@ class Schedule:
         parts = report["warnings"], *report["promises"].values()
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
         findings["late_ready"] = self._late_without_cause(Run(run), known)
-        if any(findings[kind]["count"] for kind in (LABEL, PERIOD)):
+        if any(findings[kind]["count"] for kind in (LABEL, PERIOD, UNPOOLED)):
             findings |= self._without_cause(Breaches(run), known)
         wrong = [
             f"{name}: {finding['count']}, such as {finding['examples'][0]}"
@@ -318,6 +318,7 @@ class Schedule:
         for issue, ended in (
             ("85, heavy loss at an expert", breaches.excuse_unheard(self.lossy_links())),
             (unheard_of, breaches.excuse_unheard(ways_of)),
+            (unheard_of, breaches.excuse_unpooled(ways)),
             (unheard_of, breaches.excuse_cuts([*ways, *self.mute_phones(beside_a_box=True)])),
             ("84, phones with nobody to dial", breaches.excuse_cuts([*self.mute_phones()])),
             (
