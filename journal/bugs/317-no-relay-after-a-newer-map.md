@@ -9,10 +9,11 @@ stayed leaves and got `no_route`, after 110 s and after a restart too. 0.5.0 ans
 
 **Cause.** The fix of [bug 370](370-relay-with-another-map-steps-up.md) let no phone step up without the boxes' map. That bar had no end, and was saved.
 
-**Fix.** The bar is gone, and bug 370 has another fix. [Bug 392](392-relays-with-another-map-are-no-standbys.md) has the relays that had never been volunteers.
+**Fix.** Such a phone waits 30 s longer than the others, and then steps up. Labels for some minutes are better than no answers.
 
-**Cost.** None.
+**Cost.** In that case the city has no hub for 30 s longer than in 0.5.0. A standby with another map that is cut off for over 33 s
+steps up, as in 0.5.0.
 
-**What failed.** A bar of 30 s left the city without a hub for that long.
+**What failed.** Nothing.
 
 **Test.** `tests/sim/test_volunteers_maps.py::test_relays_take_over_though_the_last_box_had_another_map`.

@@ -14,9 +14,11 @@ hub, the boxes saw two maps among the hubs, and started their zones over.
 volunteer's map only from its first heartbeat. In 20 simulated cuts of 50 s, with 1 to 16 boxes and 1 to 6 such relays, the keepers had
 the offers of the far side within 4 s, and no answer was labelled 20 s after the cut.
 
-**Cost.** None was seen. Boxes on 0.5.0 still label when they meet such a relay.
+Such a relay also waits 30 s longer before it steps up ([bug 397](397-relays-with-several-other-maps.md)).
 
-**What failed.** Keeping such a relay from stepping up left a city without hubs ([bug 317](317-no-relay-after-a-newer-map.md)). Having it wait 30 s longer
-delayed every takeover, and did nothing for a longer cut.
+**Cost.** If every box dies while no standby has their map, a phone takes over 30 s later. Boxes on 0.5.0 still label when they meet such a relay.
+
+**What failed.** Keeping such a relay from stepping up left a city without hubs ([bug 317](317-no-relay-after-a-newer-map.md)). The wait alone
+did nothing for a longer cut.
 
 **Test.** `tests/sim/test_standbys.py::test_standbys_with_another_map_cost_no_labels_after_a_cut`.

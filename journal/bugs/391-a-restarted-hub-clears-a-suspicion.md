@@ -12,7 +12,8 @@ counted as back, though it had lost the offer.
 
 **Fix.** A hub that has just been without a quorum takes a restarted hub for one that is still missing.
 
-**Cost.** A hub that is cut off or paused for 3 to 7 s, just as another restarts, labels for 130 s.
+**Cost.** A hub that is cut off or paused for 3 to 7 s, just as another restarts, labels for 130 s. So does one that loses its quorum for that long
+because the others restart together, as three boxes of four. It cannot tell that from a cut at whose end they restarted.
 
 **What failed.** Nothing. It was not tried on real processes.
 

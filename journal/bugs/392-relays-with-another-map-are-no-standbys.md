@@ -9,9 +9,9 @@ within 5 s. It is what the fix of [bug 317](317-no-relay-after-a-newer-map.md) l
 
 **Cause.** Only a seed, a standby or a former volunteer steps up, and hubs named only phones with their own map as standbys.
 
-**Fix.** Hubs name such a phone too, with a capacity of 0. It is offered no seat, and steps up after all others.
+**Fix.** Hubs name such a phone too, with a capacity of 0. It is offered no seat, and steps up 30 s after the others would.
 
-**Cost.** None was seen.
+**Cost.** It takes over 30 s later than in 0.5.0.
 
 **What failed.** Nothing.
 

@@ -15,6 +15,8 @@ from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.calendars import Calendars
 from hivewise.node.runtime.desk import Desk
 from hivewise.routing import other_calendars
+from hivewise.routing.neighbours import Links
+from hivewise.routing.peer import Peer
 from tests.client.town import MONDAY, answered, eventually, trips
 
 FRIDAY = MONDAY - dt.timedelta(3)
@@ -334,3 +336,31 @@ async def test_today_turns_out_to_be_another_day_while_a_question_waits(
     else:
         reply = await ask(rider, 2, None)
     assert reply.outcome == "refusal", "the box knows that road on weekdays only"
+
+
+@pytest.mark.source
+async def test_a_reply_that_overtakes_the_first_greeting_waits_for_it(town, monkeypatch):
+    def on_hello(links, link, hello):
+        if link.name == "box" and not replies:
+            held.append(partial(greet, links, link, hello))
+        else:
+            greet(links, link, hello)
+
+    def on_reply(peer, link, reply):
+        replies.append(reply)
+        take(peer, link, reply)
+        while held:
+            held.pop(0)()
+
+    held, replies, greet, take = [], [], Links.on_hello, Peer._on_reply
+    monkeypatch.setattr(Links, "on_hello", on_hello)
+    monkeypatch.setattr(Peer, "_on_reply", on_reply)
+    _, join = await boxes(town, 1)
+    config = town.configure("rider", **join, weekend=("fri", "sat"))
+    replies.append(None)
+    async with embed(config) as rider:
+        await answered(rider, 2)
+    replies.clear()
+    async with serve(load_config(config)) as node:
+        reply = await ask(await town.client(node.api, node.token), 2, SUNDAY)
+        assert replies and (reply.outcome, reply.reason) == ("refusal", "no_route")

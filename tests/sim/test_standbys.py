@@ -159,7 +159,7 @@ def test_a_volunteer_that_gets_another_map_while_cut_off_remembers_the_boxes_map
     assert story.devices["relay"].router.links.boxes_map == grid_city().digest
 
 
-def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed):
+def vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s):
     story, relays = Story(Peer, seed=seed), [f"r{n}" for n in range(4)]
     *roads, last = grid_city().segments.values()
     maps = CityMap(roads), CityMap([*roads, replace(last, free_flow_s=22.0)])
@@ -171,11 +171,15 @@ def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed):
     for _ in range(3):
         story.load(relays, [road("p1")], 4, 4 * GRACE_S)
         heals = [story.partition(name) for name in relays]
-        story.load(relays, [road("p1")], 4, 2 * GRACE_S)
+        story.load(relays, [road("p1")], 4, cut_s)
         for heal in heals:
             heal()
         story.run(2 * GRACE_S)
-        assert story.ask("rider", road("p1")).vouched
+        yield story.ask("rider", road("p1")).vouched
+
+
+def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed):
+    assert all(vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s=20))
 
 
 def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):

@@ -37,6 +37,8 @@ class OtherCalendars:
         """The boxes that have greeted this router. Any other's vote may be out of date."""
         self.leading: tuple[Dating, ...] = ()
         """Empty if this node's own leads alone."""
+        self.unchecked = host.dates is not None
+        """Whether no hub has greeted this node yet, so that its questions may be misdated."""
         self._from_boxes = _UNHEARD
         self._last_word: set[Dating] = set()
         self._last_word_list = 0
@@ -58,6 +60,7 @@ class OtherCalendars:
         """After a link's greeting or its end. Returns whether this node's greeting has changed."""
         if self._dates is None or (link.member is None and link not in self._hubs):
             return False
+        self.unchecked = False
         self._hubs.pop(link, None)
         if link.open and link.member is not None and link.hello and link.hello.dating:
             hello = self._hubs[link] = _in_known_names(link.hello, self._dates)

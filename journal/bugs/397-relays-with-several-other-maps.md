@@ -1,0 +1,22 @@
+# 397. Relays with other maps still made all answers labelled after a cut
+
+**Status:** partly fixed
+
+**Found by:** the independent test of the routing fixes
+
+**How it showed.** Four relays with two other editions of the map were cut off for 14 s, and afterwards all answers were labelled for 303 s. That was new
+with the second fix of [bug 370](370-relay-with-another-map-steps-up.md). A relay that had been off while the boxes took a new map did the same, as in 0.5.0.
+
+**Cause.** Such a relay still joined any volunteer whose map it did not know for the boxes'. And relays whose map has the boxes' zones join
+them and retire within seconds, which can look like hubs that come and go.
+
+**Fix.** A volunteer that hears no listed hub joins no hub with other zones. Of two such volunteers, the one whose `layout` is lower retires.
+A relay without the boxes' map again waits 30 s longer to step up.
+
+**Cost.** If every box dies while no standby has their map, a phone takes over 30 s later than in 0.5.0.
+
+**What failed.** The first rule without the wait: in the simulator, one cut in three still ended in labels. So several relays with the boxes' zones but
+another map can still cause 130 s of labels after a cut of over 33 s.
+
+**Test.** In `tests/sim/test_standbys.py`, `test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer` and
+`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`. `tests/known/test_returning_relays.py` is expected to fail.
