@@ -1,6 +1,6 @@
 # 397. Relays with other maps still made all answers labelled after a cut
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the routing fixes
 
@@ -15,8 +15,7 @@ A relay without the boxes' map again waits 30 s longer to step up.
 
 **Cost.** If every box dies while no standby has their map, a phone takes over 30 s later than in 0.5.0.
 
-**What failed.** The first rule without the wait: in the simulator, one cut in three still ended in labels. So several relays with the boxes' zones but
-another map can still cause 130 s of labels after a cut of over 33 s.
+**What failed.** The first rule without the wait: in the simulator, one cut in three still ended in labels. With both, none of 60 cuts of 50 s did.
 
 **Test.** In `tests/sim/test_standbys.py`, `test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer` and
-`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`. `tests/known/test_returning_relays.py` is expected to fail.
+`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`.

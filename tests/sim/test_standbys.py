@@ -178,8 +178,10 @@ def vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s):
         yield story.ask("rider", road("p1")).vouched
 
 
-def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed):
-    assert all(vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s=20))
+@pytest.mark.long
+@pytest.mark.parametrize("cut_s", [20, 50])
+def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed, cut_s):
+    assert all(vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s))
 
 
 def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):
