@@ -452,10 +452,10 @@ class Consulting:
         context, leases, now = query.target, self._leases, self._agenda.now
         names = [] if answering is None else [answering.name]
         awaited: list[Fetch] = []
-        coming = 0
+        coming: set[str] = set()  # an ask may be to a lost run, so the device's others count too
         for place, (_, _, holding) in enumerate(row.entries):
             expert = holding.expert
-            if wanted + coming * (place < EXPERTS) <= 0:
+            if wanted + len(coming) * (place < EXPERTS) <= 0:
                 break
             if expert.name in names:
                 continue
@@ -469,7 +469,7 @@ class Consulting:
                 continue
             elif context in holding.answers and self._stands(holding, now):
                 held = holding.answers[context]
-            elif not asking or wanted <= 0:
+            elif not asking or (wanted <= 0 and expert.name not in coming):
                 continue
             elif query.may_ask and not self._shuns(expert) and now >= expert.busy_until:
                 fetch = leases.pending(holding, context)
@@ -479,8 +479,8 @@ class Consulting:
                     continue
                 if fetch.tries <= 2 and not fetch.paged and fetch.due_at < query.deadline:
                     awaited.append(fetch)
-                names.append(expert.name)
-                wanted, coming = wanted - 1, coming + 1
+                wanted -= expert.name not in coming
+                coming.add(expert.name)
                 continue
             else:
                 continue
@@ -490,7 +490,8 @@ class Consulting:
             answers.append(held)
             sources.append(None if held is query.known else holding)
             names.append(expert.name)
-            wanted -= 1
+            wanted -= expert.name not in coming
+            coming.discard(expert.name)
         return awaited
 
     def _stands(self, holding: Holding, at: float) -> bool:

@@ -62,7 +62,7 @@ class Mesh:
         """Every hub in contact has this list or a later one."""
         self.other_maps = self.in_charge = False
         self.outdated = False
-        """Whether this volunteer must give way to hubs with another map, which it has not joined."""
+        """Whether this volunteer must give way to hubs with another map, and not join them."""
         self.prompt = True
         """Whether news of offers is reaching this hub in good time."""
         self.load = self.phones = self.owed = 0
