@@ -1,6 +1,6 @@
 # 446. A phone took minutes to import many roads at one time, and to start again
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the work on the maps' bugs
 
@@ -16,6 +16,6 @@ ends are exactly those of before.
 **Cost.** 100,000 loose legs over 300 days take 1.9 s, in place of 1.1 s. The worst log tried, 10,000 roads
 within one minute, takes 5.4 s.
 
-**What failed.** Nothing.
+**What failed.** Such a phone still takes 6 to 10 s to start, where 5 s are promised and 0.5.0 takes 2.6 s.
 
-**Test.** `tests/model/test_loose_legs.py`. The finder's script imports in 8 s and starts in 6 s, from source on a busy machine.
+**Test.** `tests/model/test_loose_legs.py`. The finder's script imports in 8 to 10 s, and on 0.5.0 in 5 s.

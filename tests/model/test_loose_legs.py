@@ -7,6 +7,7 @@ import pytest
 from hivewise.model.citymap import Segment, distance_m, project
 from hivewise.model.ends import Ends
 from hivewise.model.loose_legs import LooseLegs, away_m
+from tests.known.issues import known_issue, should
 
 MORNING_S = 739_000 * 86_400 + 8 * 3600.0
 
@@ -52,3 +53,10 @@ def test_a_search_finds_what_trying_every_leg_would(in_degrees, spread_s):
         assert loose.last_after([end]) == [n for n in legs if loose._may_lead_to(end, n)][-1:]
         near = [n for n in legs if abs(n[0] - end[0]) <= 900 and away_m(city, n, end) <= 1000]
         assert loose.around([end], [end], 1000.0) == [n for n in near if n != end]
+
+
+@known_issue("a phone with a crowded log is slow to start (446)")
+def test_a_log_of_many_roads_in_one_minute_costs_little_for_each_row():
+    city = Grid(60)
+    Ends(bytes(32), city).plus(city.log(1000, 60))
+    should(city.measured < 100 * 1000, city.measured)
