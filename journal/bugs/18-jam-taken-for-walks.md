@@ -23,5 +23,10 @@ and drives on the fifth gives the very observations of a driver who queues on th
 the drives and the second the queue. The other legs of the same trips might tell them apart, but a trip may
 never move another context, and an app need send no other legs.
 
+Taking a slow majority at 3.8 to 5.8 km/h for walks, with a spread up to 0.21, was built and taken out. Uneven walkers at
+5 km/h then published no walks, against 76%. But as many drivers who queue at that pace lost their queue, and so did a 200 m road
+where most cars wait 100 to 180 s. That is the worse fault: all of a road's drivers share it, so nobody disputes it.
+
 **Test.** `tests/model/test_inputs.py::test_a_queue_at_walking_pace_is_not_taken_for_walks`, and the expected
-failure `test_a_queue_as_steady_as_one_walker_is_published`. Its scripts pass on an installed build.
+failures `test_a_queue_as_steady_as_one_walker_is_published` and
+`test_a_rider_who_mostly_walks_at_an_uneven_pace_publishes_the_drives`. Its scripts pass on an installed build.

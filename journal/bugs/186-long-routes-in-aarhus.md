@@ -33,6 +33,10 @@ the other three weeks held out it is -0.10, -0.11 and +0.06. One road makes all 
 answer of 703 s there as walks, and the jam did not come again. Without the 32 routes over that road, ten legs err 0.11
 points less than in 0.5.0. To withhold it again would be fitting to one road, and would undo part of bug 18's fix.
 
+The change that cost it is that walks are judged by trips and not by rounded figures. That answer rests on four trips of 361, 654, 660 and
+761 s over 1,492 m. Their median is 8.2 km/h, which is no walk, but 703 s is 7.6 km/h. Since the fix of bug 381, the three errors are
+15.025, 12.074 and 11.549%. Without that one answer, ten legs would err by 11.388%.
+
 **Test.** `tests/model/test_routes.py`: `test_a_leg_moves_by_ratios_toward_an_hour_whose_trips_all_stopped` and
 `test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again`. The rest is expected to fail in
 `tests/known/test_model_limits.py`. The data is not in the repository, so that runs only if `HIVEWISE_AARHUS` names its folder.

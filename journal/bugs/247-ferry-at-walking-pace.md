@@ -16,7 +16,8 @@ like them were probably withheld, and its interval is widened, the more so the f
 offers allows for a red light. The benchmark gives its models the map.
 
 With four riders of eight trips, one ferry is covered 76 to 78% against 61% before, and 20 are covered 83 to 90% against 8%.
-With 40 trips each, 20 ferries are covered 71 to 79% against 51 to 56%. Bug 80 has what is left.
+With 40 trips each, 20 ferries are covered 71 to 79% against 51 to 56%. The fix of bug 381 takes fewer waits for walks, so
+from six trips on a ferry shows at least as often as in 0.5.0. Bug 80 has what is left.
 
 **Cost.** A road whose long waits at walking pace were all published gets a wider interval than it needs. Twenty crossings
 are covered up to 97%.

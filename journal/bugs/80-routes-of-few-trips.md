@@ -14,8 +14,8 @@ whose waits may have been taken for walks (247). docs/model.md has the rules and
 the experts show stay in the consensus: one expert's were dropped, and its narrow moving interval pooled as if it were of
 all trips. The benchmark's models now have a map, as nodes do.
 
-On seeds 951 and 952, which were not used in fitting, all 240 cases of lights and crossings cover 70% or more. Of the 48
-over ferries, 22 do. Ordinary routes cover 82 to 90%, but for 60 legs in rain on seed 952: 90.7%, and 91.3% before.
+On seeds 991 and 992, which were not used in fitting, 239 of the 240 cases of lights and crossings cover 70% or more. Of the 48
+over ferries, 32 do. Ordinary routes cover 79 to 89% there. On other seeds a few reach 90 to 91%.
 
 **Cost.** Thin routes over stops cover up to 100%, and their time is no better than before. One short leg with
 no light has a `high_s` 57 s above its time.
@@ -32,11 +32,15 @@ luck in short stops took 20 riders of seven from 68 to 83%, but four riders of s
 
 | Riders and trips each | One ferry | 20 in a row |
 | --- | --- | --- |
-| 2 of 12 | 74 to 76% | 69% |
-| 4 of 6 | 69% | 68% |
-| 1 of 12 | 64% | 30 to 43% |
-| 1 of 6 | 52 to 57% | 6 to 19% |
-| 1, 4 or 20 of 4 | 51 to 60% | 0 to 1% |
+| 1 of 6 | 64 to 68% | 62 to 69% |
+| 1, 4 or 20 of 4 | 50 to 59% | 0 to 10% |
+
+With one or four riders of four trips, 0.5.0 covered 67 to 70% and 46 to 51% (seed 951). It published two drives and two waits as one
+wide answer, as it did two walks (109). And every road in the benchmark is a ferry, which widens the riders' usual spread. Where ten
+roads in eleven are steady, 0.5.0 covers 37 to 40% and 3 to 7%, against 43 to 49% and 0 to 2% now.
+
+The benchmark flatters lights in the same way. A sole rider's four trips over 20 lights that are red 2 times in 3 cover 88%, but 30%
+if four roads in five are steady. With six trips they cover 59% on seed 991.
 
 Of four trips, at most one waits for 48% of riders, and a lone wait does not count. Those riders publish just what they
 would on a road with no ferry, and among 20 riders they are all four experts. Only adding 25 minutes to every thin route
@@ -52,8 +56,8 @@ city it made confidence 0.36 too high, raised the error from 6.7 to 10.2%, and c
 to 50% (seed 52).
 
 **Test.** `tests/model/test_routes.py`: `test_a_route_allows_for_lights_that_so_few_trips_cannot_show`,
-`test_a_route_allows_for_waits_that_riders_took_for_walks` and those after it. Ferries with four trips are expected
-failures there. The first day is an
+`test_a_route_allows_for_waits_that_riders_took_for_walks` and those after it. Most ferries with four trips are expected
+failures there, and so are those lights. The first day is an
 expected failure in `tests/known/test_model_limits.py`.
 
 A second reader found that the nine ferry cases keep their limit and their trips, and that 0.5.0 had no such test.
