@@ -3,7 +3,8 @@
 import pytest
 
 from hivewise.routing.messages import Summary
-from hivewise.routing.params import BEACON_S, GRACE_S, TRUST_S
+from hivewise.routing.params import BEACON_S, GRACE_S, ROSTER_HUBS, TRUST_S
+from hivewise.routing.rosters import roster_of
 from spec.checks import check, hubs
 from spec.short_cuts import Piles
 from tests.known.issues import known_issue, should, unless_spared
@@ -158,3 +159,21 @@ def test_a_box_that_only_one_phone_can_reach_has_the_best_offer(struck):
     story.ask("bob", ROAD)
     story.run(GRACE_S)
     should_label_poor_answers([story.ask("bob", ROAD)])
+
+
+# A box that is not on a phone's roster
+
+
+@pytest.mark.long
+@unless_spared("a phone's roster has only about 100 boxes")
+def test_a_phone_is_blocked_from_every_box_on_its_roster(struck):
+    story = town(1, boxes=ROSTER_HUBS + 26)
+    roster = story.devices["ann"].router.homes.search.roster
+    known = {address for _, address in roster_of(roster).hubs}
+    boxes = named(story, "f")
+    left = next(box for box in boxes[::-1] if (story.devices[box].address in known) != struck)
+    story.sever(["ann"], [box for box in boxes if box != left])
+    story.run(TRUST_S)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    should_label_poor_answers(ask_for(story, "bob", 10))

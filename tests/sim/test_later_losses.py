@@ -1,11 +1,11 @@
-"""Resting phones that share an agent are recalled one after another, as each leaves in turn."""
+"""Offers that were held back are found after several losses in a row, of experts or keepers."""
 
 import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.params import REST_S
 from hivewise.routing.peer import Peer
-from tests.sim.test_recalls import ROAD, VANS
+from tests.sim.test_recalls import ROAD, STABLE_S, VANS
 from tests.sim.town import keepers, named
 
 RIDERS = [f"r{n}" for n in range(5)]
@@ -51,3 +51,27 @@ def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_
     story.run(5)
     asked = story.ask(agent, ROAD)
     assert (asked.node, asked.outcome.reason) == ("r0", "expert_lost")
+
+
+@pytest.mark.parametrize("back", [True, False], ids=["restarted", "left down"])
+def test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped(back):
+    story = Story(Peer, seed=2)
+    story.boxes(f"f{n}" for n in range(16))
+    for name in VANS:
+        story.phone(name, {ROAD: 0.95}, dialable=False)
+    story.settle()
+    story.run(50)
+    stopped = keepers(story, ROAD)
+    second, asker, *_ = (box for box in named(story, "f") if box not in stopped)
+    story.publish(second, {ROAD: 0.8, Story.context(9): 0.8})
+    story.run(3)
+    for box in stopped:
+        story.leave(box)
+        story.run(2)
+        if back:
+            story.start(box)
+        story.run(2)
+    story.run(6)
+    story.leave(*VANS)
+    story.load([asker], [ROAD], 2, STABLE_S)
+    assert {one.node for one in story.load([asker], [ROAD], 2, 5)} == {second}

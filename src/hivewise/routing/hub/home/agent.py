@@ -332,6 +332,8 @@ class Agent:
         self._mesh.owed = overdue & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
         self._stirred.update(self.unsettled)
         self._follow_maps()
+        for zone in self._checks.orphaned():
+            self._checks.renew(zone)
         # Cut-offs that one side granted may rest on offers that the other never had.
         if rejoined_at > self._rejoined_at:
             self._recheck_at = min(self._recheck_at, rejoined_at + SPREAD_S)

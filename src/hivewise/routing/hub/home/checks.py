@@ -47,6 +47,7 @@ class Checks:
         """Those that have been repeated. Their answers will still do."""
         self._number = host.random.getrandbits(40)
         self._luck = host.random.getrandbits(16)
+        self._looked_in = -1, 0, -inf
 
     def held(self, zone: int, within_s: float) -> ZoneCutOffs | None:
         """Not those of a keeper that is gone, since their experts may be on its side of a cut."""
@@ -54,6 +55,21 @@ class Checks:
         if cut_offs is None or self._agenda.now > cut_offs.as_of + within_s:
             return None
         return cut_offs if self._mesh.is_present(cut_offs.keeper) else None
+
+    def orphaned(self) -> list[int]:
+        """The zones whose cut-offs came from a keeper that would no longer say if they fell."""
+        mesh = self._mesh
+        state = mesh.changes, mesh.present, max(mesh.restarted_at.values(), default=-inf)
+        if state == self._looked_in:
+            return []
+        self._looked_in = state
+        return [
+            zone
+            for zone, held in self._held.items()
+            if not mesh.is_present(held.keeper)
+            or held.keeper not in mesh.ring.keepers(zone)
+            or held.as_of < mesh.restarted_at.get(held.keeper, -inf)
+        ]
 
     def renew(self, zone: int) -> _Row:
         row = self._rows.get(zone)

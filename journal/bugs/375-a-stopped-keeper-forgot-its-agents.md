@@ -1,0 +1,20 @@
+# 375. A runner-up was missed for over a minute if its keeper had stopped earlier
+
+**Status:** fixed
+
+**Found by:** the independent test under load, fourth pass
+
+**How it showed.** Five of twelve boxes were restarted in turn, and 10 s later a road's six experts were switched off. From 15 to 30 s
+after that, 65 to 88% of answers were good, though the runner-up was a box that never stopped. They were labelled. 0.5.0 has it too.
+
+**Cause.** A keeper tells only the agents that it gave cut-offs to when those fall. A keeper that has restarted, died or handed
+the zone on tells nobody, and the agents went on holding offers back until their cut-offs were due.
+
+**Fix.** An agent asks again for any cut-offs whose keeper has restarted, is gone, or no longer keeps the zone. If the experts go in
+the 3 s before it notices, the runner-up still waits, as in [bug 58](58-resting-runner-up.md).
+
+**Cost.** One check of each such zone, for each agent that holds its cut-offs.
+
+**What failed.** Going by the zone's list of keepers alone. A dead keeper stays on it.
+
+**Test.** `tests/sim/test_later_losses.py::test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped`.
