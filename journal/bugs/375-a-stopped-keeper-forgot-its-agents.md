@@ -18,3 +18,7 @@ the 3 s before it notices, the runner-up still waits, as in [bug 58](58-resting-
 **What failed.** Going by the zone's list of keepers alone. A dead keeper stays on it.
 
 **Test.** `tests/sim/test_later_losses.py::test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped`.
+
+The fix shifted the packets of two other stories. `test_one_hot_question_fills_none_of_its_five_experts` allowed five seconds' capacity, but
+counted for 5.25 s, and so was over on 3 of 8 seeds without the fix too. It now holds every single second to the capacity. The expected failure of
+bug 319 no longer showed on its one seed, and now tries 24 more.

@@ -270,11 +270,13 @@ def test_one_hot_question_fills_none_of_its_five_experts(plain):
     for name, confidence in experts.items():
         story.publish(name, {SPARE: confidence})
     story.run(3)
-    story.served.clear()
+    served = {name: [] for name in story.devices}
+    story.on_served = lambda name: served[name].append(story.devices[name].agenda.now)
     askers = [name for name in named(story, "p") if name not in experts]
     asked = story.load(askers, [SPARE], 600, 5)
     assert shares(asked)[None] <= 0.01
-    assert max(story.served[name] for name in experts) <= 5 * 200
+    times = [served[name] for name in experts]
+    assert min(at[n] - at[n - 200] for at in times for n in range(200, len(at))) >= 1
 
 
 def test_a_device_that_advertises_and_does_not_deliver_gives_no_answers(plain):

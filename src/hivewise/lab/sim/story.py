@@ -105,6 +105,8 @@ class _Witness(Observer):
 
     def visited(self, query_id: int, served: bool | None) -> None:
         self._story.served[self._name] += bool(served)
+        if served:
+            self._story.on_served(self._name)
         if query_id == NO_QUERY:
             return
         asked = self._story.asked[query_id]
@@ -140,6 +142,7 @@ class Story:
         self._unenrolled: set[Device] = set()
         self.served: Counter[str] = Counter()
         """How many queries each node has served for others."""
+        self.on_served: Callable[[str], None] = lambda name: None
         self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
         """Sees each message's sender, receiver and contents."""
 
