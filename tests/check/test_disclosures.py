@@ -46,7 +46,7 @@ PLAIN = {
     "InformedQuery": QUERY,
     "Ask": "nonce segment slot map query keeper expert alias_key opinion first patient "
     "resent_ms for_home salt road run",
-    "Road": "segment from_node to_node x y length_m geographic before after",  # from the public map
+    "Road": "segment from_node to_node x y length_m geographic before after twins",  # the map's
     "Landmarks": "map shape roads free_flow_s",
     "Restarted": "agents",
     "NewRuns": "phones sender",
@@ -59,7 +59,7 @@ PLAIN = {
     "Step": "node chose expected why",
     "Working": "id",
     "Hello": "map layout revocations capacity address willing list_number member dating leading "
-    "clock",
+    "clock from_boxes",
     "ZoneClock": "day digest",  # of the config's time zone
     "Dating": "zone weekend holidays",  # from the config
     "Member": "seat term name version address capacity alias_key standbys map",
