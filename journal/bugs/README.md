@@ -100,7 +100,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
 | [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
-| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | partly fixed |
+| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | fixed |
 | [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
 | [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | open |
 | [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | partly fixed |
@@ -256,7 +256,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [272](272-a-map-with-no-id-or-origin-in-common.md) | Offers from a map with no id or origin in common were dropped, and poorer answers had no label | partly fixed |
 | [273](273-a-survey-turned-a-short-street.md) | A survey gave a short street's two directions each other's trips | fixed |
 | [274](274-a-closed-road-set-a-crescent-aside.md) | Under new ids, closing a road set aside the crescent beside it | fixed |
-| [275](275-a-map-in-doubt-stalled-a-box.md) | One phone whose map was in doubt stalled a box for 7 to 13 s | partly fixed |
+| [275](275-a-map-in-doubt-stalled-a-box.md) | One phone whose map was in doubt stalled a box for 7 to 13 s | fixed |
 | [276](276-an-erase-left-road-ids-after-a-holiday.md) | After a past holiday, an erase left the erased roads' ids in the store | fixed |
 | [277](277-a-stray-road-spoiled-a-change-of-coordinates.md) | One road at 0,0 spoiled a change of coordinates | fixed |
 | [278](278-a-loose-fit-filed-offers-anywhere.md) | A fit that was out by kilometres filed offers under roads that nobody had driven | fixed |
@@ -271,7 +271,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | partly fixed |
 | [294](294-erase-on-a-locked-store.md) | An erase on a locked store failed, and was carried out later | fixed |
 | [295](295-commented-row-stored.md) | A row that was commented out with no space was stored | partly fixed |
-| [296](296-missed-erase-takes-later-trips.md) | An erase that a store had missed took the trips that it got later | partly fixed |
+| [296](296-missed-erase-takes-later-trips.md) | An erase that a store had missed took the trips that it got later | fixed |
 | [297](297-old-copy-erases-a-newer-ones-trips.md) | An erase that an old copy caught up on took a newer copy's trips | fixed |
 | [298](298-rows-in-two-maps-ids-count-twice.md) | Rows in the ids of two maps were stored again, on other roads | partly fixed |
 | [299](299-erase-needs-twice-the-store.md) | Erasing one road needed twice the store's size free | fixed |
@@ -280,8 +280,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [317](317-no-relay-after-a-newer-map.md) | No relay took over if the last box had a newer map, and every question was refused | fixed |
 | [318](318-late-reply-as-a-repeat.md) | A late reply was given to its own question as a repeat that was 1.5 s old | fixed |
 | [319](319-a-keeper-that-slowed-unseen.md) | A hub turns to a keeper that has become slow, and half a second of questions time out | open |
-| [320](320-a-later-loss-recalls-nobody.md) | After recalled phones leave, the next resting phone is sometimes not recalled | partly fixed |
-| [321](321-labels-after-two-erasures.md) | After two restarts with erasures, every answer on an expert's former roads is labelled | open |
+| [320](320-a-later-loss-recalls-nobody.md) | After recalled phones leave, the next resting phone is sometimes not recalled | fixed |
+| [321](321-labels-after-two-erasures.md) | After two restarts with erasures, every answer on an expert's former roads was labelled | fixed |
 | [330](330-sparse-map-doubted.md) | A device whose map lacked many roads, and had moved, went unheard | fixed |
 | [340](340-app-gives-up-its-rights.md) | A client stopped working once its app gave up its rights | fixed |
 | [341](341-short-deadline-in-a-burst.md) | One short deadline in a burst had the rest refused unsent | fixed |
@@ -298,6 +298,58 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [360](360-two-forms-of-an-id-in-one-call.md) | Ids `1` and `1.0` counted twice if they came in one call | fixed |
 | [361](361-missed-erase-between-two-maps.md) | A missed erase was dropped if the map changed before it and after | partly fixed |
 | [362](362-suspension-after-a-wipe.md) | A suspension given after a wipe did not outlast a restore | fixed |
-| [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | partly fixed |
+| [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | fixed |
 | [371](371-retired-boxes-go-on-voting.md) | Retired boxes went on voting at the one box that was left | fixed |
 | [372](372-old-votes-overrule-a-new-holiday.md) | A box that was off during a rollout went by a calendar that no node had | fixed |
+| [374](374-upgrade-step-for-hash-rows.md) | The upgrade steps did not say that rows such as `#late,...` are now refused | fixed |
+| [375](375-a-stopped-keeper-forgot-its-agents.md) | A runner-up was missed for over a minute if its keeper had stopped earlier | fixed |
+| [376](376-box-outside-the-roster.md) | A phone that can reach only a box outside its roster is missed, with no label | open |
+| [380](380-lights-on-unknown-legs.md) | Unknown short legs made a route's interval far too wide | fixed |
+| [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | partly fixed |
+| [382](382-filled-legs-leap-on-the-hour.md) | A trip's time leapt on the hour if some legs were filled from the map | fixed |
+| [383](383-lights-of-four-trips.md) | Routes over lights known from four trips were quicker than in 0.5.0 | partly fixed |
+| [390](390-a-wiped-box-keeps-its-place-in-the-consensus.md) | A wiped box kept its place in the consensus | fixed |
+| [391](391-a-restarted-hub-clears-a-suspicion.md) | A hub restarted as the keepers came back from a short cut, and poor answers had no label | fixed |
+| [392](392-relays-with-another-map-are-no-standbys.md) | A relay with another map was no standby, so it never took over | fixed |
+| [393](393-a-slow-expert-is-given-up-early.md) | An expert on a slow link was given up long before the deadline | partly fixed |
+| [394](394-a-volunteer-drops-the-boxes-calendar.md) | A volunteer that could not reach a box dropped the city's calendar | fixed |
+| [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | fixed |
+| [396](396-a-first-question-about-the-wrong-today.md) | A phone with another time zone got the wrong day's answer to its first question | fixed |
+| [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | fixed |
+| [398](398-opinions-that-could-not-be-demanded.md) | The checker demanded opinions that a hub could not have | fixed |
+| [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
+| [405](405-a-backups-waiting-erase-took-later-trips.md) | A backup's waiting erase took the later trips of a newer store | fixed |
+| [406](406-rows-taken-for-a-closed-roads-trips.md) | A road's rows were dropped as repeats of a closed road's trips | fixed |
+| [407](407-a-log-in-whole-minutes-was-dropped.md) | After new ids, most of a log in whole minutes was dropped | fixed |
+| [408](408-a-source-that-ends-with-anothers-name.md) | Two sources shared trips if one's name ended with the other's | partly fixed |
+| [409](409-an-erase-by-id-took-a-newer-copys-equal-trips.md) | An erase by id took equal trips from a newer copy of the store | fixed |
+| [410](410-an-erase-that-waited-lost-the-usual-spread.md) | An erase on a tight disk threw away the usual spread | fixed |
+| [411](411-a-start-waited-for-an-erase-in-pieces.md) | A node did not start until an erase in pieces had ended | fixed |
+| [412](412-a-former-installations-suspension-came-back.md) | A former installation's suspension came back at a restore | fixed |
+| [413](413-a-newer-store-could-not-read-a-missed-erase.md) | After a restore, a newer store could not read an erase that it had missed | fixed |
+| [414](414-a-clock-that-is-behind-turned-an-answer-back.md) | A clock that is behind turned a changed road's answer back | partly fixed |
+| [415](415-a-log-that-got-its-source-under-new-ids.md) | A log that got its source under new ids counted twice once the first map was back | fixed |
+| [416](416-autumns-hour-counted-twice-under-an-equal-offset.md) | Equal rows of autumn's repeated hour counted twice under a corrected zone | partly fixed |
+| [425](425-a-volunteer-forgot-the-boxes-map.md) | A volunteer forgot the boxes' map | fixed |
+| [426](426-a-quoted-row-that-was-commented-out.md) | A commented-out row was stored if its first cell was quoted | fixed |
+| [427](427-a-service-road-got-the-main-road-s-time.md) | A main road and its service road got each other's time | partly fixed |
+| [428](428-a-split-cell-shifted-a-row.md) | A row with a split cell was stored with its columns shifted | partly fixed |
+| [429](429-a-map-s-short-row-was-shifted.md) | A map's row that lacked a cell was loaded with its columns shifted | partly fixed |
+| [430](430-a-header-within-a-line.md) | A further header with no line break before it was missed | fixed |
+| [431](431-an-interrupted-blocking-call-went-on.md) | An interrupted blocking call went on, and undid a later erase | fixed |
+| [432](432-an-empty-notice-echoed-for-ever.md) | An empty notice of new runs was echoed for ever | fixed |
+| [433](433-a-grid-that-fits-one-block-on.md) | A grid that also fits one block further on has its trips set aside | open |
+| [434](434-many-editions-stalled-a-box.md) | With over 8 editions of the map among its phones, a box stalled again and again | fixed |
+| [435](435-an-alias-that-the-phone-does-not-list.md) | A phone with another map answers under an alias that it does not list | open |
+| [436](436-one-narrow-row-had-sound-ones-refused.md) | One row with no spare delimiter had thousands of sound rows refused | fixed |
+| [437](437-a-map-with-sparse-short-rows-was-refused.md) | A map whose unnamed roads left out the last cell was refused | fixed |
+| [438](438-two-roads-of-one-length.md) | Trips went to an equally long road between the same junctions | fixed |
+| [439](439-an-interrupt-froze-a-blocking-client.md) | An interrupt could freeze a `BlockingClient` for good | fixed |
+| [440](440-a-bypass-hid-a-closure.md) | A closed road's trips went to its service road if a bypass opened too | fixed |
+| [445](445-far-trips-never-connect.md) | Over a 170 ms round trip, every trip of the Python client failed | partly fixed |
+| [446](446-many-roads-at-one-time.md) | A phone took minutes to import many roads at one time, and to start again | partly fixed |
+| [447](447-observe-with-an-unusable-map.md) | `observe` stored nothing while an unusable map lay on the disk | fixed |
+| [448](448-a-second-client-under-gevent.md) | Under gevent, a second `BlockingClient` said that it was closed | fixed |
+| [449](449-a-leap-over-a-road-of-no-time.md) | A trip's time leapt on the hour over a road whose free-flow time is 0 | fixed |
+| [450](450-blended-stops-leapt.md) | Between two hours, the times of a leg with stops leapt, and lay beyond both hours' | partly fixed |
+| [451](451-large-trips-over-lights.md) | Large trips over roads with lights were admitted, and failed at their deadline | partly fixed |
