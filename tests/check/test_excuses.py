@@ -2,8 +2,9 @@
 
 import pytest
 
-from hivewise.lab.check.breaches import LABEL, PERIOD, Breaches
+from hivewise.lab.check.breaches import LABEL, PERIOD, UNPOOLED, Breaches
 from hivewise.lab.world import Event, write_world
+from tests.check.test_new_offers import ask_after_a_new_offer
 
 
 def breaches(run):
@@ -51,3 +52,11 @@ def test_a_supposed_cut_does_not_hide_other_poor_answers_in_its_period(run, othe
     left = breaches(run)
     assert left.excuse_cuts(cut("d", 0, 30)) == excused
     assert left.findings()[PERIOD]["count"] == (not excused)
+
+
+@pytest.mark.parametrize(("struck", "to_s", "count"), [("c", 40, 0), ("c", 15, 3), ("d", 40, 3)])
+def test_a_supposed_cut_excuses_only_the_unpooled_offer_that_it_hides(run, struck, to_s, count):
+    ask_after_a_new_offer(run, [31.1, 32.1, 33.1])
+    left = breaches(run)
+    assert left.excuse_unpooled(cut(struck, 0, to_s))[UNPOOLED] == 3 - count
+    assert left.findings()[UNPOOLED]["count"] == count

@@ -5,7 +5,7 @@ import pytest
 from hivewise.model.consensus import weigh
 
 
-def unpooled(run, times_s, pooled_at_s=None, better=0, **new):
+def ask_after_a_new_offer(run, times_s, pooled_at_s=None, better=0, **new):
     best = run.offer("b", 0.8)
     others = [run.offer(name, 0.75, seconds=61 + n) for n, name in enumerate("def"[:better])]
     run.observe("c", 3, at_s=20)
@@ -13,6 +13,10 @@ def unpooled(run, times_s, pooled_at_s=None, better=0, **new):
     for at_s in times_s:
         panel = [best, *others, *[newest] * (at_s == pooled_at_s)]
         run.ask(at_s, best, consensus=weigh([one.estimate for one in panel])[0])
+
+
+def unpooled(run, times_s, **story):
+    ask_after_a_new_offer(run, times_s, **story)
     return run.check()["warnings"]["unpooled_offer"]["count"]
 
 

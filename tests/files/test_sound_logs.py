@@ -220,9 +220,14 @@ def test_a_log_whose_rows_are_all_commented_out_stores_none(tmp_path):
     assert not read(tmp_path, [f"id,{HEAD}", *rows])[0]
 
 
+NEARLY_ALL = pytest.param(
+    range(29), marks=pytest.mark.xfail(strict=True, reason="known issue: one sound row is too few")
+)
+
+
 @pytest.mark.parametrize("note", ["", "jam"])
 @pytest.mark.parametrize("end", ["", ","])
-@pytest.mark.parametrize("split", [range(1), range(20), range(20, 30)], ids=str)
+@pytest.mark.parametrize("split", [range(1), range(20), range(20, 30), NEARLY_ALL], ids=str)
 def test_a_row_with_a_split_cell_is_named_though_its_last_is_empty(tmp_path, split, end, note):
     cells = {True: "High St, north,15,120,", False: f"Mill Rd,15,120,{note}"}
     rows = [f"1,2027-01-04T08:10,clear,{cells[n in split]}{end}" for n in range(30)]

@@ -47,3 +47,19 @@ def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one():
     lost_run = Report("bob", 1, b"old key!" * 4, 1, ["f1"], True, 100_000, offers)
     story.network.call(story.devices["f0"], lambda router: router.hub.keeper.take([lost_run]))
     assert story.ask("f0", ROAD, deadline_ms=150).outcome.consensus.experts == 2
+
+
+@pytest.mark.parametrize("gap_s", [10, 25])
+def test_a_new_offer_joins_the_consensus_of_rare_questions_after_another_phone_restarts(gap_s):
+    story = Story(Peer)
+    story.boxes(f"f{n}" for n in range(4))
+    for name, knows in ("ann", {ROAD: 0.9}), ("bob", {}), ("cy", {}):
+        story.phone(name, knows, dialable=False)
+    story.settle()
+    story.start("cy")
+    story.run(15)
+    story.publish("bob", {ROAD: 0.7})
+    story.run(11)
+    story.impair("bob", delay_s=0.25)  # no reply can wait for it, so its opinion must be kept
+    asked = story.load(["f0"], [ROAD], 1 / gap_s, 3 * gap_s)
+    assert asked[-1].vouched and asked[-1].outcome.consensus.experts == 2

@@ -131,6 +131,8 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
     story.phone("rider", {road("p1"): 0.8, road("p2"): 0.5}, dialable=False)
     story.settle()
     story.run(KEEP_ALIVE_S + GRACE_S)
+    for device in map(story.devices.get, relays):
+        assert device.address in device.router.homes.search.known().standbys
     for name in () if while_cut_off else relays:
         story.remap(name, fewer_roads)
         story.run(3)
@@ -156,6 +158,8 @@ def test_a_volunteer_that_gets_another_map_while_cut_off_remembers_the_boxes_map
     story.run_until(lambda: story.status("relay").role == "volunteer", KEEP_ALIVE_S)
     story.partition("relay")
     story.remap("relay", CityMap(list(grid_city().segments.values())[:-1]))
+    story.load(["relay"], [road("p1")], 10, 2 * GRACE_S)
+    assert story.status("relay").role != "volunteer"
     assert story.devices["relay"].router.links.boxes_map == grid_city().digest
 
 
