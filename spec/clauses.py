@@ -141,9 +141,6 @@ CLAUSES: dict[str, Clause] = {
     "a companion that restarts has lost its offers": text(
         Piles, "~present | emptied", "~present", _RESTART
     ),
-    "only a hub with a quorum throughout spares a restart": text(
-        Piles, "(restarted, 0) if", "(restarted, restarted) if", _RESTART
-    ),
     "a loss just after a return counts": text(
         Piles, "until = at + 2 * EPOCH_S + PRESENT_S", "until = at", _LARGE
     ),

@@ -37,6 +37,22 @@ def test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped(struck):
     should_be_answered_by("ann", ask_for(story, "f0", 5))
 
 
+@pytest.mark.long
+@unless_spared("a box that is back quickly while another is not counts as a break for every hub")
+def test_two_boxes_of_twenty_restart_and_most_answers_are_soon_unlabelled(struck):
+    story = town(1, boxes=20)
+    story.kill("f18", "f19")
+    story.run(4 if struck else 12)
+    story.start("f18")
+    story.run(GRACE_S)
+    story.start("f19")
+    story.run(60)
+    asked = story.load(named(story, "f")[:18], [ROAD], 10, 10)
+    assert all(one.node == "low" for one in asked)
+    labelled = sum(one.degraded for one in asked)
+    should(labelled < len(asked) / 2, f"{labelled} of {len(asked)} good answers are labelled")
+
+
 @unless_spared("one slow seed cannot take a crowd's handshakes in time")
 def test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time(struck):
     story = Story(Peer, seed=1)

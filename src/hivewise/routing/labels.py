@@ -246,17 +246,15 @@ class HubTrust:
     def _see(self, present: int, now: float) -> tuple[int, int]:
         """Returns the hubs that count as a break, and those that count as trouble.
 
-        A hub that has restarted labels all that it relays, and has forgotten the offers that it
-        held. So it is as good as dead, which costs other hubs no labels. But if this hub was itself
-        without a quorum meanwhile, its askers may have been with that one, and trust it still.
+        A hub that has restarted has forgotten the offers that it held. If this hub was without a
+        quorum meanwhile, its askers may have been with that one, and yet trust this.
         """
         while self._restarts and self._restarts[0][0] <= now - GRACE_S:
             self._restarts.popleft()
         restarted, quorum = sum({hub for _, hub in self._restarts}), self.quorum
         was_apart = now > quorum.heard_at + PRESENT_S or now < quorum.wary_until + PRESENT_S
-        emptied, spared = (restarted, 0) if was_apart else (0, restarted)
-        flapping, uncleared = self.contacts.see(present, now, emptied)
-        return flapping | uncleared & ~spared, self.contacts.suspects & ~spared
+        flapping, uncleared = self.contacts.see(present, now, restarted if was_apart else 0)
+        return flapping | uncleared, self.contacts.suspects
 
     def judge(
         self, now: float, present: int, quorum_at: float, majority_at: float, troubled: bool,
