@@ -15,7 +15,8 @@ describes up to 10 segments and the five roads nearest its area, by which it is 
 **Cost.** Each sealed erase takes 4 KB, not 540 bytes, so that its size shows none of that.
 
 **What is left.** It is still dropped if the present map lacks one of its segments, has moved its area, or has changed
-the roads of a longer list. Nothing is shared until the rider says so. Also, the promise is that an erase leaves only a
+the roads of a longer list. A segment may be lacking if the store has all the listed roads just as the erase's map had
+them (421). Nothing is shared until the rider says so. Also, the promise is that an erase leaves only a
 40-bit hash, but a device whose store was ever lost or restored keeps the sealed filter. Both that and the promise to
 erase again cannot hold: trips that are away leave no hash, so only something that decides the filter can find them
 later.
@@ -23,4 +24,5 @@ later.
 **What failed.** Nothing.
 
 **Test.** `tests/store/test_restores.py::test_a_missed_erase_outlasts_new_maps_before_and_after_it` and the test after
-it. The next two are expected to fail.
+it. The area of `test_a_missed_erase_outlasts_a_new_origin` and `test_an_erase_on_a_restored_device_leaves_no_filter`
+are expected to fail.

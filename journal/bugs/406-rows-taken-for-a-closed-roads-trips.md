@@ -11,8 +11,8 @@ there". 0.5.0 did the same.
 
 **Fix.** It covers every trip whose id no longer names its road.
 
-**Cost.** A rebuilt road counts as another. So its old rows are stored again if three or more, and 2%, of them were
-corrected in the log.
+**Cost.** A rebuilt road counts as another. So its old rows are stored again if many of them were corrected in
+the log (423).
 So they are if the store lacks most of the log's earlier rows for that road.
 
 **What failed.** Nothing.

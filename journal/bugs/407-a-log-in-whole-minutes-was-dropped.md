@@ -15,7 +15,7 @@ those trips' id and time, but other seconds or weather, and the call lacks those
 cannot be a retry of rows that had none, so they are new as well.
 
 **Cost.** Such a call reads the stored trips of its period once more, which was not timed. An old log in the old ids is
-stored on the wrong road if that many of its rows were corrected, or if it has one or two rows and a new source.
+stored on the wrong road if many of its rows were corrected (423), or if it has one or two rows and a new source.
 
 **What failed.** A higher share of matches was not chosen: roads can agree in any share, and an old log matches less
 once some of its trips are erased.

@@ -23,8 +23,9 @@ Result = TypeVar("Result")
 
 
 class _Loop(asyncio.SelectorEventLoop):
-    def __init__(self) -> None:
+    def __init__(self, thread: threading.Thread) -> None:
         super().__init__()
+        self.thread = thread
         self.runners: list[_Runner] = []
         """Those that have yet to finish. It stops with the last."""
 
@@ -79,14 +80,20 @@ class _Runner:
         self._open = True
         self._calls: set[_Call[Any]] = set()
         self._tasks: dict[_Call[Any], asyncio.Task[Any]] = {}
-        host = _runner_here()
-        self._loop: _Loop = host._loop if host else _Loop()
-        self._loop.runners.append(self)
-        if host:
-            self._thread: threading.Thread = host._thread
-        else:
-            self._thread = threading.Thread(target=self._run, name="hivewise", daemon=True)
-            self._thread.start()
+        self._loop: _Loop
+        if not self._share_a_loop():
+            ready: _Call[None] = _Call()
+            threading.Thread(target=self._run, args=[ready], name="hivewise", daemon=True).start()
+            ready.result()
+
+    def _share_a_loop(self) -> bool:
+        while loop := _loop_here():
+            if loop.runners:
+                self._loop = loop
+                loop.runners.append(self)
+                return True
+            loop.thread.join()  # it is stopping
+        return False
 
     def wait(self, work: Callable[[], Awaitable[Result]]) -> Result:
         call: _Call[Result] = _Call()
@@ -106,13 +113,13 @@ class _Runner:
         if self._start(self._finish, call, last=True):
             call.wait()
             if not self._loop.runners:
-                self._thread.join()
+                self._loop.thread.join()
             call.result()
 
     def _start(
         self, work: Callable[[], Awaitable[Result]], call: _Call[Result], last: bool
     ) -> bool:
-        if threading.current_thread() is self._thread:
+        if threading.current_thread() is self._loop.thread:
             raise BadRequest("a BlockingClient cannot be called from its own thread")
         if sys.is_finalizing():  # which has stopped the thread
             return False
@@ -159,7 +166,20 @@ class _Runner:
             else:
                 self._loop.stop()
 
-    def _run(self) -> None:
+    def _run(self, ready: _Call[None]) -> None:
+        try:
+            # Another green thread may have begun a loop while this one was starting.
+            if not (is_shared := self._share_a_loop()):
+                self._loop = _Loop(threading.current_thread())
+                self._loop.runners.append(self)
+        except BaseException as error:
+            ready.set_exception(error)
+            return
+        ready.set_result(None)
+        if not is_shared:
+            self._run_loop()
+
+    def _run_loop(self) -> None:
         loop = self._loop
         with ExitStack() as ending:
             ending.callback(loop.close)
@@ -181,12 +201,11 @@ class _Runner:
                     call.set_exception(Unavailable(_CLOSED))
 
 
-def _runner_here() -> _Runner | None:
-    """One whose loop is running, though Python takes this for another thread."""
+def _loop_here() -> _Loop | None:
+    """One that is running, though Python takes this for another thread."""
     with suppress(RuntimeError):
         if isinstance(loop := asyncio.get_running_loop(), _Loop):
-            here = threading.current_thread()
-            return next((runner for runner in loop.runners if runner._thread is not here), None)
+            return None if loop.thread is threading.current_thread() else loop
     return None
 
 

@@ -37,3 +37,20 @@ def test_two_clients_share_the_loop_until_both_have_closed(monkeypatch, order):
     assert last.wait(running_loop) is loop
     last.close()
     assert loop.is_closed()
+
+
+def test_a_client_shares_a_loop_that_began_while_its_thread_was_starting(monkeypatch):
+    def only_on_the_new_thread():
+        if threading.current_thread() is caller:
+            raise RuntimeError("no running event loop")
+        return loop
+
+    host, caller = _Runner(), threading.current_thread()
+    loop = host.wait(running_loop)
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "get_running_loop", only_on_the_new_thread)
+        late = _Runner()
+    host.close()
+    used = late.wait(running_loop)
+    late.close()
+    assert used is loop and loop.is_closed()

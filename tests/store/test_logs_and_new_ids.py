@@ -185,3 +185,56 @@ def test_sources_share_no_trip_though_one_s_name_ends_with_the_other_s(start, ob
 def test_nor_do_they_if_their_equal_rows_have_equal_ids(start):
     (store := start()).add([[trip(60, id=id) for id in ("trips.csv/1", "lane2/trips.csv/1")]])
     assert store.count == 2
+
+
+LIKE_A_MADE_ID = "van7/9f86d081884c7d65/1"
+
+
+def test_an_id_that_only_looks_made_by_an_import_may_get_a_source(start):
+    store = start()
+    for id in (LIKE_A_MADE_ID, f"depot/{LIKE_A_MADE_ID}"):
+        store.add([[trip(60, id=id)]])
+    assert store.count == erase(store, ids=[LIKE_A_MADE_ID]).erased == 1
+
+
+def test_such_an_id_may_be_sent_again_for_a_trip_that_first_had_none(start):
+    (store := start()).add([[replace(trip(60), id=None, repeat=1)]])
+    for id in (LIKE_A_MADE_ID, LIKE_A_MADE_ID, f"depot/{LIKE_A_MADE_ID}"):
+        (receipt,), _ = store.add([[trip(60, id=id)]])
+        assert receipt.duplicates == 1
+
+
+def in_minutes(slow, rows):
+    return [(6, n, 120 if n % 10 == slow else 60) for n in rows]
+
+
+@pytest.mark.parametrize("source", [None, "van"])
+@pytest.mark.parametrize(("first", "added"), [(0, 30), (0, 3), (1000, 30)])
+def test_a_longer_export_in_whole_minutes_keeps_its_new_rows(
+    start, city, observe, source, first, added
+):
+    observe(store := start(), in_minutes(3, range(first, 1030)))
+    store.set_map(raised(city, 1))
+    observe(store, in_minutes(7, range(1000)), source)
+    assert observe(store, in_minutes(7, range(1000 + added)), source) == (added, 1000)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+@pytest.mark.parametrize(
+    "log",
+    [
+        [(6, n, 40 + n % 7) for n in range(200)],
+        pytest.param(
+            in_minutes(3, range(200)),
+            marks=pytest.mark.xfail(strict=True, reason="known issue: it is like another road's"),
+        ),
+    ],
+    ids=["seconds", "minutes"],
+)
+def test_an_old_log_is_known_with_a_tenth_corrected(start, city, observe, log, is_rebuilt):
+    observe(store := start(), log)
+    road, others = city.segments[6], [road for n, road in city.segments.items() if n != 6]
+    rebuilt = CityMap([*others, replace(road, length_m=road.length_m / 2)])
+    store.set_map(rebuilt if is_rebuilt else raised(city, 1))
+    corrected = [(n, at, s + 60 * (at % 10 == 5)) for n, at, s in log]
+    assert [observe(store, corrected) for _ in range(2)] == [(20, 180), (0, 200)]

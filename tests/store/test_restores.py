@@ -341,7 +341,28 @@ def test_a_missed_erase_follows_its_road_and_takes_no_other(
     assert change != "ids" or "trip-1-55" not in stored_ids(data)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: the present map lacks its road")
+@pytest.mark.parametrize(
+    "filters",
+    [
+        {"segments": [1]},
+        pytest.param(
+            {"area": HOME},
+            marks=pytest.mark.xfail(strict=True, reason="known issue: the map has moved its area"),
+        ),
+    ],
+    ids=str,
+)
+def test_a_missed_erase_outlasts_a_new_origin(phone, start, stop, data, city, filters):
+    roads = list(city.segments.values())
+    phone.back_up("monday")
+    replace_store(data)
+    erase(start(city=CityMap(roads[:-1])), **filters)
+    stop()
+    replace_store(data, (data.parent / "monday/data" / FILE_NAME).read_bytes())
+    assert start(city=CityMap(replace(road, x=road.x + 100_000) for road in roads)).count == 3
+    assert "trip-2-55" in stored_ids(data)
+
+
 def test_a_missed_erase_outlasts_a_map_that_has_closed_its_road(phone, start, stop, data, city):
     roads = list(city.segments.values())
     phone.back_up("monday")
@@ -398,6 +419,17 @@ def test_an_erase_is_not_done_again_on_a_store_that_ran_on_elsewhere(
     assert store.count == 7 and not shown(store) and "erasures" in store.warnings[0]
     assert phone.start().count == 7
     assert erase(phone.start(), **filters).erased == (4 if filters else 7)
+
+
+def test_an_erase_of_everything_that_had_to_wait_outlasts_a_restart(phone, monkeypatch):
+    def refuse(_):
+        raise StoreUnwritable("the folder cannot be written")
+
+    with monkeypatch.context() as locked:
+        locked.setattr(Database, "destroy", refuse)
+        assert erase(phone.start()).pending
+        assert not phone.start().count
+    assert not (store := phone.start()).count and not store.delay
 
 
 def test_a_copy_from_a_clock_that_was_ahead_is_emptied_again(phone, monkeypatch):

@@ -87,8 +87,21 @@ def at_start(erasure: Pinned, city: CityMap, roads: Roads, stored_map: str) -> P
         return erasure
     if meant == stored_map:
         return pinned(erasure, None, roads)
-    is_alike = erasure.roads_digest and erasure.roads_digest == _roads_digest(erasure, city)
-    return replace(erasure, map_digest=city.digest) if is_alike else _followed(erasure, city, roads)
+    if erasure.roads_digest and erasure.roads_digest == _roads_digest(erasure, city):
+        return replace(erasure, map_digest=city.digest)
+    if followed := _followed(erasure, city, roads):
+        return followed
+    return pinned(erasure, None, roads) if _names_stored_roads(erasure, roads) else None
+
+
+def _names_stored_roads(erasure: Pinned, roads: Roads) -> bool:
+    """Whether the store has just its roads under its ids, each exactly as it describes them."""
+    named = set(erasure.segments or ())
+    if erasure.area is not None or len(erasure.places) < len(named):
+        return False
+    rows = [row for key, row in roads.described().items() if _id_of(key, roads) in named]
+    stored = {row.lies_at.road if row else None for row in rows}
+    return stored == {place.road for place in erasure.places}
 
 
 def _followed(erasure: Pinned, city: CityMap, roads: Roads) -> Pinned | None:

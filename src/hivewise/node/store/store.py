@@ -501,9 +501,7 @@ class Store:
         self._database.destroy()
         if not wishes.erased:
             self._controls.drop_fingerprints()
-        stored.state = replace(
-            stored.state, emptied=wishes.emptied, erased=wishes.erased, scrub_due=False
-        )
+        stored.note_emptied(wishes.emptied, wishes.erased)
 
     def _erase_again(self, in_pieces: bool) -> None:
         """An old copy of the store has come back, with trips that were erased since."""

@@ -378,11 +378,16 @@ class StoredModel:
         cells = dict.fromkeys(self.model.cells)
         today, version = self.model.today, self._next_version()
         publication = self.model.review(today, version, replace=cells, renew_prior=True)
-        state = replace(_recounted(self.state, 0), log=LogEnd(), held=(), cut_loose=())
+        state = replace(self.state, count=0, log=LogEnd(), held=(), cut_loose=())
         state = replace(state, set_backs=(), by_old_calendar=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
         self.ends = TripEnds(self._secret, self.roads, self._zone)
         self.review(self.model.today, self._private)
+
+    def note_emptied(self, emptied: int, erased: int) -> None:
+        """Only once the file is gone. Saved in that, this state would spare its trips."""
+        state = _recounted(self.state, 0)
+        self.state = replace(state, emptied=emptied, erased=erased, scrub_due=False)
 
     def save(self) -> None:
         """Stores whatever has changed only in memory, if the disk lets it."""

@@ -38,7 +38,7 @@ _MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
 """Any `_name`, in the id that an import with a source gives a row."""
 _FEWEST_MATCHES: Final = 3
 _MOST_CORRECTED: Final = 0.02
-"""The share of a log's rows that may have been changed since it was last imported."""
+"""The share of a coarse log's rows that may have been changed since it was last imported."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -151,9 +151,9 @@ class TripTable:
                     forms = self._forms(o, former.get(o.segment, ()))
                     keys.update(Trip.of(form).key() for form in forms)
         keys.update(_id_key(o.id) for batch in batches for o in batch if o.id)
-        known = [
-            (trip, self._as_sent_again(trip)) for trip in self._with_keys(keys) if trip.content()
-        ]
+        sound = [trip for trip in self._with_keys(keys) if trip.content()]
+        chosen = _chosen_names(batches) if any(t.repeat and t.id for t in sound) else set()
+        known = [(trip, self._as_sent_again(trip, chosen)) for trip in sound]
         if self.former_zones:
             _number_again(known, [self.zone, *self.former_zones])
         for batch in batches if self.roads.moved else ():
@@ -174,7 +174,7 @@ class TripTable:
         times = [o.time, *(on_clock(at, zone) for at in moments for zone in self.former_zones)]
         return [replace(o, segment=id, time=at) for id in (o.segment, *former_ids) for at in times]
 
-    def _as_sent_again(self, trip: Trip) -> dict[bytes, str | None]:
+    def _as_sent_again(self, trip: Trip, chosen: set[str]) -> dict[bytes, str | None]:
         """Each content with which a sound trip may come again, and the id that it would then have.
 
         A retry has the road's id as it was, and a later export has it as it is now.
@@ -185,7 +185,7 @@ class TripTable:
         o, found = trip.observation(), dict[bytes, str | None]()
         names = [_name(form) for form in self._forms(o, [trip.sent_as])]
         if trip.repeat and trip.id:  # it got its id later, perhaps under a third map
-            names += _MADE_NAME.findall(trip.id)
+            names += [name for name in _MADE_NAME.findall(trip.id) if name not in chosen]
         for form in (replace(o, segment=trip.sent_as), o):
             id = trip.id
             for name in names:
@@ -218,23 +218,27 @@ class TripTable:
         is_old = (sum(others) >= _FEWEST_MATCHES and sum(others) > len(others) / 2) or (
             len(matches) > max(len(rivals) / 2, len(rivals) - len(others)) and not is_new_source
         )
-        if not is_old or self._contradict(set(rivals), set(rivals) - former - present):
+        if not is_old or self._contradict(set(rivals), matched):
             for trip, ids in equals:
                 ids.pop(trip.content(), None)
 
-    def _contradict(self, rows: set[bytes], unknown: set[bytes]) -> bool:
-        """Whether many stand in the place of other trips that were sent with their id and time.
+    def _contradict(self, rows: set[bytes], matched: set[bytes]) -> bool:
+        """Whether many stand in the place of other trips, of a road that had their id.
 
-        Two detectors that log in coarse units agree in most rows. A log agrees with itself in all.
+        Two detectors that log in coarse units agree in most rows. A log agrees with itself in all
+        but those that were corrected.
         """
-        fewest = max(_FEWEST_MATCHES, int(_MOST_CORRECTED * len(rows)))
-        if len(places := {_CONTENT.unpack(content)[:2] for content in unknown}) < fewest:
+        if len(places := {_CONTENT.unpack(row)[:2] for row in rows - matched}) < _FEWEST_MATCHES:
             return False
-        sql = "SELECT sent_as, time, weather, seconds FROM trips WHERE time BETWEEN ? AND ?"
-        sql += f" AND sent_as IN ({','.join({str(place[0]) for place in places})})"
+        sql = "SELECT sent_as, time, weather, seconds, generation FROM trips"
+        ids = ",".join({str(place[0]) for place in places})
+        sql += f" WHERE time BETWEEN ? AND ? AND sent_as IN ({ids})"
         times, sent = [place[1] for place in places], {_CONTENT.unpack(row) for row in rows}
         stored = self._database.select(sql, min(times), max(times))
-        return len(places & {row[:2] for row in stored if row not in sent}) >= fewest
+        former = (row[:4] for row in stored if self.roads.now((row[0], row[4])) != row[0])
+        differing = len(places & {row[:2] for row in former if row not in sent})
+        share = _most_corrected([row[3] for row in sorted(sent)])
+        return differing >= max(_FEWEST_MATCHES, int(share * (differing + len(matched))))
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
@@ -337,7 +341,7 @@ class _Admission:
 
     def _index(self, trip: Trip, content: bytes, id: str) -> None:
         self._by_id[content, id] = trip
-        for plain in _shorter_ids(id):
+        for plain in _shorter_ids(id, content):
             self._sourced.setdefault((content, plain), trip.number)
 
     def add(self, batch: Sequence[Observation], trips: Sequence[Trip]) -> Receipt:
@@ -384,7 +388,7 @@ class _Admission:
 
     def _renamed(self, id: str, content: bytes) -> Trip | None:
         """The stored trip that has this id with no source, or hashed. It takes the whole id."""
-        plain = _shorter_ids(id)
+        plain = _shorter_ids(id, content)
         hashed = ((hashed_id(name), name) for name in (id, *plain))
         for former, name in (*zip(plain, plain, strict=True), *hashed):
             if trip := self._by_id.pop((content, former), None):
@@ -410,6 +414,16 @@ class _Admission:
             place += 1
         self._taken[content, label] = place
         return equal[place] if place < len(equal) else None
+
+
+def _most_corrected(seconds: Sequence[float]) -> float:
+    """The share of a log's rows that may differ from the stored trips, if it is still their log.
+
+    Another road differs from it at least half as often as its own rows do from one to the next, if
+    the two vary independently. In coarse units they may not: both can change only at rush hour.
+    """
+    changing = sum(a != b for a, b in pairwise(seconds)) / len(seconds)
+    return changing / 4 if changing > 1 / 2 else _MOST_CORRECTED
 
 
 def _number_again(known: list[_Known], zones: Sequence[tzinfo]) -> None:
@@ -438,7 +452,7 @@ def _number_again(known: list[_Known], zones: Sequence[tzinfo]) -> None:
             content = Trip.of(trip.observation()).content()
             trip.repeat = int(number(content, "", None if anew else str(trip.repeat)))
         for content, id in ids.items():
-            if id and _MADE_NAME.search(id):
+            if id and _made_name(id, content):
                 series, own = id.rsplit("/", 1)
                 ids[content] = f"{series}/{number(content, series, None if anew else own)}"
 
@@ -488,16 +502,31 @@ def _name(o: Observation) -> str:
     return f"/{row_name(row_text(o.segment, o.time, o.weather, o.seconds))}/"
 
 
+def _made_name(id: str, content: bytes) -> re.Match[str] | None:
+    """Where the id has that row's name. A sender's own id may merely look as if it did."""
+    if not (found := _MADE_NAME.search(id)):
+        return None
+    segment, time, weather, seconds = _CONTENT.unpack(content)
+    o = Observation(segment, datetime.min + time * _MICROSECOND, WEATHERS[weather], seconds)
+    return found if found[0] == _name(o) else None
+
+
+def _chosen_names(batches: Sequence[Sequence[Observation]]) -> set[str]:
+    """The parts of their ids that look like a row's name, but are the sender's own."""
+    sent = chain.from_iterable(batches)
+    return {name for o in sent for name in _MADE_NAME.findall(o.id or "") if name != _name(o)}
+
+
 def _segment_in(content: bytes) -> int:
     return int(_CONTENT.unpack(content)[0])
 
 
-def _shorter_ids(id: str) -> list[str]:
+def _shorter_ids(id: str, content: bytes = b"") -> list[str]:
     """What follows each slash, as a source's name may have some too, with or without a `.0`.
 
-    In an id that an import made, all that comes before the row's name is the source.
+    In an id that an import made from `content`, all that comes before the row's name is the source.
     """
-    made = _MADE_NAME.search(id)
+    made = _made_name(id, content) if content else None
     parts = id[made.start() if made else 0 :].split("/")
     found = ["/".join(parts[first:]) for first in range(1, len(parts))]
     if id.endswith(".0") and parts[-1][:-2].isdigit():
