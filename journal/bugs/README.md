@@ -100,7 +100,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | fixed |
 | [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
 | [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
-| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | fixed |
+| [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | partly fixed |
 | [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
 | [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | open |
 | [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | partly fixed |
@@ -318,6 +318,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | fixed |
 | [398](398-opinions-that-could-not-be-demanded.md) | The checker demanded opinions that a hub could not have | fixed |
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
+| [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | open |
 | [405](405-a-backups-waiting-erase-took-later-trips.md) | A backup's waiting erase took the later trips of a newer store | fixed |
 | [406](406-rows-taken-for-a-closed-roads-trips.md) | A road's rows were dropped as repeats of a closed road's trips | fixed |
 | [407](407-a-log-in-whole-minutes-was-dropped.md) | After new ids, most of a log in whole minutes was dropped | fixed |
@@ -330,6 +331,13 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [414](414-a-clock-that-is-behind-turned-an-answer-back.md) | A clock that is behind turned a changed road's answer back | partly fixed |
 | [415](415-a-log-that-got-its-source-under-new-ids.md) | A log that got its source under new ids counted twice once the first map was back | fixed |
 | [416](416-autumns-hour-counted-twice-under-an-equal-offset.md) | Equal rows of autumn's repeated hour counted twice under a corrected zone | partly fixed |
+| [417](417-a-waiting-erase-of-everything-was-dropped.md) | An erase of everything that had to wait was dropped at the next start | fixed |
+| [418](418-a-longer-export-lost-its-new-rows.md) | After new ids, a longer export in whole minutes lost most of its new rows | fixed |
+| [419](419-an-id-like-a-made-one-counted-twice.md) | A log with ids like `van7/9f86d081884c7d65/1` counted twice once it got a source | fixed |
+| [420](420-a-retry-with-such-an-id-was-refused.md) | An exact retry got 409 if its id was like `van7/9f86d081884c7d65/1` | fixed |
+| [421](421-a-missed-erase-after-a-new-origin.md) | A missed erase of a segment was dropped after a new origin | fixed |
+| [422](422-gevent-clients-opened-together.md) | Under gevent, clients that were opened at the same time said that they were closed | fixed |
+| [423](423-a-corrected-old-log-was-stored-twice.md) | An old log with corrected rows was stored twice after new ids | partly fixed |
 | [425](425-a-volunteer-forgot-the-boxes-map.md) | A volunteer forgot the boxes' map | fixed |
 | [426](426-a-quoted-row-that-was-commented-out.md) | A commented-out row was stored if its first cell was quoted | fixed |
 | [427](427-a-service-road-got-the-main-road-s-time.md) | A main road and its service road got each other's time | partly fixed |
