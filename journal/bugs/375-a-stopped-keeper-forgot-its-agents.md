@@ -10,12 +10,13 @@ after that, 65 to 88% of answers were good, though the runner-up was a box that 
 **Cause.** A keeper tells only the agents that it gave cut-offs to when those fall. A keeper that has restarted, died or handed
 the zone on tells nobody, and the agents went on holding offers back until their cut-offs were due.
 
-**Fix.** An agent asks again for any cut-offs whose keeper has restarted, is gone, or no longer keeps the zone. If the experts go in
-the 3 s before it notices, the runner-up still waits, as in [bug 58](58-resting-runner-up.md).
+**Fix.** An agent asks again for any cut-offs whose keeper has restarted, is gone, or no longer keeps the zone, and holds the
+offers of its linked devices to the new ones. A resting runner-up may still wait, as in [bug 58](58-resting-runner-up.md).
 
 **Cost.** One check of each such zone, for each agent that holds its cut-offs.
 
-**What failed.** Going by the zone's list of keepers alone. A dead keeper stays on it.
+**What failed.** Going by the zone's list of keepers alone. A dead keeper stays on it. Fetching the new cut-offs without applying them: a keeper
+that has just started grants none, and so has none to reopen. The independent test of the routing fixes showed that in 2 of 4 runs with eleven restarts.
 
 **Test.** `tests/sim/test_later_losses.py::test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped`.
 

@@ -1,6 +1,6 @@
 # 397. Relays with other maps still made all answers labelled after a cut
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the routing fixes
 
@@ -10,12 +10,11 @@ with the second fix of [bug 370](370-relay-with-another-map-steps-up.md). A rela
 **Cause.** Such a relay still joined any volunteer whose map it did not know for the boxes'. And relays whose map has the boxes' zones join
 them and retire within seconds, which can look like hubs that come and go.
 
-**Fix.** A volunteer that hears no listed hub joins no hub with other zones. Of two such volunteers, the one whose `layout` is lower retires.
-A relay without the boxes' map again waits 30 s longer to step up.
+**Fix.** A relay without the boxes' map again waits 30 s longer to step up. Longer cuts, and a relay that takes its old map for the boxes', still cost labels.
 
 **Cost.** If every box dies while no standby has their map, a phone takes over 30 s later than in 0.5.0.
 
-**What failed.** The first rule without the wait: in the simulator, one cut in three still ended in labels. With both, none of 60 cuts of 50 s did.
+**What failed.** Joining no hub with other zones mended the rest, but [lost labels](377-a-relay-stayed-a-hub-by-itself.md), and was undone.
 
 **Test.** In `tests/sim/test_standbys.py`, `test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer` and
-`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`.
+`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`. The first, and the second's long cuts, are expected to fail.

@@ -53,9 +53,10 @@ def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_
     assert (asked.node, asked.outcome.reason) == ("r0", "expert_lost")
 
 
+@pytest.mark.parametrize(("seed", "gap_s"), [(2, 2), (3, 0.1)])
 @pytest.mark.parametrize("back", [True, False], ids=["restarted", "left down"])
-def test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped(back):
-    story = Story(Peer, seed=2)
+def test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped(back, gap_s, seed):
+    story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(16))
     for name in VANS:
         story.phone(name, {ROAD: 0.95}, dialable=False)
@@ -67,10 +68,10 @@ def test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped(
     story.run(3)
     for box in stopped:
         story.leave(box)
-        story.run(2)
+        story.run(gap_s)
         if back:
             story.start(box)
-        story.run(2)
+        story.run(gap_s)
     story.run(6)
     story.leave(*VANS)
     story.load([asker], [ROAD], 2, STABLE_S)

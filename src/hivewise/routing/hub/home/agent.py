@@ -334,6 +334,9 @@ class Agent:
         self._follow_maps()
         for zone in self._checks.orphaned():
             self._checks.renew(zone)
+            for r in self._in_zone.get(zone, ()):
+                if r.offers[zone] != r.shown.get(zone):
+                    self._checks.add(r, zone)
         # Cut-offs that one side granted may rest on offers that the other never had.
         if rejoined_at > self._rejoined_at:
             self._recheck_at = min(self._recheck_at, rejoined_at + SPREAD_S)

@@ -62,7 +62,7 @@ class Mesh:
         """Every hub in contact has this list or a later one."""
         self.other_maps = self.in_charge = False
         self.outdated = False
-        """Whether this volunteer must give way to hubs with another map, and not join them."""
+        """Whether this volunteer has found the listed hubs again, and lacks their map."""
         self.prompt = True
         """Whether news of offers is reaching this hub in good time."""
         self.load = self.phones = self.owed = 0
@@ -155,10 +155,9 @@ class Mesh:
             link.send(m.Members([held]))
         if link in self.peers:
             return
-        if link.layout != self._layout and self._is_among_volunteers():
-            # If they joined, all that either hears would label for minutes. So one gives way.
-            leads = member.seat >= FIRST_LISTED or hello.map == self._links.boxes_map
-            self.outdated |= leads or link.layout > self._layout
+        leads = member.seat >= FIRST_LISTED or hello.map == self._links.boxes_map
+        if leads and link.layout != self._layout and self._is_among_volunteers():
+            self.outdated = True  # if it joined them, they would label for minutes
             return
         self.peers.append(link)
         self._beat(link)
@@ -191,7 +190,7 @@ class Mesh:
             self.on_return(1 << member.seat)
 
     def on_heartbeat(self, link: Neighbour, beat: m.Heartbeat) -> None:
-        if link.member is None or link.hello is None or link.beat_at == -inf:
+        if link.member is None or link.hello is None or (self.outdated and link not in self.peers):
             return
         now, heard_s = self._agenda.now, beat.heard_ms / 1000
         sent_at = now - self._agenda.waited_s
