@@ -304,6 +304,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [374](374-upgrade-step-for-hash-rows.md) | The upgrade steps did not say that rows such as `#late,...` are now refused | fixed |
 | [375](375-a-stopped-keeper-forgot-its-agents.md) | A runner-up was missed for over a minute if its keeper had stopped earlier | fixed |
 | [376](376-box-outside-the-roster.md) | A phone that can reach only a box outside its roster is missed, with no label | open |
+| [377](377-a-relay-stayed-a-hub-by-itself.md) | A relay with an old map stayed a hub by itself, or made every volunteer retire | fixed |
 | [380](380-lights-on-unknown-legs.md) | Unknown short legs made a route's interval far too wide | fixed |
 | [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | partly fixed |
 | [382](382-filled-legs-leap-on-the-hour.md) | A trip's time leapt on the hour if some legs were filled from the map | fixed |
@@ -315,7 +316,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [394](394-a-volunteer-drops-the-boxes-calendar.md) | A volunteer that could not reach a box dropped the city's calendar | fixed |
 | [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | fixed |
 | [396](396-a-first-question-about-the-wrong-today.md) | A phone with another time zone got the wrong day's answer to its first question | fixed |
-| [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | fixed |
+| [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | partly fixed |
 | [398](398-opinions-that-could-not-be-demanded.md) | The checker demanded opinions that a hub could not have | fixed |
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
 | [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | open |
