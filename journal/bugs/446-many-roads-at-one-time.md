@@ -10,12 +10,21 @@
 **Cause.** To find what a lost signal may have parted from a trip, every run of legs was compared with every
 loose leg near it in time.
 
-**Fix.** `model/loose_legs.py` finds them by place and time. On 300 random logs, in metres and in degrees, the
-ends are exactly those of before.
+**Fix.** `model/loose_legs.py` finds them by place and time. A leg that one end has found is not found again for
+the other ends of that hour. On 300 random logs, in metres and in degrees, the hidden roads are exactly those of before.
 
-**Cost.** 100,000 loose legs over 300 days take 1.9 s, in place of 1.1 s. The worst log tried, 10,000 roads
-within one minute, takes 5.4 s.
+**Cost.** 100,000 loose legs over 300 days take 1.9 s, in place of 1.1 s.
 
-**What failed.** Such a phone still takes 6 to 10 s to start, where 5 s are promised and 0.5.0 takes 2.6 s.
+**What is left.** Each start finds the ends of the whole log again, so it can still take more than the promised 5 s.
+These are single starts on a busy machine, with 100,000 roads on the map:
 
-**Test.** `tests/model/test_loose_legs.py`. The finder's script imports in 8 to 10 s, and on 0.5.0 in 5 s.
+| Each day's 10,000 rows lie | 0.5.0 | By place and time | And each leg once an hour |
+| --- | --- | --- | --- |
+| At one time, as in the find | 1.4 s | 4.5 s | 3.2 s |
+| Within a minute | 33 s | 20 s | 5.7 s |
+| Within 50 minutes | 5.6 s | 25 s | 11 s |
+
+**What failed.** Boxes of 16 or 32 legs, in place of 8, gained nothing on the last of those logs.
+
+**Test.** `tests/model/test_loose_legs.py`, which counts the distances measured. The log of 50 minutes is an
+expected failure there.

@@ -55,8 +55,26 @@ def test_a_search_finds_what_trying_every_leg_would(in_degrees, spread_s):
         assert loose.around([end], [end], 1000.0) == [n for n in near if n != end]
 
 
-@known_issue("a phone with a crowded log is slow to start (446)")
 def test_a_log_of_many_roads_in_one_minute_costs_little_for_each_row():
     city = Grid(60)
     Ends(bytes(32), city).plus(city.log(1000, 60))
-    should(city.measured < 100 * 1000, city.measured)
+    assert city.measured < 100 * 1000
+
+
+@pytest.mark.parametrize("spread_s", [30, 3000])
+def test_searches_that_share_what_they_gave_find_the_same_legs_once_each(spread_s):
+    city, given, so_far = Grid(40), set(), set()
+    legs = city.log(200, spread_s)
+    loose = LooseLegs(legs, city)
+    for end in legs:
+        new = set(loose.around([end], [end], 1000.0)) - so_far
+        assert loose.around([end], [end], 1000.0, given) == sorted(new)
+        so_far |= new
+
+
+@pytest.mark.long
+@known_issue("a phone with a crowded log is slow to start (446)")
+def test_a_log_of_many_roads_in_one_hour_costs_little_for_each_row():
+    city = Grid(160)
+    Ends(bytes(32), city).plus(city.log(10_000, 3000))
+    should(city.measured < 100 * 10_000, city.measured)

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import junctions
 from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
-from hivewise.model.loose_legs import LooseLegs, Streets, away_m
+from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
 from hivewise.model.trips import Driven, Trip, find_pieces
 
@@ -158,6 +158,8 @@ class Ends:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
         loose = LooseLegs([leg for piece in short for leg in piece.legs], self._city)
+        # An hour's ends are kept and replaced together, so one of them is enough to hide a leg.
+        given: defaultdict[int, Given] = defaultdict(set)
         for piece in pieces:
             if len(legs := piece.legs) < 2:
                 continue
@@ -166,11 +168,11 @@ class Ends:
                 first, last, either_way = _hour(legs[0]), _hour(legs[-1]), not piece.is_timed
                 leaves_home = self._wall_s(legs[0][0]) % _DAY_S < _DAY_S / 2
                 comes_home = self._wall_s(legs[-1][0]) % _DAY_S >= _DAY_S / 2
-                outwards = earlier + loose.around(legs, [legs[0], *earlier], HOME_REACH_M)
-                yield first, self._end(piece.origin, leaves_home or either_way, legs, outwards)
-                outwards = later + loose.around(legs, [legs[-1], *later], HOME_REACH_M)
+                earlier += loose.around(legs, [legs[0], *earlier], HOME_REACH_M, given[first])
+                yield first, self._end(piece.origin, leaves_home or either_way, legs, earlier)
+                later += loose.around(legs, [legs[-1], *later], HOME_REACH_M, given[last])
                 at_home = comes_home or either_way
-                yield last, self._end(piece.destination, at_home, legs[::-1], outwards)
+                yield last, self._end(piece.destination, at_home, legs[::-1], later)
 
     def _end(
         self, junction: int, may_be_home: bool, legs: Sequence[Driven], cut_off: list[Driven]

@@ -56,6 +56,10 @@ class _Box:
         return self._halves
 
 
+Given: TypeAlias = set[Driven | _Box]
+"""The legs that searches have returned, and boxes that hold no others."""
+
+
 class LooseLegs:
     def __init__(self, legs: list[Driven], city: Streets) -> None:
         self._city = city
@@ -84,25 +88,36 @@ class LooseLegs:
 
         return self._outermost(may_hold, lambda leg: self._may_lead_to(end, leg), True)
 
-    def around(self, legs: list[Driven], ends: list[Driven], reach_m: float) -> list[Driven]:
+    def around(
+        self, legs: list[Driven], ends: list[Driven], reach_m: float, given: Given | None = None
+    ) -> list[Driven]:
         """The others that are so near to one of these ends, in the time that a signal may be lost.
 
         They are also near to the legs in time, so that a trip's ends depend on nearby hours alone.
+        Searches that share one `given` return each leg once between them.
         """
-        first_s, last_s = legs[0][0] - _GAP_S - LONGEST_LEG_S, _until_s(legs[-1])
-        found = {leg for end in ends for leg in self._around(end, reach_m)}
-        return sorted(leg for leg in found.difference(legs) if first_s <= leg[0] < last_s)
+        first_s, last_s, own = legs[0][0] - _GAP_S - LONGEST_LEG_S, _until_s(legs[-1]), set(legs)
+        found, given = [], set() if given is None else given
+        for end in ends:
+            for leg in self._around(end, reach_m, given):
+                if first_s <= leg[0] < last_s and leg not in own:
+                    given.add(leg)
+                    found.append(leg)
+        return sorted(found)
 
-    def _around(self, end: Driven, reach_m: float) -> Iterator[Driven]:
+    def _around(self, end: Driven, reach_m: float, given: Given) -> Iterator[Driven]:
         boxes = self._all[:]
         while boxes:
             box = boxes.pop()
             in_time = box.first[0] - _GAP_S <= end[0] <= box.last[0] + _GAP_S
-            if in_time and self._least_m(box, end) <= reach_m:
+            if in_time and box not in given and self._least_m(box, end) <= reach_m:
                 boxes += box.halves
                 for leg in box.legs:
-                    if abs(leg[0] - end[0]) <= _GAP_S and away_m(self._city, leg, end) <= reach_m:
+                    is_wanted = leg not in given and abs(leg[0] - end[0]) <= _GAP_S
+                    if is_wanted and away_m(self._city, leg, end) <= reach_m:
                         yield leg
+                if given.issuperset(box.legs or box.halves):
+                    given.add(box)
 
     def _outermost(
         self, may_hold: Callable[[_Box], bool], fits: Callable[[Driven], bool], latest: bool
