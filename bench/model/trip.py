@@ -33,7 +33,9 @@ from hivewise.api.questions import TRIP_DEADLINE_MS
 from hivewise.api.trips import ask_trip
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
+from hivewise.lab.world import World
 from hivewise.lab.world.generate import generate, make_city
+from hivewise.lab.world.generate.city import Trip
 from hivewise.model.calendar import USUAL
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
@@ -107,12 +109,23 @@ async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -
     return error
 
 
+def driven_in(world: World, trips: list[Trip]) -> list[Driven]:
+    midnight = dt.datetime.combine(world.today, dt.time())
+    return [
+        (
+            [world.city.segments[segment] for segment in trip.segments],
+            midnight + dt.timedelta(minutes=trip.minute),
+            sum(trip.leg_seconds),
+        )
+        for trip in trips
+    ]
+
+
 async def generated(seed: int) -> None:
     world, city = generate("rush-hour", rate=1, seed=seed), make_city("rush-hour", seed=seed)
     offered = {context: [*by.values()] for context, by in offers_at(world, 0).items()}
     dry = {context: estimates for context, estimates in offered.items() if context % 4 == 0}
     oracles = {"all": Oracle(offered), "dry legs": Oracle(dry), "nothing": Oracle({})}
-    midnight = dt.datetime.combine(world.today, dt.time())
     for legs, weather, known in (
         (5, "clear", "all"),
         (20, "clear", "all"),
@@ -121,14 +134,7 @@ async def generated(seed: int) -> None:
         (20, "rain", "dry legs"),
         (20, "clear", "nothing"),
     ):
-        driven = [
-            (
-                [world.city.segments[segment] for segment in trip.segments],
-                midnight + dt.timedelta(minutes=trip.minute),
-                sum(trip.leg_seconds),
-            )
-            for trip in city.true_trips(TRIPS, legs, seed, weather)
-        ]
+        driven = driven_in(world, city.true_trips(TRIPS, legs, seed, weather))
         await score(
             f"seed {seed}, {legs} legs, {weather}, {known} known", oracles[known], weather, driven
         )

@@ -7,7 +7,10 @@ from random import Random
 
 import pytest
 
-from bench.model.trip import real
+from bench.model.trip import TRIPS, Oracle, driven_in, real
+from bench.model.worlds import offers_at
+from hivewise.api.trips import ask_trip
+from hivewise.lab.world.generate import generate, make_city
 from hivewise.model.confidence import TOLERANCE
 from hivewise.model.consensus import weigh
 from hivewise.model.publishing import Model
@@ -54,3 +57,16 @@ def test_riders_who_met_a_light_by_turns_are_not_disputed():
 def test_a_ferry_whose_waits_are_at_walking_pace_shows():
     said = published([118, 1100, 122, 120, 1400, 125], 1680, 120)
     should(said.stops, "its waits are taken for walks")
+
+
+@pytest.mark.long
+@known_issue("legs of few trips allow for stops that these roads do not have (384)")
+async def test_a_long_route_in_rain_has_an_interval_that_covers_at_most_84_percent():
+    world, city = generate("rush-hour", rate=1, seed=4), make_city("rush-hour", seed=4)
+    oracle = Oracle({context: [*by.values()] for context, by in offers_at(world, 0).items()})
+    inside = 0
+    for route, departs, seconds in driven_in(world, city.true_trips(TRIPS, 60, 4, "rain")):
+        trip = await ask_trip(route, departs, "rain", oracle.ask_all)
+        inside += trip.low_s <= seconds <= trip.high_s
+    assert inside / TRIPS >= 0.77
+    should(inside / TRIPS <= 0.84, f"it covers {inside / TRIPS:.1%}")
