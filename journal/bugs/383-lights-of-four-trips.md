@@ -11,7 +11,7 @@ against 30% in 0.5.0 (seed 951).
 since the fix of bug 245, riders who met both red and green were too unsure to keep one who met only green out of the consensus.
 
 **Fix.** On a leg with too few trips to show stops, the limit grows with the square of its spread. The most confident
-is left out of the consensus if it has a `count` of 3 and two others are far slower. Whether it is disputed is judged as before.
+is left out of the consensus if every expert has a `count` of 3 (455) and two others are far slower. Whether it is disputed is judged as before.
 That route is now 30% too low again.
 
 **Cost.** With Aarhus's last week left out altogether, and each other week held out in turn, errors change by under 0.01 points.

@@ -1,6 +1,6 @@
 # 449. A trip's time leapt on the hour over a road whose free-flow time is 0
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** the independent test of the clients and connectors
 
@@ -8,11 +8,10 @@
 
 **Cause.** Times are blended by their ratios, so a leg that was filled with 0 s was not blended at all.
 
-**Fix.** In a blend, 0 s counts as 0.01 s.
+**Fix.** None.
 
 **Cost.** None.
 
-**What failed.** Nothing.
+**What failed.** Counting 0 s as 0.01 s in a blend. That outweighed a nearby answer (453), and was undone.
 
-**Test.** `tests/model/test_blending.py::test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour`.
-The finder's script gives 76.7 s and 76.9 s.
+**Test.** An expected failure: `tests/model/test_blending.py::test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour`.

@@ -110,8 +110,14 @@ async def test_a_trip_whose_stops_would_make_it_late_is_refused_once_they_are_kn
         await trip
 
 
+@known_issue("a large trip over lights that waits for a silent expert is refused (451)")
 async def test_a_trip_stops_asking_in_time_for_legs_that_all_have_stops():
-    assert workload.Job([], 100, 10, 0.001, time.monotonic() + 1000).will_ask(200) > 3
+    kept_s = workload.Job([], 100, 10, 0.001, time.monotonic() + 1000).will_ask(200)
+    should(kept_s > 3, kept_s)
+
+
+async def test_stops_that_a_trip_may_not_have_leave_its_questions_time_for_a_slow_link():
+    assert workload.Job([], 60, 26, 40e-6, time.monotonic() + 1000).will_ask(180) < 0.15
 
 
 @known_issue("a trip on a processor that slows down is refused only at its deadline (451)")

@@ -6,7 +6,9 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from bench.model.trip import Oracle
 from hivewise.api.trips import ask_trip
+from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Stops
 from hivewise.model.stops import times_with
 from tests.known.issues import known_issue, should
@@ -30,29 +32,39 @@ HOURS = {
     "a tenth stop": {8: stopping(0.1, 364.0, 0.11), 9: stopping(0.5, 38.0, 0.28)},
     "past a half": {8: stopping(0.4, 30.0, 0.1), 9: stopping(0.6, 30.0, 0.1)},
 }
+LEAPS = known_issue("a leg with stops may leap between two hours, and lie beyond both (450)")
 
 
-@pytest.mark.parametrize("legs", [1, 2])
-@pytest.mark.parametrize("name", HOURS)
+@pytest.mark.parametrize(
+    ("name", "legs"),
+    [
+        pytest.param(name, legs, marks=[] if (name, legs) == ("past a half", 2) else LEAPS)
+        for name in HOURS
+        for legs in (1, 2)
+    ],
+)
 async def test_no_time_leaps_within_a_second(name, legs):
     second = dt.timedelta(seconds=1)
     for minutes in range(0, 61, 5):
         now = at(8, 30) + dt.timedelta(minutes=minutes)
         three = await times(ROUTE[:legs], HOURS[name], now - second, now, now + second)
-        assert all(after == pytest.approx(before, rel=0.02) for before, after in pairwise(three))
+        should(all(two == pytest.approx(one, rel=0.02) for one, two in pairwise(three)), three)
 
 
-@pytest.mark.parametrize("name", HOURS)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[] if name == "past a half" else LEAPS) for name in HOURS]
+)
 async def test_a_legs_interval_lies_between_those_of_its_hours(name):
     minutes = [at(8, 30) + dt.timedelta(minutes=n) for n in range(61)]
     for series in zip(*await times(ROUTE[:1], HOURS[name], *minutes), strict=True):
-        assert {min(series), max(series)} == {series[0], series[-1]}
+        should({min(series), max(series)} == {series[0], series[-1]}, series)
 
 
+@known_issue("a time of 0 is not blended, so the leg leaps on the hour (449)")
 async def test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour():
     route = [replace(ROUTE[0], free_flow_s=0.0)]
     before, after = await times(route, {7: expert(37.0)}, at(7) - dt.timedelta(seconds=1), at(7))
-    assert before == pytest.approx(after, rel=0.02)
+    should(before == pytest.approx(after, rel=0.02), (before, after))
 
 
 @known_issue("with stops on several legs, a trip's time may lie beyond both hours' (450)")
@@ -60,3 +72,34 @@ async def test_a_trip_with_stops_on_two_legs_lies_between_its_hours():
     ask_all = offering({8: stopping(0.25, 300.0, 0.1), 9: stopping(0.6, 12.0, 0.1)}, ROUTE).ask_all
     trip = await ask_trip(ROUTE[:2], at(9), "clear", ask_all, also_at=[at(8, 30), at(9, 30)])
     should(trip.seconds <= max(one.seconds for one in trip.also), trip.seconds)
+
+
+async def test_a_road_with_no_free_flow_time_keeps_a_nearby_hours_time():
+    route = [replace(ROUTE[0], free_flow_s=0.0)]
+    [(seconds, _, _)] = await times(route, {8: expert(520.0)}, at(7))
+    assert seconds == 520
+
+
+async def each_minute_from_eight(*legs):
+    """Each leg is given as its estimates at 07, 08 and 09."""
+    offered = {
+        context_of(segment, slot_of("weekday", hour, "clear")): [said]
+        for segment, hours in enumerate(legs)
+        for hour, said in enumerate(hours, 7)
+    }
+    minutes, ask_all = [at(8, minute) for minute in range(21)], Oracle(offered).ask_all
+    return (await ask_trip(ROUTE[: len(legs)], at(8), "clear", ask_all, also_at=minutes)).also
+
+
+FREE, LIGHT, BRIDGE = expert(2.3, 24), stopping(0.25, 30.0, 0.06), stopping(0.751, 500.0, 0.06)
+
+
+async def test_a_trip_with_stops_on_two_legs_is_no_quicker_than_either():
+    for trip in await each_minute_from_eight([FREE, BRIDGE, BRIDGE], [LIGHT] * 3):
+        assert all(trip.seconds > leg.seconds for leg in trip.legs)
+
+
+async def test_a_trip_does_not_drop_when_a_later_leg_begins_to_lean_toward_stops():
+    long_road = [replace(expert(1080.0, 24), low_s=1050.0, high_s=1110.0)] * 3
+    trips = await each_minute_from_eight([FREE, BRIDGE, BRIDGE], long_road, [FREE, FREE, LIGHT])
+    assert all(later.seconds > trip.seconds - 60 for trip, later in pairwise(trips))

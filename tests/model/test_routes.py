@@ -10,6 +10,7 @@ from statistics import fmean, median
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from bench.model.trip import ROADS_WITH_STOPS, Oracle, Road
 from hivewise.api.trips import ask_trip
@@ -354,3 +355,11 @@ async def test_delays_that_widen_a_legs_interval_are_not_added_to_a_route_again(
     assert route.seconds == pytest.approx(
         len(ROUTE) * fmean(trips(48, wide.seconds, 0.4)), rel=0.02
     )
+
+
+def test_two_riders_of_few_uneven_trips_do_not_outweigh_two_who_agree():
+    steady = replace(expert(40.0, 3), low_s=38.0, high_s=42.0, confidence=0.99)
+    box = commuted(trips(120, 40))
+    vans = [commuted([factor * s for s in (45, 140, 330)]) for factor in (1, 0.93)]
+    pooled, _, disputed = weigh([steady, box, *vans])
+    assert disputed or pooled.seconds < 60

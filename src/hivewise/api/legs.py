@@ -2,8 +2,7 @@
 
 import datetime as dt
 import math
-from collections.abc import Callable
-from typing import Final, Literal, TypeAlias
+from typing import Final, Literal
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -18,6 +17,7 @@ from hivewise.model.posterior import STEP
 from hivewise.model.sifting import ORDINARY_WAIT_S
 from hivewise.model.stops import (
     blindness,
+    held_between,
     mixed,
     scaled,
     times_with,
@@ -39,11 +39,6 @@ _GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widene
 _WALKED_MEAN: Final = 0.4
 _WALKED_REACH: Final = 1.2
 _FERRY: Final = 5  # times the moving time, which with a long wait is more than a rush adds
-_STEPS: Final = 6  # from one hour to the next, at which a leg's trips with stops are worked out
-_LEAST_S: Final = 0.01  # what a time of 0 counts as, where times are blended by their ratios
-
-_Three: TypeAlias = tuple[float, float, float]
-"""A median, and the low and high ends of its interval."""
 
 
 class Times(msgspec.Struct, frozen=True, gc=False):
@@ -66,8 +61,6 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     """What it may save on average, if their few trips all stopped and others do not."""
     walked_s: float = 0.0
     """A wait that it may show too seldom, as riders took it for a walk."""
-    hours: "tuple[Times, Times, float] | None" = None
-    """What `between` made it from, if it has stops."""
 
     @property
     def deviation(self) -> float:
@@ -82,15 +75,14 @@ class Times(msgspec.Struct, frozen=True, gc=False):
         return self.seconds + (self.stops.share * self.stops.wait_s if self.stops else 0)
 
     @property
-    def of_all_trips(self) -> _Three:
+    def of_all_trips(self) -> tuple[float, float, float]:
         """The median and the interval, with the stops."""
         if self.stops is None:
             return self.seconds, self.low_s, self.high_s
         return times_with(replace(self.stops, moving_s=self.seconds, moving_spread=self.deviation))
 
     def leg(self, segment: Segment, enters: dt.datetime, reply: Reply) -> Leg:
-        times_s = smoothed(self, lambda times: times.of_all_trips)
-        seconds, low_s, high_s = widened(times_s, [self], segment.free_flow_s)
+        seconds, low_s, high_s = widened(self.of_all_trips, [self], segment.free_flow_s)
         return Leg(segment.segment, enters, self.source, seconds, low_s, high_s, reply)
 
 
@@ -139,52 +131,10 @@ def between(own: Times, other: Times, weight: float) -> Times:
     """
     if (own.source == "answer") != (other.source == "answer"):
         weight = 0 if own.source == "answer" else 2 * weight
-    if not weight or own == other:
+    if not weight or own == other or min(own.low_s, other.low_s) <= 0:
         return own
-    times = _mixture(own, other, weight)
-    return replace(times, hours=(own, other, weight)) if times.stops else times
-
-
-def smoothed(leg: Times, times_s: Callable[[Times], _Three]) -> _Three:
-    """Times that depend on a leg, made to pass steadily from those of one hour to the next's.
-
-    A mixture's own would leap as they cross the gap between its quick and its slow trips, and may
-    lie beyond those of both hours.
-    """
-    if leg.hours is None:
-        return times_s(leg)
-    own, other, weight = leg.hours
-    start, end = times_s(own), times_s(other)
-
-    def at(step: int) -> _Three:
-        if not 0 < step < _STEPS:
-            return end if step else start
-        each = zip(start, times_s(_mixture(own, other, step / _STEPS)), end, strict=True)
-        seconds, low_s, high_s = (sorted(three)[1] for three in each)
-        return seconds, low_s, high_s
-
-    step = int(weight * _STEPS)
-    return _toward(at(step), at(step + 1), weight * _STEPS - step)
-
-
-def _toward(start: _Three, end: _Three, weight: float) -> _Three:
-    pairs = ((one or _LEAST_S, two or _LEAST_S) for one, two in zip(start, end, strict=True))
-    seconds, low_s, high_s = (one * (two / one) ** weight for one, two in pairs)
-    return seconds, low_s, high_s
-
-
-def _held(own: Times, other: Times, weight: float) -> _Three:
-    """The mixture's times, each kept between those of the two hours."""
-    if weight in (0, 1):
-        return (other if weight else own).of_all_trips
-    each = (times.of_all_trips for times in (own, _mixture(own, other, weight), other))
-    seconds, low_s, high_s = (sorted(three)[1] for three in zip(*each, strict=True))
-    return seconds, low_s, high_s
-
-
-def _mixture(own: Times, other: Times, weight: float) -> Times:
-    ends = (own.seconds, own.low_s, own.high_s), (other.seconds, other.low_s, other.high_s)
-    seconds, low_s, high_s = _toward(*ends, weight)
+    ends = (own.seconds, other.seconds), (own.low_s, other.low_s), (own.high_s, other.high_s)
+    seconds, low_s, high_s = (one * (two / one) ** weight for one, two in ends)
     vouched = (1 - weight) * own.vouched + weight * other.vouched if own.source == "answer" else 0
     more_s = (1 - weight) * own.unseen_s + weight * other.unseen_s
     degraded = own.degraded or other.degraded
@@ -198,20 +148,23 @@ def _mixture(own: Times, other: Times, weight: float) -> Times:
     if not parts:
         return times
     stops, plain = parts[0][1], other if own.stops else own
+    own_s, other_s = own.of_all_trips[0], other.of_all_trips[0]
     if plain.stops or plain.seconds < stops.moving_s + stops.wait_s / 2:
         stops = mixed(parts, seconds, times.deviation)
     else:  # every trip of the plain hour may have stopped, so it is the wait that fades
-        own_s, other_s = own.of_all_trips[0], other.of_all_trips[0]
         if not math.isclose(own_s, other_s):  # its time must move by ratios, as other legs' do
             weight = ((other_s / own_s) ** weight - 1) / (other_s / own_s - 1)
         moving_s = (1 - weight) * own.seconds + weight * other.seconds
         share = 1 - weight if own.stops else weight
         stops = replace(scaled(stops, share, moving_s), moving_spread=times.deviation)
+    stops = held_between(stops, *sorted((own_s, other_s)))
     seconds, low_s, high_s = _around(stops.moving_s, stops.moving_spread)
     return replace(times, seconds=seconds, low_s=low_s, high_s=high_s, stops=stops)
 
 
-def widened(times_s: _Three, legs: list[Times], free_flow_s: float) -> _Three:
+def widened(
+    times_s: tuple[float, float, float], legs: list[Times], free_flow_s: float
+) -> tuple[float, float, float]:
     """A median and its interval as they are given out, allowing for what few trips cannot show."""
     seconds, low_s, high_s = times_s
     if hidden_s := [_WALKED_REACH * leg.walked_s for leg in legs if leg.walked_s]:
@@ -259,6 +212,6 @@ def _said(
     return Times(source, *_around(stops.moving_s, stops.moving_spread), stops=stops)
 
 
-def _around(seconds: float, deviation: float) -> _Three:
+def _around(seconds: float, deviation: float) -> tuple[float, float, float]:
     factor = math.exp(NORMAL_90 * deviation)
     return seconds, seconds / factor, seconds * factor

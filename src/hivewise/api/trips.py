@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.legs import KnownLegs, Times, between, pace_of, smoothed, times_of, widened
+from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, widened
 from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
@@ -187,12 +187,11 @@ def _shown(leg: _Walked) -> tuple[float, float, float]:
 
 def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
     every = [leg.times for leg in walked]
-    stopping = [times for times in every if times.stops]
-    if len(stopping) == 1:  # the trip then has that leg's gap between its quick and slow times
-        plain = [times for times in every if not times.stops]
-        seconds, low_s, high_s = smoothed(stopping[0], lambda times: _added([*plain, times]))
-    else:
-        seconds, low_s, high_s = _added(every)
+    moving = _moving(every)
+    seconds, low_s, high_s = moving.seconds, moving.low_s, moving.high_s
+    if stops := [times.stops for times in every if times.stops]:
+        unseen = [times.unseen_s for times in every]
+        seconds, low_s, high_s = in_a_row(stops, unseen, moving.seconds, moving.deviation)
     legs = [
         times.leg(segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
         for segment, entry, times, _, _ in walked
@@ -212,14 +211,6 @@ def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
         legs=legs,
         vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
     )
-
-
-def _added(legs: list[Times]) -> tuple[float, float, float]:
-    moving = _moving(legs)
-    if stops := [times.stops for times in legs if times.stops]:
-        unseen = [times.unseen_s for times in legs]
-        return in_a_row(stops, unseen, moving.seconds, moving.deviation)
-    return moving.seconds, moving.low_s, moving.high_s
 
 
 def _moving(legs: list[Times]) -> Times:

@@ -174,7 +174,7 @@ def _outvoted(one: _Opinion, opinions: list[_Opinion]) -> bool:
 
 def _met_only_green(one: _Opinion, opinions: list[_Opinion]) -> bool:
     """Whether its few trips are far quicker than two others', who may be too unsure to vote."""
-    if one.count > COUNTS[0]:
+    if any(other.count > COUNTS[0] for other in opinions):  # more trips may bear it out
         return False
     return sum([_side(one, other, TWO_AGAINST, capped=True) for other in opinions]) <= -2
 

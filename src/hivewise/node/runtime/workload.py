@@ -71,7 +71,7 @@ class Job:
         self.check()
         after_s = self.ahead_s() - asking_s * 2 / 3
         spare_s = self._ends - time.monotonic() - _ASKING_S
-        return max(after_s, min(max(_CAUTION * after_s, after_s + self._stops_s), spare_s))
+        return max(after_s, min(_CAUTION * after_s, spare_s))
 
     def heard(self, replies: Collection[Reply]) -> None:
         """Only the replies show how many legs have stops."""
