@@ -4,11 +4,12 @@ import pytest
 
 from hivewise.lab.check.durability import READY_WITHIN_S
 from hivewise.lab.sim.story import Story
+from hivewise.routing.messages import Goodbye
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
 from tests.known.issues import should, unless_spared
 from tests.sim.poor_answers import ROAD, ask_for, town
-from tests.sim.town import named
+from tests.sim.town import listen, named
 
 STABLE_S = 15
 """After so long with no event, 90% of answers must be near the best."""
@@ -90,3 +91,21 @@ def test_an_expert_that_is_ready_is_heard_though_a_crowd_calls_its_slow_boxes(st
         one.degraded for one in ask_for(story, "f0", STABLE_S - GRACE_S) if one.node == "low"
     )
     should_be_answered_by("ann", ask_for(story, "f0", 10))
+
+
+@unless_spared("a phone takes each box that a volunteer advises for the end of a cut")
+def test_a_phone_stays_with_the_box_that_a_volunteer_advised(struck):
+    story = town(1, boxes=1, phones=2)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(60)
+    story.sever(["ann"], ["f0"])
+    story.add_box("f1")
+    story.run(0.5)
+    if struck:
+        story.kill("f0")
+    story.run(15)
+    said = listen(story)
+    asked = story.load(["bob", "ann"], [ROAD], 4, 90)
+    assert sum(one.node == "ann" for one in asked) >= 0.9 * len(asked)
+    left = sum((by, to) == ("ann", "f1") and isinstance(what, Goodbye) for by, to, what in said)
+    should(left <= 1, f"it left the box {left} times")

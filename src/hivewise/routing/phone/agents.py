@@ -90,6 +90,14 @@ class Agents:
     def has_it_all(self, agent: Home) -> bool:
         return agent.settled_stamp == self._summary.stamp
 
+    @property
+    def reachable(self) -> bool:
+        """By one of the homes that keepers have been told of."""
+        return self._hears_any(self._summary.homes)
+
+    def _hears_any(self, names: list[str]) -> bool:
+        return any(home.link.usable and home.link.name in names for home in self._homes)
+
     def appoint(
         self, advised: list[str], apart: list[Home], patience_s: float, joining: bool
     ) -> float:
@@ -100,7 +108,7 @@ class Agents:
         about to open, and each report of them would go to every keeper. Returns when to go on.
         """
         now, summary, homes = self._agenda.now, self._summary, self._homes
-        reachable = any(home.link.usable and home.link.name in summary.homes for home in homes)
+        reachable = self.reachable
         news = self._delivered != summary.stamp or not reachable
         wait_s = self._hurry_s if news else patience_s
         live = [home for home in homes if home.link.silent_s < wait_s]
@@ -127,7 +135,9 @@ class Agents:
                 home.relieved = True
             self.tell([])
         elif names != summary.homes and summary.expert_in != []:
-            if (joining and reachable) or now < summary.moved_at + PROBE_S:
+            # Silent homes that keep their places must not be named in place of one that answers.
+            silent = not self._hears_any(names)
+            if (reachable and (joining or silent)) or now < summary.moved_at + PROBE_S:
                 return max(summary.moved_at + PROBE_S, now + PATIENCE_S / 2)
             summary.homes, summary.moved_at = names, now
             self.tell([])

@@ -86,6 +86,8 @@ class Returning:
         agent = self._agents.latest(advised)
         if agent is None or not self.excuses(address := agent.link.session.address):
             return False
+        if agent in live and agent.is_agent and not self._agents.reachable:
+            return False  # keepers must be told where it is
         seen = [home for home in live if home.view is not UNSEEN]
         # Hubs do not miss a box that has been retired, so another list may hide a cut.
         lists = {home.view.list_number for home in [agent, *seen]}
