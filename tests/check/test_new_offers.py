@@ -45,16 +45,7 @@ def test_nor_need_one_that_is_cut_off(run):
     assert not unpooled(run, [31.1, 32.1, 33.1])
 
 
-@pytest.mark.parametrize(
-    ("cut", "times_s", "count"),
-    [
-        (False, [32, 42, 52], 3),
-        (True, [32, 42, 52], 0),
-        (True, [32, 38, 44], 3),
-    ],
-)
-def test_after_a_cut_an_opinion_lasts_only_a_few_seconds(run, cut, times_s, count):
-    if cut:
-        run.event(1, "partition", "c")
-        run.event(2, "heal", "c")
-    assert unpooled(run, times_s) == count
+def test_rare_questions_after_a_cut_are_judged_too(run):
+    run.event(1, "partition", "c")
+    run.event(2, "heal", "c")
+    assert unpooled(run, [32, 42, 52]) == 3

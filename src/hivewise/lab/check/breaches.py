@@ -25,8 +25,8 @@ def _labels(judge: Judge) -> Labels:
     return Labels(judge.run, judge.offers, judge.scores, judge.journeys)
 
 
-def _unpooled(judge: Judge) -> Bools:
-    return News(judge.run, judge.offers, judge.scores).unpooled()
+def _news(judge: Judge) -> News:
+    return News(judge.run, judge.offers, judge.scores)
 
 
 class Breaches:
@@ -38,7 +38,7 @@ class Breaches:
         self._labels = _labels(self._judge)
         self._unlabelled, self._describe = self._labels.unlabelled()
         self._low = self._judge.scores.low.copy()
-        self._unpooled = _unpooled(self._judge)
+        self._unpooled = _news(self._judge).unpooled()
         self._supposed: list[Event] = []
         self._cuts_of = defaultdict[str, list[Event]](list)
 
@@ -68,10 +68,21 @@ class Breaches:
 
     def excuse_unpooled(self, cuts: Sequence[Event]) -> Counter[str]:
         """The replies that leave out only offers which these cuts would hide."""
-        before = int(self._unpooled.sum())
-        if cuts and before:
-            self._unpooled &= _unpooled(self._with(cuts))
-        return +Counter({UNPOOLED: before - int(self._unpooled.sum())})
+        if not cuts or not self._unpooled.any():
+            return Counter()
+        return self._leave_unpooled(_news(self._with(cuts)).unpooled())
+
+    def excuse_rare_questions(self) -> Counter[str]:
+        """The replies that lack an opinion which their hub had to let go since the one before."""
+        if not self._unpooled.any():
+            return Counter()
+        news = _news(self._judge)
+        return self._leave_unpooled(news.unpooled(news.upsets(self._judge.journeys.links.hubs)))
+
+    def _leave_unpooled(self, left: Bools) -> Counter[str]:
+        ended = int((self._unpooled & ~left).sum())
+        self._unpooled &= left
+        return +Counter({UNPOOLED: ended})
 
     def excuse_spells(self, spells: Iterable[tuple[float, float]]) -> Counter[str]:
         """The poor answers from one time to another."""

@@ -1,12 +1,13 @@
 """A change in what a device publishes must reach replies within 10 s of when a hub learns of it."""
 
+from collections.abc import Sequence
 from math import inf
 from typing import Final
 
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Bools, History, search, take
+from hivewise.lab.check.lookup import Bools, History, Spans, search, take
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.panels import OPINIONS, Said, can_give
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, Run
@@ -22,7 +23,7 @@ _CHANCES: Final = 3
 """In so many different seconds a hub must have replied without an opinion, and never with it."""
 _KEPT_S: Final = 7.0
 _WARY_S: Final = 130.0 + STABLE_AFTER_S
-"""For so long after an event, a hub may not count on being told of changes. It must then let each
+"""For so long after an upset, a hub may not count on being told of changes. It must then let each
 opinion go within the 10 s, so one that it fetched can be demanded only for the shorter time."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
 
@@ -118,22 +119,30 @@ class News:
         size = len(scores.stale)
         return {kind: np.bincount(rows, minlength=size) > 0 for kind, rows in found.items()}
 
-    def unpooled(self) -> Bools:
+    def unpooled(self, upsets_s: Sequence[float] = ()) -> Bools:
         """The replies of a hub that goes on leaving a new offer out of its consensus.
 
         No reply need wait for an opinion, so a few may lack one. But the first has it fetched.
+        Rare questions soon after any of the `upsets_s` are excused.
         """
         scores, unpooled = self._scores, np.zeros(len(self._answers), bool)
-        due = self._due_opinions()
+        due, upset_s = self._due_opinions(), np.array([-inf, *upsets_s])
         due = due.with_columns(voucher=scores.replies["vouched_by"].gather(due["reply"]))
         for offer, _, replies in due.group_by("offer", "voucher").agg("reply").iter_rows():
-            if self._chances(np.sort(scores.asked.due_s[replies])) >= _CHANCES:
+            if self._chances(np.sort(scores.asked.due_s[replies]), upset_s) >= _CHANCES:
                 unpooled[replies] |= not any(self._may_pool(one, offer) for one in replies[::-1])
         return unpooled
 
-    def _chances(self, due_s: Floats) -> int:
+    def upsets(self, hubs: Spans) -> list[float]:
+        """When a cut, or a device that is ever a hub, had an event."""
+        ever = np.full(len(self._run.names), inf)
+        among = set(np.flatnonzero(hubs.meets(np.arange(len(ever)), -ever, ever)).tolist())
+        events = self._run.timeline.disturbances
+        return [one.at_s for one in events if one.action in CUTS or among.intersection(one.devices)]
+
+    def _chances(self, due_s: Floats, upset_s: Floats) -> int:
         """The seconds with the first reply, or one that could use what the last had fetched."""
-        calm = self._run.timeline.stable_period(due_s - _WARY_S + STABLE_AFTER_S, due_s) >= 0
+        calm = due_s - upset_s[np.searchsorted(upset_s, due_s, side="right") - 1] >= _WARY_S
         return len(np.unique(due_s[calm | (np.diff(due_s, prepend=due_s[0]) < _KEPT_S)] // 1))
 
     def _due_opinions(self) -> pl.DataFrame:
