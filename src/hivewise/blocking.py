@@ -28,6 +28,8 @@ class _Loop(asyncio.SelectorEventLoop):
         self.thread = thread
         self.runners: list[_Runner] = []
         """Those that have yet to finish. It stops with the last."""
+        self.ended = threading.Event()
+        """Once a `join` of its thread has been interrupted, later ones no longer wait."""
 
     def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
         """The default pool, which looks up names, stops when the main thread returns."""
@@ -92,7 +94,7 @@ class _Runner:
                 self._loop = loop
                 loop.runners.append(self)
                 return True
-            loop.thread.join()  # it is stopping
+            loop.ended.wait()  # it is stopping
         return False
 
     def wait(self, work: Callable[[], Awaitable[Result]]) -> Result:
@@ -182,6 +184,7 @@ class _Runner:
     def _run_loop(self) -> None:
         loop = self._loop
         with ExitStack() as ending:
+            ending.callback(loop.ended.set)
             ending.callback(loop.close)
             ending.callback(self._refuse_the_rest)
             loop.run_forever()

@@ -54,3 +54,26 @@ def test_a_client_shares_a_loop_that_began_while_its_thread_was_starting(monkeyp
     used = late.wait(running_loop)
     late.close()
     assert used is loop and loop.is_closed()
+
+
+def test_a_client_waits_for_a_stopping_loop_whose_join_was_interrupted(monkeypatch):
+    def until_it_has_closed():
+        if loop.is_closed():
+            return None
+        assert not looked.is_set(), "it spins, and no other green thread can run"
+        looked.set()
+        return loop
+
+    def stop():
+        loop.runners.clear()
+        stopping.set()
+        looked.wait()
+        loop.stop()
+
+    stopping, looked = threading.Event(), threading.Event()
+    loop = _Runner().wait(running_loop)
+    loop.call_soon_threadsafe(stop)
+    stopping.wait()
+    monkeypatch.setattr(loop.thread, "join", lambda: None)
+    monkeypatch.setattr("hivewise.blocking._loop_here", until_it_has_closed)
+    _Runner().close()

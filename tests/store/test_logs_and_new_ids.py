@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hivewise.files.observations import read_rows
 from hivewise.model.citymap import CityMap
+from hivewise.model.observation import Observation
 from hivewise.node.store.database import FILE_NAME
 from tests.store.trips import MORNING, erase, replace_store, trip
 
@@ -238,3 +239,57 @@ def test_an_old_log_is_known_with_a_tenth_corrected(start, city, observe, log, i
     store.set_map(rebuilt if is_rebuilt else raised(city, 1))
     corrected = [(n, at, s + 60 * (at % 10 == 5)) for n, at, s in log]
     assert [observe(store, corrected) for _ in range(2)] == [(20, 180), (0, 200)]
+
+
+def with_ids(store, rows, name):
+    batch = [
+        Observation(n, MORNING + timedelta(minutes=at), "rain", float(s), f"{name}-{at}")
+        for n, at, s in rows
+    ]
+    (receipt,), _ = store.add([batch])
+    return receipt.stored, receipt.duplicates
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [(SIXTH, FIFTH), (in_minutes(3, range(30)), in_minutes(7, range(30)))]
+)
+def test_a_row_with_an_id_is_no_repeat_of_another_road_s_trip(start, city, observe, old, new):
+    observe(store := start(), old)
+    store.set_map(raised(city, 1))
+    assert [with_ids(store, new, "new") for _ in range(2)] == [(30, 0), (0, 30)]
+    assert with_ids(store, old, "old") == observe(store, old) == (0, 30)
+    assert with_ids(store, old[4:5], "old") == (0, 1)
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        SIXTH,
+        pytest.param(
+            in_minutes(3, range(30)),
+            marks=pytest.mark.xfail(strict=True, reason="known issue: it may agree by chance"),
+        ),
+    ],
+    ids=["seconds", "minutes"],
+)
+def test_stored_logs_in_the_ids_of_two_maps_may_be_joined(start, city, observe, log):
+    third = [(3, at, s) for _, at, s in log]
+    observe(store := start(), SIXTH + third)
+    store.set_map(raised(city, 1))
+    observe(store, FIFTH)
+    assert observe(store, third + FIFTH) == (0, 60)
+
+
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_feed_with_few_rows_a_road_is_told_from_the_other_roads(start, city, observe, times):
+    def feed(slow):
+        rows = [(n, at) for n in range(2, 40) for at in range(times)]
+        return [(n, at, 60 * (1 + n % 2 * 2 + ((n + at) % 10 == slow))) for n, at in rows]
+
+    road = city.segments[6]
+    wide = CityMap(replace(road, segment=n, length_m=100 * 1.1**n) for n in range(1, 41))
+    observe(store := start(city=wide), old := feed(None))
+    store.set_map(raised(wide, 1))
+    assert observe(store, old) == (0, len(old))
+    assert observe(store, feed(3)) == (len(old), 0)
+    assert observe(store, feed(3)) == observe(store, old) == (0, len(old))

@@ -14,7 +14,7 @@ import re
 import struct
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import datetime, timedelta, tzinfo
-from itertools import chain, count, pairwise
+from itertools import chain, count, groupby, pairwise
 from typing import Final, TypeAlias
 from zlib import crc32
 
@@ -39,6 +39,8 @@ _MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
 _FEWEST_MATCHES: Final = 3
 _MOST_CORRECTED: Final = 0.02
 """The share of a coarse log's rows that may have been changed since it was last imported."""
+_BEYOND_CHANCE: Final = 30
+"""Two roads do not agree in all of so many rows, if their units are fine."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -196,7 +198,18 @@ class TripTable:
     def _drop_coincidences(self, known: list[_Known], batch: Sequence[Observation]) -> None:
         """Where a road has taken over an id, its rows may equal the last holder's by chance.
 
-        They are that one's only in a log from before the change, where most rows match, up to the
+        If both the row and the trip have an id, the ids tell whether they are one.
+        """
+        for are_named in (False, True):
+            if rows := [o for o in batch if bool(o.id and _name(o) not in o.id) == are_named]:
+                for trip, ids in self._coincidences(known, rows):
+                    if not (are_named and trip.id):
+                        ids.pop(trip.content(), None)
+
+    def _coincidences(self, known: list[_Known], batch: Sequence[Observation]) -> list[_Known]:
+        """The trips that equal some of the rows under a former id, but are not those rows.
+
+        Rows are those trips only in a log from before the change, where most rows match, up to the
         last that does. Rows that match by the present ids may be of another part or file, so they
         count against it only if the matches are few. Few matches must also be a possible retry.
         """
@@ -205,22 +218,29 @@ class TripTable:
         moved = [(trip, ids) for trip, ids in known if now(trip.road) != trip.sent_as]
         former = {trip.content() for trip, _ in moved if self.roads.has(trip.sent_as)}
         taken = {_segment_in(content) for content in former}
-        unnamed = [o for o in batch if o.segment in taken and (not o.id or _name(o) in o.id)]
-        rows = [(o.wall_time, Trip.of(o).content()) for o in unnamed]
+        judged = [o for o in batch if o.segment in taken]
+        rows = [(o.wall_time, Trip.of(o).content()) for o in judged]
         if not (matches := [(time, content) for time, content in rows if content in former]):
-            return
+            return []
         until = max(matches)[0]
         rivals = [content for time, content in rows if time <= until]
         others = [content in former for content in rivals if content not in present]
         matched = {content for _, content in matches}
         equals = [(trip, ids) for trip, ids in moved if trip.content() in matched]
-        is_new_source = all(o.id for o in unnamed) and not any(trip.id for trip, _ in equals)
+        is_new_source = all(o.id for o in judged) and not any(trip.id for trip, _ in equals)
         is_old = (sum(others) >= _FEWEST_MATCHES and sum(others) > len(others) / 2) or (
             len(matches) > max(len(rivals) / 2, len(rivals) - len(others)) and not is_new_source
         )
-        if not is_old or self._contradict(set(rivals), matched):
-            for trip, ids in equals:
-                ids.pop(trip.content(), None)
+        if not is_old:
+            return equals
+        compared = set(rivals)
+        if len(judged) < _FEWEST_MATCHES * len({o.segment for o in judged}):
+            # With so few rows a road, most of those that differ are on roads with no match.
+            compared.update(Trip.of(o).content() for o in batch if o.segment not in taken)
+        if not self._contradict(compared, matched):
+            return []
+        repeated = _surely_repeated(compared, matched)
+        return [(trip, ids) for trip, ids in equals if trip.sent_as not in repeated]
 
     def _contradict(self, rows: set[bytes], matched: set[bytes]) -> bool:
         """Whether many stand in the place of other trips, of a road that had their id.
@@ -237,7 +257,7 @@ class TripTable:
         stored = self._database.select(sql, min(times), max(times))
         former = (row[:4] for row in stored if self.roads.now((row[0], row[4])) != row[0])
         differing = len(places & {row[:2] for row in former if row not in sent})
-        share = _most_corrected([row[3] for row in sorted(sent)])
+        share = _most_corrected(rows)
         return differing >= max(_FEWEST_MATCHES, int(share * (differing + len(matched))))
 
     def delete(self, trips: Sequence[Trip]) -> None:
@@ -416,13 +436,26 @@ class _Admission:
         return equal[place] if place < len(equal) else None
 
 
-def _most_corrected(seconds: Sequence[float]) -> float:
+def _surely_repeated(rows: set[bytes], matched: set[bytes]) -> set[int]:
+    """The segments whose rows are an old log, whatever else came in the call."""
+    logs = {id: set(log) for id, log in groupby(sorted(rows, key=_segment_in), _segment_in)}
+    return {
+        id
+        for id, log in logs.items()
+        if len(log) >= _BEYOND_CHANCE and log <= matched and _most_corrected(log) > _MOST_CORRECTED
+    }
+
+
+def _most_corrected(contents: set[bytes]) -> float:
     """The share of a log's rows that may differ from the stored trips, if it is still their log.
 
     Another road differs from it at least half as often as its own rows do from one to the next, if
     the two vary independently. In coarse units they may not: both can change only at rush hour.
+    A further road's first row has none before it, and counts as coarse if it is in whole minutes.
     """
-    changing = sum(a != b for a, b in pairwise(seconds)) / len(seconds)
+    rows = sorted(_CONTENT.unpack(content) for content in contents)
+    changes = (a[3] != b[3] if a[0] == b[0] else b[3] % 60 != 0 for a, b in pairwise(rows))
+    changing: float = sum(changes) / len(rows)
     return changing / 4 if changing > 1 / 2 else _MOST_CORRECTED
 
 
