@@ -309,6 +309,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | partly fixed |
 | [382](382-filled-legs-leap-on-the-hour.md) | A trip's time leapt on the hour if some legs were filled from the map | fixed |
 | [383](383-lights-of-four-trips.md) | Routes over lights known from four trips were quicker than in 0.5.0 | partly fixed |
+| [384](384-ordinary-routes-too-wide.md) | An ordinary route's interval is wider than promised | open |
 | [390](390-a-wiped-box-keeps-its-place-in-the-consensus.md) | A wiped box kept its place in the consensus | fixed |
 | [391](391-a-restarted-hub-clears-a-suspicion.md) | A hub restarted as the keepers came back from a short cut, and poor answers had no label | fixed |
 | [392](392-relays-with-another-map-are-no-standbys.md) | A relay with another map was no standby, so it never took over | fixed |
@@ -320,6 +321,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [398](398-opinions-that-could-not-be-demanded.md) | The checker demanded opinions that a hub could not have | fixed |
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
 | [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | open |
+| [401](401-dead-homes-named-again.md) | An expert that had found a new home named its dead ones again | fixed |
+| [402](402-homes-left-and-not-reported.md) | An expert left the homes that it had reported, and did not say so | partly fixed |
+| [403](403-a-volunteer-keeps-an-older-calendar.md) | While the boxes are down, a volunteer that missed a new holiday keeps its older calendar | open |
+| [404](404-a-long-deadline-loses-the-runner-up.md) | With a deadline of 2 s, a frozen expert's roads can be refused though the runner-up is running | open |
 | [405](405-a-backups-waiting-erase-took-later-trips.md) | A backup's waiting erase took the later trips of a newer store | fixed |
 | [406](406-rows-taken-for-a-closed-roads-trips.md) | A road's rows were dropped as repeats of a closed road's trips | fixed |
 | [407](407-a-log-in-whole-minutes-was-dropped.md) | After new ids, most of a log in whole minutes was dropped | fixed |
@@ -359,6 +364,11 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [446](446-many-roads-at-one-time.md) | A phone took minutes to import many roads at one time, and to start again | partly fixed |
 | [447](447-observe-with-an-unusable-map.md) | `observe` stored nothing while an unusable map lay on the disk | fixed |
 | [448](448-a-second-client-under-gevent.md) | Under gevent, a second `BlockingClient` said that it was closed | fixed |
-| [449](449-a-leap-over-a-road-of-no-time.md) | A trip's time leapt on the hour over a road whose free-flow time is 0 | fixed |
-| [450](450-blended-stops-leapt.md) | Between two hours, the times of a leg with stops leapt, and lay beyond both hours' | partly fixed |
+| [449](449-a-leap-over-a-road-of-no-time.md) | A trip's time leapt on the hour over a road whose free-flow time is 0 | open |
+| [450](450-blended-stops-leapt.md) | Between two hours, the times of a leg with stops leapt, and lay beyond both hours' | open |
 | [451](451-large-trips-over-lights.md) | Large trips over roads with lights were admitted, and failed at their deadline | partly fixed |
+| [452](452-trip-quicker-than-a-leg.md) | Between two hours, a trip took half as long as one of its own legs | fixed |
+| [453](453-nearby-blended-with-no-time.md) | A ferry with no free-flow time and a nearby answer of 520 s was given 2 s | fixed |
+| [454](454-large-trips-over-slow-links.md) | Over a slow link, a large trip dropped all its answers | fixed |
+| [455](455-uneven-riders-outweigh-a-box.md) | Two riders of three uneven trips doubled a road's time | fixed |
+| [456](456-trip-drops-at-half-past.md) | A trip's time dropped when a later leg passed half past | fixed |
