@@ -318,7 +318,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | fixed |
 | [396](396-a-first-question-about-the-wrong-today.md) | A phone with another time zone got the wrong day's answer to its first question | fixed |
 | [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | partly fixed |
-| [398](398-opinions-that-could-not-be-demanded.md) | The checker demanded opinions that a hub could not have | fixed |
+| [398](398-opinions-that-could-not-be-demanded.md) | After a cut, rare questions can go on leaving a new offer out of the consensus | partly fixed |
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
 | [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | open |
 | [401](401-dead-homes-named-again.md) | An expert that had found a new home named its dead ones again | fixed |
@@ -372,3 +372,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [454](454-large-trips-over-slow-links.md) | Over a slow link, a large trip dropped all its answers | fixed |
 | [455](455-uneven-riders-outweigh-a-box.md) | Two riders of three uneven trips doubled a road's time | fixed |
 | [456](456-trip-drops-at-half-past.md) | A trip's time dropped when a later leg passed half past | fixed |
+| [460](460-gevent-timeout-in-a-close-froze-the-app.md) | Under gevent, a timeout during a client's close froze the app at the next open | fixed |
+| [461](461-a-joined-log-was-stored-again.md) | Of two stored logs that were joined, one was stored again on another road | partly fixed |
+| [462](462-rows-with-ids-taken-for-another-roads.md) | After new ids, rows with ids of their own were taken for another road's trips | fixed |
+| [463](463-a-feed-of-many-roads-lost-its-rows.md) | After new ids, a feed of many roads in whole minutes lost most of its rows | fixed |
