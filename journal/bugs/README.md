@@ -376,3 +376,6 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [461](461-a-joined-log-was-stored-again.md) | Of two stored logs that were joined, one was stored again on another road | partly fixed |
 | [462](462-rows-with-ids-taken-for-another-roads.md) | After new ids, rows with ids of their own were taken for another road's trips | fixed |
 | [463](463-a-feed-of-many-roads-lost-its-rows.md) | After new ids, a feed of many roads in whole minutes lost most of its rows | fixed |
+| [470](470-feed-in-half-minutes.md) | After new ids, a feed of many roads in half minutes loses most of its rows | open |
+| [471](471-log-that-goes-on-in-new-ids.md) | A van's log that goes on in the new ids has its old rows stored again | open |
+| [472](472-uneven-riders-and-five-trips.md) | Two riders of three uneven trips still double a road's time, if no expert has six trips | open |

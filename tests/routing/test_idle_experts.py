@@ -59,7 +59,9 @@ def through_a_home(story):
 def test_a_long_deadline_outwaits_an_idle_radio(seed, boxes):
     story = street(seed, boxes)
     asker = through_a_home(story) if boxes > 1 else "bob"
+    said = listen(story)
     asked = ask_idle(story, asker, deadline_ms=3000)
+    assert sum(isinstance(one, Ask) and to == "ann" for _, to, one in said) <= 3
     soonest_s = PAGING_S - 0.01 + 2 * (FOG_S + PHONE_FIXED_S)  # its turn, then one trip each way
     assert (asked.node, asked.outcome.age_ms) == ("ann", 0) and soonest_s < asked.wait_s < 1.9
     assert asked.outcome.reason in (None, "catching_up")
