@@ -10,7 +10,7 @@
 
 **Fix.** The command leaves out the row that the node names, reports its line, and sends the rest.
 
-**Cost.** A batch is sent again for each such row, up to 100.
+**Cost.** A batch was sent again for each such row, up to 100. That limit was bug 541.
 
 **What failed.** Nothing.
 

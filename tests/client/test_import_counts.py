@@ -62,3 +62,29 @@ async def test_a_log_is_stored_while_the_map_on_the_disk_is_unusable(town, box, 
     if is_gone:
         path.unlink()
     assert await observe("box", [(2, 0), (3, 1)]) == (0, [2, 0, 0])
+
+
+@pytest.fixture
+def waiting_map(town, box):
+    with (town.folder / "segments.csv").open("a") as file:
+        file.write("101,101,102,10100,0,100,8\n")
+
+
+@pytest.mark.usefixtures("waiting_map")
+async def test_any_number_of_bad_rows_is_named_while_a_new_map_waits(town):
+    rows = (f"2,2026-12-01T08:00,rain,{60 if n % 2 else 0.01}\n" for n in range(400))
+    (log := town.folder / "log.csv").write_text("segment,time,weather,seconds\n" + "".join(rows))
+    done = await hivewise_command(f"observe {log} --json --config {town.folder}/box/node.toml")
+    [tally] = json.loads(done.stdout)
+    assert (tally["stored"], tally["bad_rows"], tally["stopped"]) == (200, 200, None)
+
+
+@pytest.mark.usefixtures("waiting_map")
+async def test_a_log_may_end_on_a_new_road_while_its_map_waits(observe):
+    rows = [(2, n % 59) for n in range(5000)] + [(101, 59)] * 30
+    assert await observe("box", rows) == (0, [5030, 0, 0])
+
+
+@pytest.mark.usefixtures("waiting_map")
+async def test_a_log_with_the_wrong_ids_is_refused_while_a_new_map_waits(observe):
+    assert await observe("box", [(900, 1)] * 150) == (1, [0, 0, 150])

@@ -296,3 +296,11 @@ def test_rows_with_a_spare_delimiter_are_read_beside_others_that_end_with_no_not
 def test_one_row_without_the_spare_delimiter_casts_no_doubt_on_the_rest(tmp_path):
     found, errors = read(tmp_path, [f"{HEAD},speed", *(f"{r},15," for r in ROWS), f"{ROWS[0]},"])
     assert (len(found), errors) == (31, [])
+
+
+@pytest.mark.parametrize("mark", ["#", "## ", "#\t", "// ", "--", "%"])
+def test_a_row_that_is_commented_out_before_its_time_is_named(tmp_path, mark):
+    rows = [f"{mark * (n == 3)}2027-01-04T08:{n:02}:00,1,clear,60" for n in range(30)]
+    found, errors = read(tmp_path, ["time,segment,weather,seconds", *rows])
+    assert (len(found), [error.line for error in errors]) == (29, [5])
+    assert "commented out" in str(errors[0])

@@ -89,6 +89,8 @@ class Itemized(Stored, frozen=True, omit_defaults=True):
 
     known: list[int] = []
     """The places of the duplicates in the call. Empty if nothing was new."""
+    bad: dict[int, str] = {}
+    """The place of each bad row, with the cause. If there is any, nothing was stored."""
 
 
 class Erased(msgspec.Struct, frozen=True, omit_defaults=True):

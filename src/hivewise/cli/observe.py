@@ -1,13 +1,12 @@
 """`hivewise observe`."""
 
-import re
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from heapq import merge
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final, NamedTuple
 from zoneinfo import ZoneInfo
@@ -15,7 +14,7 @@ from zoneinfo import ZoneInfo
 import typer
 
 from hivewise.api.device import Itemized, Status
-from hivewise.api.errors import BadRequest, Conflict, HivewiseError
+from hivewise.api.errors import Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
@@ -40,9 +39,6 @@ LONGEST_BATCH: Final = 10 * BATCH
 IN_FLIGHT: Final = 2
 """So that one batch is on its way while the node stores the other."""
 ERRORS_SHOWN: Final = 20
-_MOST_TRIES: Final = 100
-"""The node names one bad row at a time. A batch with more has a fault of its own."""
-_NAMED: Final = re.compile(r"observation (\d+): (.*); nothing was stored")
 _CONFLICT: Final = (
     "id {!r} already names a different trip; correct the id, erase that trip, or give each log a"
     " --source of its own"
@@ -161,24 +157,37 @@ def _batches(entries: Iterable[_Entry], city: CityMap | None) -> Iterator[list[_
 
     The node judges each call so, and therefore each batch after the first begins with a known one.
     """
+    if city is None:
+        yield from _full_batches(iter(entries))
+        return
     batch: list[_Entry] = []
     some_known = False
 
     def finished() -> list[list[_Entry]]:
-        if some_known or city is None:
-            return [batch] if batch else []
+        if some_known:
+            return [batch]
         for entry in batch:
             entry.reject(not_on_map(entry.row.segment, city))
         return []
 
     for entry in entries:
-        known = city is None or entry.row.segment in city.segments
+        known = entry.row.segment in city.segments
         if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
             yield from finished()
             batch, some_known = [], False
         batch.append(entry)
         some_known |= known
     yield from finished()
+
+
+def _full_batches(entries: Iterator[_Entry]) -> Iterator[list[_Entry]]:
+    """A short rest goes with the batch before it, since it may have only new roads."""
+    batch = list(islice(entries, BATCH))
+    while len(more := list(islice(entries, BATCH))) == BATCH:
+        yield batch
+        batch = more
+    if batch:
+        yield batch + more
 
 
 def _import(
@@ -207,18 +216,16 @@ def _import(
 
 def _send(client: "BlockingClient", batch: list[_Entry]) -> _Sent:
     refused: list[tuple[_Entry, str]] = []
-    tries = 0
     while True:
         try:
-            return _Sent(batch, client._observe_itemized([entry.row for entry in batch]), refused)
+            receipt = client._observe_itemized([entry.row for entry in batch])
         except Conflict as conflict:
             if not conflict.positions:
                 raise
             causes = {n: _CONFLICT.format(batch[n].row.id) for n in sorted(conflict.positions)}
-        except BadRequest as error:  # by the node's map, which is not the one on the disk
-            if (tries := tries + 1) > _MOST_TRIES or not (named := _NAMED.fullmatch(str(error))):
-                raise
-            causes = {int(named[1]): named[2]}
+        else:
+            if not (causes := receipt.bad):  # by the node's map, if that is not the one on the disk
+                return _Sent(batch, receipt, refused)
         refused += [(batch[position], cause) for position, cause in causes.items()]
         batch = [entry for position, entry in enumerate(batch) if position not in causes]
 

@@ -23,6 +23,7 @@ _MONTHS: Final = (
     "JANUARY FEBRUARY MARCH APRIL MAY JUNE JULY AUGUST SEPTEMBER OCTOBER NOVEMBER DECEMBER"
 )
 _FILLERS: Final = "MONDAY TUESDAY WEDNESDAY THURSDAY FRIDAY SATURDAY SUNDAY ST ND RD TH OF AT"
+_COMMENT_MARKS: Final = "#", "//", "--", "%", ";"
 _LONGEST_RANGE: Final = timedelta(hours=2)
 _EXAMPLE: Final = "write it like 2027-01-04T08:10:00"
 
@@ -109,6 +110,8 @@ def _may_be_a_range(written: re.Match[str], time: datetime, zone: tzinfo | None)
 
 def _date(text: str) -> date:
     """Only where there is one way to read it. MAR is a Tuesday in Spain, so every word counts."""
+    if text.startswith(_COMMENT_MARKS):
+        raise ValueError("it seems to be commented out")
     numbers, months = re.findall(r"\d+", text), []
     for word in re.findall(r"[^\W\d_]+", text):
         if named := [n for n, name in enumerate(_MONTHS.split(), 1) if _abbreviates(word, name)]:

@@ -46,7 +46,9 @@ class Upload(NamedTuple):
     """Their segments that are not on the map."""
     city: CityMap
     """The map by which they were read."""
-    itemize: bool = False
+    itemize: bool
+    bad: dict[int, str]
+    """As in `Itemized`. Any other upload ends at its first bad row."""
 
 
 class WrittenErasure(Erasure, frozen=True, forbid_unknown_fields=True):
@@ -91,6 +93,8 @@ async def trip(device: Device, route: Route, arrived: float, by_rider: bool = Fa
 
 async def observe(device: Device, upload: Upload) -> Stored:
     """Store observations: all of them, durably, or none."""
+    if upload.bad:
+        return Itemized(0, 0, bad=upload.bad)
     receipt = await device.observe(upload.observations, upload.city)
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
@@ -99,20 +103,29 @@ async def observe(device: Device, upload: Upload) -> Stored:
     return Itemized(*counts, receipt.known) if upload.itemize else Stored(*counts)
 
 
-async def read_upload(body: AsyncIterator[bytes], device: Device) -> Upload:
+async def read_upload(body: AsyncIterator[bytes], device: Device, *, itemize: bool) -> Upload:
     """As the body comes."""
     try:
-        return await _read_observations(body, device.city, device.zone)
+        return await _read_observations(body, device.city, device.zone, itemize)
     except ValueError as error:
         kind = type(error) if isinstance(error, BadRequest) else BadRequest
         raise kind(f"{error}; nothing was stored") from None
 
 
-async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tzinfo) -> Upload:
+async def _read_observations(
+    body: AsyncIterator[bytes], city: CityMap, zone: tzinfo, itemize: bool
+) -> Upload:
     observations: list[Observation] = []
     unknown, sent_as_numbers = set(), set()
+    bad: dict[int, str] = {}
+
+    def refuse(place: int, cause: str) -> None:
+        if not itemize:
+            raise ValueError(f"observation {place}: {cause}") from None
+        bad[place] = cause
+
     async for items in bodies.objects(body, _DECODE_ROWS):
-        if len(observations) + len(items) > MAX_OBSERVATIONS:
+        if len(observations) + len(bad) + len(items) > MAX_OBSERVATIONS:
             raise ValueError(f"send at most {MAX_OBSERVATIONS:,} observations in one call")
         for item in items:
             try:
@@ -122,15 +135,17 @@ async def _read_observations(body: AsyncIterator[bytes], city: CityMap, zone: tz
                 else:
                     check_possible(road, o.seconds)
             except ValueError as error:
-                raise ValueError(f"observation {len(observations)}: {error}") from None
+                refuse(len(observations) + len(bad), str(error))
+                continue
             observations.append(o)
             if abs(o.segment) > MAX_EXACT and o.segment in item.values():
                 sent_as_numbers.add(o.segment)
     check_not_rounded(list(sent_as_numbers), city)
     # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
-    if unknown and all(o.segment in unknown for o in observations):
-        raise ValueError(f"observation 0: {not_on_map(observations[0].segment, city)}")
-    return Upload(observations, sorted(unknown), city)
+    if not bad and all(o.segment in unknown for o in observations):
+        for place, o in enumerate(observations):
+            refuse(place, not_on_map(o.segment, city))
+    return Upload(observations, sorted(unknown), city, itemize, bad)
 
 
 async def init(device: Device, _: None) -> Status:

@@ -249,8 +249,8 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
     if call.takes is None:
         return None
     if call.takes is Upload:
-        upload = await read_upload(bodies.pieces(request, call.max_body_bytes), device)
-        return upload._replace(itemize=ITEMIZE_HEADER in request.headers)
+        pieces = bodies.pieces(request, call.max_body_bytes)
+        return await read_upload(pieces, device, itemize=ITEMIZE_HEADER in request.headers)
     try:
         if call.method == "GET":
             return _from_query(request, call.takes)
