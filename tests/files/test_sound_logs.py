@@ -304,3 +304,12 @@ def test_a_row_that_is_commented_out_before_its_time_is_named(tmp_path, mark):
     found, errors = read(tmp_path, ["time,segment,weather,seconds", *rows])
     assert (len(found), [error.line for error in errors]) == (29, [5])
     assert "commented out" in str(errors[0])
+
+
+@pytest.mark.parametrize("segment", ["-2", "+2", "2.0", "2 "])
+def test_a_map_s_row_with_the_cells_x_and_y_is_no_header(tmp_path, segment):
+    rows = ["1,1,2,250,0,500,36,N,", f"{segment},2,3,750,0,500,36,Y,X"]
+    (path := tmp_path / "map.csv").write_text(
+        "\n".join([",".join(COLUMNS) + ",lit,bus", *rows, ""])
+    )
+    assert len(read_map(path).segments) == 2

@@ -186,7 +186,7 @@ def read_table(
             if row[0].startswith("#") and not "".join(row[1:]).strip():
                 continue  # a comment that a spreadsheet has put in quotes
             # Nearly every row has a number there, and need not be looked at any closer.
-            is_data = columns[0] < len(row) and row[columns[0]].isdigit()
+            is_data = looks_whole(row, columns[0], columns[0] + 1)
             # It may give that one's units, unless that one may be a comment.
             under = header if line == above + 1 and not mark else None
             if not is_data and (again := _header_again(path, line, row, required, under)):
