@@ -12,7 +12,7 @@ excused one-way cuts as partitions. Seven ways to miss a label were found by oth
 | Kind | Where | What it is for |
 | --- | --- | --- |
 | Stories | `tests/routing`, `tests/sim` | One case each, set up by name. `HIVEWISE_SEEDS=20` tells those marked `any_seed` on twenty seeds. |
-| Mutations | `tests/routing/mutations.toml`, `bench.mutations` | Each takes one fix out of a copy of the source. Its story must pass before and fail after. |
+| Mutations | `tests/routing/mutations/`, `bench.mutations` | Each takes one fix out of a copy of the source. Its story must pass before and fail after. |
 | Schedules | `lab/sim/{schedules,faults,traffic}.py`, `bench.schedules` | Finding what nobody thought of. A failure becomes a story, and the seed is not kept. |
 
 Mutations are edits of the text, not monkeypatches. A patch can replace only a whole function, so it

@@ -25,4 +25,5 @@ against 5.5%.
 **Test.** `tests/model/test_consensus.py::test_a_pooled_time_lies_between_the_experts_times` and the tests
 beside it, `tests/model/test_routes.py::test_a_leg_between_two_hours_takes_a_time_between_theirs`.
 `test_one_expert_cannot_dictate_a_road_through_its_stops` now bounds the mean trip on both sides, where it
-bounded the delay: 60 s may be all moving or mostly waiting. Its scripts pass on an installed build.
+bounded the delay: 60 s may be all moving or mostly waiting. The old bound is an expected failure of
+[bug 560](560-one-expert-s-stops-dictate-a-route.md). Its scripts pass on an installed build.

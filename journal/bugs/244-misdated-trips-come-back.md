@@ -20,4 +20,4 @@ leap forward of over a week undoes only that much of the note, as the clock may 
 about as long as the clock was ahead has seen the same dates as one whose clock was behind and is put right. And if an
 app gives false dates while the node's clock is right, there is no note.
 
-**Test.** `tests/store/test_false_dates.py`. The case of an app's clock is an expected failure there.
+**Test.** `tests/store/test_false_dates.py`. Both cases that are left are expected failures there.

@@ -25,4 +25,4 @@ later.
 
 **Test.** `tests/store/test_restores.py::test_a_missed_erase_outlasts_new_maps_before_and_after_it` and the test after
 it. The area of `test_a_missed_erase_outlasts_a_new_origin` and `test_an_erase_on_a_restored_device_leaves_no_filter`
-are expected to fail.
+are expected to fail, and so is `tests/store/test_known_limits.py::test_a_missed_erase_of_many_roads_outlasts_new_ids`.

@@ -21,5 +21,5 @@ Steady waits of 100 to 180 s that meet 3 trips in 10 also show less: on 44% of r
 
 **What failed.** A limit of 0.226 left up to 11 points fewer roads with stops than in 0.5.0, with 40 trips.
 
-**Test.** `tests/model/test_inputs.py::test_a_drivers_few_uneven_jams_are_seldom_taken_for_walks`. Bug 247's expected failure
-shows what is left. The finder's script was lost, so the figures are of a case rebuilt from its description.
+**Test.** `tests/model/test_inputs.py::test_a_drivers_few_uneven_jams_are_seldom_taken_for_walks`. What is left is expected to fail in
+`tests/known/test_model_limits.py::test_two_jams_in_four_trips_count_as_they_did_in_0_5_0`. The finder's script was lost, so the figures are of a case rebuilt from its description.

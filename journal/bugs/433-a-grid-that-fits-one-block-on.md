@@ -10,6 +10,9 @@ its first or last street, 17 to 20 were, in all cases but one. After a move by e
 corner had changed too, or if the landmarks were those of 0.5.0, which lack the corners. The node warns, the trips stay
 on the disk, and the old map brings them back.
 
+Peers have the same doubt, since the fix of 140. On a grid whose roads all have one length and free-flow time, a phone whose map
+is turned, or moved by whole blocks, gives no answers. Poorer answers are labelled. 0.5.0 asked that phone.
+
 **Cause.** The fix of 260 doubts a move that may be out by a block.
 
 **Fix.** None is possible for a lost edge. A grid that has lost its north street, and one that has lost its south street
@@ -23,5 +26,5 @@ their own, with the same roads, and after the upgrade.
 places say that they were numbered afresh, and only the corners decide.
 
 **Test.** `tests/store/test_exports_of_a_grid.py`:
-`test_a_grid_with_a_new_origin_is_one_file_whichever_edge_it_has_lost` shows the two files, and the next is expected to
-fail.
+`test_a_grid_with_a_new_origin_is_one_file_whichever_edge_it_has_lost` shows the two files, and the next two are expected to
+fail. So is `tests/known/test_even_grids.py`, whose stories passed in 0.5.0.

@@ -36,5 +36,5 @@ before. 60% of the first 5 s of questions were answered, against 57 and 59%, and
   wiped device needs a whole handshake with the one seed that it knows, which takes 68 ms of that story's processor.
 
 **Test.** `tests/sim/test_rosters.py::test_a_phone_that_is_back_from_a_cut_learns_of_the_boxes_that_were_added`. In
-`tests/known/test_coming_back.py`, expected to fail: `test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped` and
-`test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time`. Each passes with its trigger left out.
+`tests/known/test_coming_back.py`, expected to fail: `test_an_idle_expert_is_found_again_soon_after_every_box_is_wiped`,
+`test_an_idle_expert_s_first_question_is_answered_after_every_box_is_wiped` and `test_a_crowd_of_wiped_devices_that_reach_one_seed_is_ready_in_time`. Each passes with its trigger left out.

@@ -24,7 +24,7 @@ The unheard expert waits its turn among the callers. A hub learns who is calling
 
 **Fix.** The second visit to an expert is fixed. A query's ask names the expert's incarnation, and any other run refuses it, however late it
 comes. A hub that only carries an ask still has just the old guard. A copy reaches its next run only by way of a third hub, as among over 128.
-No test shows that.
+A story of 130 boxes shows that, with a copy that is 2.5 s late.
 
 The unheard expert stays open, and no fix was built. With 200 new phones and two boxes at 0.01 of a core, it was first heard 19 to 31 s after
 it was ready, on four seeds. Every poorer answer was labelled. Callers could claim to be experts and go first, but after an outage most are.
@@ -33,5 +33,5 @@ it was ready, on four seeds. Every poorer answer was labelled. Callers could cla
 
 **What failed.** The attempts above that showed nothing.
 
-**Test.** `tests/sim/test_second_visits.py`. In `tests/known/test_coming_back.py`, expected to fail:
+**Test.** `tests/sim/test_second_visits.py`. Expected to fail: `tests/known/test_restarted_homes.py`, and in `tests/known/test_coming_back.py`,
 `test_an_expert_that_is_ready_is_heard_though_a_crowd_calls_its_slow_boxes`.

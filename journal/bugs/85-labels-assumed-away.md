@@ -56,3 +56,4 @@ something be heard every 10 s, and label the city for two minutes whenever one o
 Killing an expert's homes in turn, four or six of 20, showed no missing label: with six the answers were labelled. It takes blocks.
 
 **Test.** `tests/known/test_missing_labels.py`, expected to fail. Each story passes with its trigger left out.
+A rolled-back image also shares erased trips again: `tests/store/test_known_limits.py::test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back`.

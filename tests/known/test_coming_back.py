@@ -109,3 +109,21 @@ def test_a_phone_stays_with_the_box_that_a_volunteer_advised(struck):
     assert sum(one.node == "ann" for one in asked) >= 0.9 * len(asked)
     left = sum((by, to) == ("ann", "f1") and isinstance(what, Goodbye) for by, to, what in said)
     should(left <= 1, f"it left the box {left} times")
+
+
+@unless_spared("an idle expert's first question goes by links that its homes have forgotten (79)")
+def test_an_idle_expert_s_first_question_is_answered_after_every_box_is_wiped(struck):
+    story = town(1, boxes=4)
+    story.publish("ann", {Story.context(200): 0.9})
+    story.run(200)
+    sent = []
+    story.network.on_send = lambda by, *_: sent.extend([by] * (by.name == "ann"))
+    story.run_until(lambda: sent, 40)
+    story.run(1)
+    for box in named(story, "f") * struck:
+        story.wipe(box)
+    story.start("low")
+    story.run(STABLE_S)
+    assert story.ask("f0", ROAD).node == "low"
+    asked = story.ask("ann", ROAD)
+    should(asked.node == "low", asked.outcome.reason)

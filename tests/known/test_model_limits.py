@@ -59,6 +59,12 @@ def test_a_ferry_whose_waits_are_at_walking_pace_shows():
     should(said.stops, "its waits are taken for walks")
 
 
+@known_issue("a rider who walks the road twice gives the same trips (381)")
+def test_two_jams_in_four_trips_count_as_they_did_in_0_5_0():
+    said = published([44, 330, 46, 390])
+    should(said and said.high_s > 200, "they are taken for walks")
+
+
 @pytest.mark.long
 @known_issue("legs of few trips allow for stops that these roads do not have (384)")
 async def test_a_long_route_in_rain_has_an_interval_that_covers_at_most_84_percent():

@@ -64,8 +64,8 @@ def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost)
     assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
 
 
-def mapped_town(seed, experts_map=None):
-    story = Story(Peer, seed=seed, city=redrawn(lambda x, y: (x, y)))
+def mapped_town(seed, experts_map=None, city=None):
+    story = Story(Peer, seed=seed, city=city or redrawn(lambda x, y: (x, y)))
     story.boxes(f"f{n}" for n in range(10))
     story.phone("best", dict.fromkeys(ROADS, 0.9), dialable=False, city=experts_map)
     story.phone("low", dict.fromkeys(ROADS, 0.5), dialable=False)

@@ -217,11 +217,16 @@ def test_a_standby_with_an_old_map_that_reaches_only_volunteers_is_not_passed_ov
     assert {one.node for one in asked} == {"relay"}
 
 
-@joins_volunteers
-def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):
+def vouched_after_a_standby_met_volunteers_first(seed):
     story, to_boxes = among_volunteers_with_an_old_map(seed)
     story.run(2)
     to_boxes()
     story.run(2 * GRACE_S)
     assert story.status("relay").role == "leaf"
-    should(story.ask("rider", road("p1")).vouched, "it is labelled")
+    return story.ask("rider", road("p1")).vouched
+
+
+@joins_volunteers
+def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):
+    seeds = range(seed, seed + 5)  # luck spares about one in five
+    should(all(map(vouched_after_a_standby_met_volunteers_first, seeds)), "it is labelled")

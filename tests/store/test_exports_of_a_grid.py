@@ -172,3 +172,10 @@ def test_a_grid_that_gets_a_new_origin_and_loses_an_edge_keeps_its_trips(start):
     witnesses = Witnesses(start, without_an_edge(None, 0))
     witnesses.grid = without_an_edge(SIDE - 1, 0)
     assert witnesses.follow("new origin") == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: only its corners tell a move from new ids")
+def test_a_grid_that_moves_by_a_block_and_loses_a_corner_keeps_its_trips(start):
+    witnesses = Witnesses(start, grid := Grid(Random(1)))
+    grid.closed = {0}
+    assert witnesses.follow("move a block") == (1, 1)

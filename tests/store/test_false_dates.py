@@ -111,3 +111,16 @@ def test_trips_from_an_app_whose_clock_was_ahead_do_not_come_back(start, struck)
         drive(store, n, 15 if n < 48 else 25, day + timedelta(28 * (struck and 40 <= n < 48)))
         if n >= 59:
             should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
+
+
+@unless_spared("a node that was off for so long has seen the dates of a clock put right (244)")
+def test_misdated_trips_do_not_come_back_after_as_long_off_as_the_clock_was_ahead(start, struck):
+    store = start(today=DAYS[39].date())
+    for n in range(90):
+        day = MORNING + timedelta(n // 5 * 7 + n % 5)
+        clock = day + timedelta(28 * (40 <= n < 48))
+        if not (struck and 60 <= n < 80):
+            store.tend(max(clock, DAYS[39]).date())
+            drive(store, n, 15 if n < 48 else 25, clock)
+        if n >= 80:
+            should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")

@@ -1,10 +1,12 @@
 """What a store has no record of."""
 
-from hivewise.model.citymap import CityMap
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.node.originals import note_original
+from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.lost_cells import Groups
 from hivewise.node.store.roads import Roads
 from tests.known.issues import should, unless_spared
-from tests.store.trips import add, shown
+from tests.store.trips import ROAD, add, erase, replace_store, shown
 
 
 @unless_spared("release 0.5.0 kept no count of a lost road's waiting trips")
@@ -18,3 +20,38 @@ def test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside(start, city, m
             earlier.setattr(Groups, "still_lost", lambda *_: [])
         start(city=CityMap(road for n, road in city.segments.items() if n != 1))
     should(shown(start()) == before, "one trip moved the answer")
+
+
+@unless_spared("a node cannot tell that its whole disk image was rolled back (85)")
+def test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back(
+    start, stop, tmp_path, struck
+):
+    add(start(stamp=(stamp := tmp_path / "stamp")), 55, 60, 65)
+    stop()
+    image = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    assert erase(start(stamp=stamp), segments=[1]).erased == 3
+    stop()
+    for path in [path for path in tmp_path.rglob("*") if path.is_file()]:
+        path.unlink()
+    for path, content in image.items():
+        path.write_bytes(content)
+    if struck:  # unlike a copy, an image keeps each file's inode and change time
+        for note in tmp_path.rglob("*.original"):
+            note_original(note.with_suffix(""))
+    should(ROAD not in shown(start(stamp=stamp)), "they are shared again")
+
+
+@unless_spared("a missed erase describes only up to 10 of its roads (361)")
+def test_a_missed_erase_of_many_roads_outlasts_new_ids(start, stop, data, struck):
+    def start_on(first):
+        roads = (Segment(first + n, n, n + 1, 1000.0 * n, 0.0, 200.0, 20.0) for n in range(20))
+        return start(city=CityMap(roads))
+
+    add(start_on(1), 55, 60, 65)
+    stop()
+    copy = (data / FILE_NAME).read_bytes()
+    replace_store(data)
+    erase(start_on(100), segments=[*range(100, 110 + struck)])
+    stop()
+    replace_store(data, copy)
+    should(not start_on(200).count, "the erase was dropped")

@@ -1,0 +1,46 @@
+"""One expert says that nearly all of a road's time is a wait, and three others show none."""
+
+from msgspec.structs import replace
+
+from bench.model.trip import Oracle
+from hivewise.api.trips import ask_trip
+from hivewise.model.consensus import weigh
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.estimate import Stops
+from tests.known.issues import known_issue, should, unless_spared
+from tests.model.test_consensus import expert
+from tests.model.test_routes import ROUTE, at
+
+REASON = "the others are taken to have stopped on every trip (560)"
+CLAIMED = Stops(0.9, 59, 1, 1, 0.1)
+
+
+def panel(stops):
+    return [expert(60), replace(expert(60, 96), stops=stops), expert(60), expert(60)]
+
+
+async def route_with(stops, known):
+    slot = slot_of("weekday", 8, "clear")
+    oracle = Oracle({context_of(leg.segment, slot): panel(stops) for leg in known})
+    return await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
+
+
+@known_issue(REASON)
+def test_one_expert_cannot_make_the_others_time_a_wait():
+    pooled, _, _ = weigh(panel(CLAIMED))
+    assert 50 < pooled.seconds < 70
+    should(pooled.stops.share * pooled.stops.wait_s < 10, pooled.stops)
+
+
+@known_issue(REASON)
+async def test_one_expert_s_stops_do_not_halve_a_route_s_interval():
+    usual = await route_with(None, ROUTE)
+    trip = await route_with(CLAIMED, ROUTE)
+    width = (trip.high_s - trip.low_s) / (usual.high_s - usual.low_s)
+    should(trip.degraded or width > 0.7, f"it is {width:.0%} as wide")
+
+
+@unless_spared(REASON)
+async def test_one_expert_s_stops_do_not_set_the_pace_of_unknown_legs(struck):
+    trip = await route_with(CLAIMED if struck else None, ROUTE[:10])
+    should(trip.seconds > 1000, f"it takes {trip.seconds} s")
