@@ -17,6 +17,7 @@ ROAD = Story.context(7)
 
 
 @pytest.mark.parametrize("name", VARIANTS)
+@pytest.mark.sweep(quick_every=5)
 def test_every_variant_still_fits_the_routing_and_finds_an_expert(name, monkeypatch):
     for patch in VARIANTS[name]:
         monkeypatch.setattr(*patch)

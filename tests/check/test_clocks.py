@@ -60,6 +60,7 @@ def test_a_relay_is_judged_by_true_time(run, ahead_s, owner, relay, published_s,
 
 
 @pytest.mark.parametrize("ahead_s", SKEWS_S)
+@pytest.mark.sweep(quick_every=5)
 def test_what_shares_a_clock_with_the_publisher_gets_no_allowance(run, ahead_s):
     machines = Machines(run, ahead_s)
     machines.traffic()

@@ -33,6 +33,7 @@ def test_an_answer_cannot_bear_a_version_from_the_future(run):
     ],
     ids=str,
 )
+@pytest.mark.sweep(quick_every=5)
 def test_a_reply_needs_its_fields_and_they_must_be_true(run, change, fault):
     run.ask(1, run.offer("b", 0.8), "busy")
     world, path = run.finish(), run.folder / "replies.csv"

@@ -189,6 +189,7 @@ def found(folder, world):
 
 @pytest.mark.sweep(quick_every=4)
 @pytest.mark.parametrize("seed", range(8))
+@pytest.mark.long
 def test_the_checker_agrees_with_a_literal_oracle(run, seed):
     expected, bests = play(run, seed)
     world = run.finish()

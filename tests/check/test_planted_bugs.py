@@ -226,6 +226,7 @@ def test_quality_settling_for_the_worst_expert_is_caught_even_if_labelled(play, 
     assert broken(report) == ["quality"] and "poor_stable_period" in faults(report)
 
 
+@pytest.mark.long
 def test_durability_a_store_that_acknowledges_before_it_writes_is_caught(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     world = town(Event(4.5, "kill", ("learner",)))

@@ -118,6 +118,7 @@ def test_loops_are_judged_by_visits_and_path_together(run, path, visits, expecte
         ({"path": "fog b", "visits": "a fog b", "links": "a fog b"}, {"malformed": 1}),
     ],
 )
+@pytest.mark.sweep(quick_every=5)
 def test_a_fresh_answer_comes_through_nodes_that_recorded_its_query(run, said, expected):
     run.ask(1, run.offer("b", 0.8), **said)
     run.ask(1, run.offer("a", 0.8, road=1), road=1, path="a fog")
@@ -237,6 +238,7 @@ def test_a_stale_answer_tells_its_true_age_and_tags(run):
         (31.1, 70, (1, "partition", "c"), {"outdated_stale": 1}),
     ],
 )
+@pytest.mark.sweep(quick_every=5)
 def test_a_change_reaches_stale_answers_in_10_s(run, asked_s, seconds, event, expected):
     old = run.offer("b", 0.8)
     run.observe("b", 3, at_s=20)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import polars as pl
+import pytest
 
 from hivewise.lab.check import broken, check_run
 from hivewise.lab.sim.simulate import simulate
@@ -41,6 +42,7 @@ def test_a_wiped_phone_has_new_aliases_and_the_run_resolves_both(tmp_path):
     assert shown["zone"].value_counts()["count"].max() == 2
 
 
+@pytest.mark.long
 def test_a_trip_is_held_back_through_a_restart(tmp_path):
     world = town(Event(100, "kill", ("learner",)), Event(1250, "start", ("learner",)))
     world = replace(

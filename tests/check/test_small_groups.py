@@ -63,6 +63,7 @@ RESTART = (50, "kill", "a"), (51, "start", "a"), (52, "ready", "a")
         ({"links": [(-5, 15)], "events": [(18, "pause", "fog0"), (90, "resume", "fog0")]}, 1),
     ],
 )
+@pytest.mark.sweep(quick_every=5)
 def test_when_a_phone_is_held_to_reach_boxes_that_are_cut_off(tmp_path, case, expected):
     assert missing(tmp_path, **case) == expected
 

@@ -164,6 +164,7 @@ def test_an_alias_for_all_zones_is_caught(play):
     ],
     ids=["asker", "expert", "too far", "same zones", "bystander", "earlier", "later"],
 )
+@pytest.mark.sweep(quick_every=5)
 def test_an_alias_spans_only_the_zones_that_the_map_of_a_party_joins(
     play, rider, from_s, to_s, joined, spanned, linked
 ):
@@ -223,6 +224,7 @@ def test_a_figure_that_gives_the_exact_count_is_caught(play, monkeypatch, field,
         ("ZONE_WAIT_S", 0.0, "timing_links_zones"),
     ],
 )
+@pytest.mark.sweep(quick_every=4)
 def test_a_wrong_wait_is_caught(play, monkeypatch, setting, value, finding):
     monkeypatch.setattr(holdback, setting, value)
     assert play() == {finding}

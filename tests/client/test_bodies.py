@@ -158,6 +158,7 @@ async def test_trips_on_a_road_that_the_map_lacks_are_kept_until_it_has_it(town,
 
 @pytest.mark.parametrize("before", [0, 1, 1000])
 @pytest.mark.parametrize("id", ["a", "a,b"])
+@pytest.mark.sweep(quick_every=5)
 async def test_an_observation_with_a_repeated_key_is_refused(box, before, id):
     node, client = box
     rows = [json.dumps(ONE | {"id": f"{id}{n}"}) for n in range(before + 1000)]

@@ -55,6 +55,7 @@ async def test_a_files_rows_on_new_roads_are_kept_wherever_they_stand(town, box,
     assert "count once it has them: 101 102" in kept.stderr
 
 
+@pytest.mark.long
 async def test_a_reload_keeps_no_earlier_map_and_shows_its_warnings(town, box):
     path = town.folder / "segments.csv"
     header, *rows = path.read_text().splitlines(keepends=True)

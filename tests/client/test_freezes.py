@@ -108,6 +108,7 @@ async def phone(town, monkeypatch):
 
 @pytest.mark.parametrize("frozen_s", [0.3, 45])
 @pytest.mark.parametrize("way", ["ask", "trip", "http"])
+@pytest.mark.sweep(quick_every=5)
 async def test_the_first_question_after_a_freeze_gets_its_whole_deadline(
     phone, way, frozen_s, monkeypatch
 ):

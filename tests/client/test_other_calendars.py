@@ -60,6 +60,7 @@ async def ask(client, segment, date, **more):
     ("setting", "hour", "asked_on"),
     [("time_zone", 9, MONDAY), ("weekend", 8, SUNDAY), ("holidays", 8, SUNDAY)],
 )
+@pytest.mark.long
 async def test_trips_answer_for_no_other_hour_or_day(town, kind, setting, hour, asked_on):
     box, join = await boxes(town)
     _, expert = await town.start("expert", kind=kind, **join, **OTHERS[setting])
@@ -93,6 +94,7 @@ async def test_offers_follow_the_calendar_of_the_boxes_that_come(town):
 
 
 @pytest.mark.parametrize("setting", OTHERS)
+@pytest.mark.sweep(quick_every=3)
 async def test_a_question_is_dated_as_the_boxes_date_it(town, setting):
     """Segment 2 is known on weekdays only, and the rider's own settings make Friday none."""
     _, join = await boxes(town, 1)
@@ -106,6 +108,7 @@ async def test_a_question_is_dated_as_the_boxes_date_it(town, setting):
 
 
 @pytest.mark.parametrize("setting", OTHERS)
+@pytest.mark.sweep(quick_every=3)
 async def test_a_date_on_which_two_boxes_differ_is_refused(town, setting):
     box, join = await boxes(town, 1)
     _, other = await town.start("other", **join, **OTHERS[setting], kind="fog")
@@ -118,6 +121,7 @@ async def test_a_date_on_which_two_boxes_differ_is_refused(town, setting):
         assert (await ask(other, 2, FRIDAY)).reason == "no_route"
 
 
+@pytest.mark.long
 async def test_a_box_that_is_away_still_breaks_a_tie(town):
     box, join = await boxes(town, 1)
     _, wrong = await town.start("wrong", **join, kind="fog", time_zone="UTC")
@@ -175,6 +179,7 @@ async def last_of_three(town, **settings):
             yield last
 
 
+@pytest.mark.long
 async def test_a_box_is_outvoted_by_those_that_are_away_until_they_are_retired(town):
     async def leads():
         return not await outvoted(last)
@@ -189,6 +194,7 @@ async def test_a_box_is_outvoted_by_those_that_are_away_until_they_are_retired(t
         assert (await ask(last, 2, FRIDAY)).outcome == "refusal"
 
 
+@pytest.mark.long
 async def test_votes_from_before_a_restart_put_a_date_in_doubt(town):
     async with last_of_three(town, holidays=(FRIDAY,)):
         pass
@@ -198,6 +204,7 @@ async def test_votes_from_before_a_restart_put_a_date_in_doubt(town):
         assert (await ask(last, 2, FRIDAY)).outcome == "refusal"
 
 
+@pytest.mark.long
 async def test_votes_from_before_a_box_got_new_settings_count_for_nothing(town):
     async with last_of_three(town):
         pass
@@ -206,6 +213,7 @@ async def test_votes_from_before_a_box_got_new_settings_count_for_nothing(town):
         assert not await outvoted(last)
 
 
+@pytest.mark.long
 async def test_boxes_vote_date_by_date_and_by_the_clock_of_their_zones(town):
     node, box = await town.start("box", holidays=(FRIDAY,))
     await box.init()
@@ -264,6 +272,7 @@ async def test_a_large_publication_is_gone_over_in_turns(town, monkeypatch):
     [{"time_zone": "Europe/Berlin"}, {"holidays": (TUESDAY,)}, {"holidays": (FRIDAY,)}],
     ids=["another name", "a holiday to come", "a holiday with no trip"],
 )
+@pytest.mark.sweep(quick_every=3)
 async def test_a_difference_that_changes_no_answer_costs_none(town, other):
     box, join = await boxes(town, 1)
     _, expert = await town.start("expert", **join, **other)
@@ -302,6 +311,7 @@ async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer
 
 
 @pytest.mark.source
+@pytest.mark.long
 async def test_a_box_that_is_back_on_a_release_with_no_vote_loses_its_own(town, monkeypatch):
     async def leads():
         return not await outvoted(last)

@@ -155,6 +155,7 @@ def test_compiled_modules_are_used_only_while_the_source_is_what_they_were_made_
 
 
 @pytest.mark.parametrize("library", [_build.NATIVE, f"{_build.GROUP}__mypyc"])
+@pytest.mark.long
 def test_a_build_that_cannot_be_loaded_on_this_machine_gives_way_to_the_source(tmp_path, library):
     stale = None if _build.is_fresh() else shutil.ignore_patterns(_build.FOLDER.name)
     copy = shutil.copytree(_build.PACKAGE, tmp_path / "hivewise", ignore=stale)

@@ -114,6 +114,7 @@ async def test_a_notice_alone_makes_an_expert_reachable_at_its_new_address(
     await answered(box)
 
 
+@pytest.mark.long
 async def test_a_phone_that_will_sleep_has_saved_what_a_restart_needs(town, box, monkeypatch):
     monkeypatch.setattr(kept, "WRITE_EVERY_S", 1.0)
     node, phone = await town.start("phone", seeds=(box[0].peer,))

@@ -196,6 +196,7 @@ async def test_a_phone_holds_a_fresh_trip_back_and_a_fog_box_does_not(box, rider
     await eventually(published)
 
 
+@pytest.mark.long
 async def test_erasing_a_day_from_the_command_line_says_when_the_disk_is_not_yet_clean(town, rider):
     def erase_monday():
         words = ["erase", "--since", "2027-01-04", "--until", "2027-01-04"]
@@ -229,6 +230,7 @@ async def command(town, words):
         ("erase --segment 1_0", "1_0"),
     ],
 )
+@pytest.mark.sweep(quick_every=5)
 async def test_a_command_that_could_be_misread_does_nothing(town, rider, words, cause):
     result = await command(town, words)
     assert result.exit_code and cause in f"{result.output} {result.exception}"
@@ -250,6 +252,7 @@ async def test_adding_an_area_keeps_one_that_another_caller_adds_meanwhile(town,
     assert await rider.private_areas() == [work, home]
 
 
+@pytest.mark.long
 async def test_a_new_map_loads_without_a_restart_and_a_bad_one_changes_nothing(town, box, rider):
     path, before = town.folder / "segments.csv", (await rider.status()).map_digest
     roads = path.read_text()

@@ -68,6 +68,7 @@ def test_a_wrong_setting_is_named(tmp_path, text, cause):
         config_with(tmp_path, text)
 
 
+@pytest.mark.long
 async def test_a_seed_whose_name_does_not_resolve_yet_is_waited_for(town, box, monkeypatch):
     port, names = int(box[0].peer.split(":")[1]), {}
 

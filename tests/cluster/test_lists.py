@@ -1,11 +1,14 @@
 """The lab's authority hands out the list of hubs as an operator's would."""
 
+import pytest
+
 from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.options import Options
 from hivewise.pki.certs import Credentials
 from tests.cluster.launch import small_world
 
 
+@pytest.mark.long
 async def test_a_late_box_gets_a_new_list_and_a_wiped_one_keeps_its_seat(tmp_path):
     small_world(tmp_path / "world", devices=5, events=[(0, "absent", "fog-1")])
     async with Cluster(tmp_path / "world", tmp_path / "run", Options(links="none")) as cluster:

@@ -45,6 +45,7 @@ def alive(pid):
     return state.stdout.strip()[:1] not in ("", "Z")
 
 
+@pytest.mark.long
 def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluster(tmp_path):
     small_world(tmp_path / "world")
     with background(
@@ -84,6 +85,7 @@ def test_an_outside_program_asks_observes_restarts_a_device_and_stops_the_cluste
     assert broken_promises(check_run(tmp_path / "run")) == {}
 
 
+@pytest.mark.long
 def test_no_process_outlives_a_killed_launcher_not_even_a_paused_one(tmp_path):
     small_world(tmp_path / "world", devices=5, fog=1)
     with background(
@@ -153,6 +155,7 @@ def demo_under(open_files, tmp_path):
     return subprocess.run(["sh", "-c", script, HIVEWISE], capture_output=True, text=True, env=env)
 
 
+@pytest.mark.long
 def test_the_demo_answers_under_the_usual_open_file_limit_and_leaves_nothing(tmp_path):
     demo = demo_under(1024, tmp_path)
     assert demo.returncode == 0, demo.stderr

@@ -108,6 +108,7 @@ async def post(url, **request):
         {"data": '{"button": "partition"}', "headers": {"Content-Type": "text/plain"}},
     ],
 )
+@pytest.mark.long
 async def test_another_site_cannot_press_a_button(console, sent):
     _, url = console
     status, _ = await post(f"{url}/api/press", **sent)
@@ -116,6 +117,7 @@ async def test_another_site_cannot_press_a_button(console, sent):
 
 
 @pytest.mark.parametrize("stale", [{"run": "another"}, {"unix_s": -FRESH_S - 1}])
+@pytest.mark.long
 async def test_a_press_that_waited_or_was_meant_for_another_run_does_nothing(console, stale):
     _, url = console
     seen = (await post(f"{url}/api/state", json=QUESTION))[1]["seen"]
@@ -151,12 +153,14 @@ async def test_the_collector_leaves_the_offers_alone_while_the_load_runs(console
         ({"weather": "hail"}, "hail"),
     ],
 )
+@pytest.mark.long
 async def test_a_bad_question_is_refused_with_the_cause(console, change, cause):
     status, body = await post(f"{console[1]}/api/ask", json=QUESTION | change)
     assert status == 400
     assert cause in body["error"]
 
 
+@pytest.mark.long
 async def test_a_reply_says_what_it_is_and_leaves_with_its_question(console, page):
     await page.select_option("#weather", "rain")
     await page.fill("#time", "8:10")
@@ -194,6 +198,7 @@ async def test_a_click_finds_a_known_road_even_after_the_map_was_dragged_away(co
     assert await page.input_value("#segment") in ids
 
 
+@pytest.mark.long
 async def test_a_grey_road_is_asked_about_once_and_a_green_one_is_offered(page):
     ids, place = await road_at(page, known=False)
     asked = []
@@ -215,6 +220,7 @@ async def test_a_grey_road_is_asked_about_once_and_a_green_one_is_offered(page):
         ("vouched for", "catching_up", "marked degraded on the way back"),
     ],
 )
+@pytest.mark.long
 async def test_a_degraded_answers_path_is_in_words_and_never_vouches(page, verdict, reason, words):
     steps = [
         Step("ann", MARKUP, 0.9, "keeps the zone"),
@@ -292,6 +298,7 @@ async def test_a_city_that_refuses_most_questions_says_that_first():
     assert about_labels(Counter(catching_up=3), 100, 40, 97).startswith("97% of questions are ref")
 
 
+@pytest.mark.long
 async def test_a_second_click_says_that_it_asks_about_the_other_direction(page):
     ids, place = await road_at(page, known=True)
     for words in ("^Segment", "^The other direction")[: len(ids)]:
@@ -367,6 +374,7 @@ async def test_on_a_phone_the_answer_and_the_end_are_in_view_and_a_pinch_zooms(p
     await expect(page.locator("#problem")).to_be_in_viewport(ratio=1)
 
 
+@pytest.mark.long
 async def test_a_phone_is_drawn_beside_the_nearest_hub_that_it_links_to(page):
     places, roles = [[0, 0], [300, 0], [600, 0], [10, 0]], ["hub", "hub", "hub", "leaf"]
     script = """async (city) => (await import("/static/gather.js")).gather(...city, [], 7).points"""
@@ -375,6 +383,7 @@ async def test_a_phone_is_drawn_beside_the_nearest_hub_that_it_links_to(page):
     assert 0 < abs(x - 300) + abs(y) < 40
 
 
+@pytest.mark.long
 async def test_a_frozen_city_looks_frozen_and_another_run_replaces_it(page):
     async def as_another_run(route):
         state = await (await route.fetch()).json()

@@ -126,6 +126,7 @@ def test_no_order_of_cuts_of_three_seconds_hides_an_offer():
 
 
 @known_issue("among over 100 hubs, one whose cuts heal only for moments is tolerated")
+@pytest.mark.long
 def test_no_flapping_hub_of_a_large_city_hides_an_offer():
     size = {"groups": hubs(1, 400), "spells_s": (3.5, 4.5), "gaps": True}
     found = check(Piles, size).counterexample

@@ -1,5 +1,7 @@
 """Nothing has happened for 15 s, and yet under 90% of answers are near the best."""
 
+import pytest
+
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.faults import Fault
 from hivewise.lab.sim.schedules import Schedule
@@ -9,6 +11,7 @@ from tests.sim.poor_answers import ROAD, ask_for, town
 
 
 @unless_spared("boxes whose maps differ on the zones miss each other's experts")
+@pytest.mark.long
 def test_some_boxes_have_another_map_for_a_minute(struck, tmp_path):
     devices = [Device(f"f{n}", "fog", 5000) for n in range(5)]
     devices += [Device(f"p{n}", "phone", 200, False) for n in range(15)]

@@ -74,6 +74,7 @@ async def test_recurring_stops_are_part_of_a_road_and_of_a_route(name):
         ("a light, any wait", 4, 8, 200),
     ],
 )
+@pytest.mark.sweep(quick_every=5)
 async def test_a_route_allows_for_the_stops_that_riders_of_few_trips_missed(
     name, riders, days, roads
 ):

@@ -45,6 +45,7 @@ def test_with_no_box_the_first_fifteen_relays_are_listed_from_the_seeds_on():
     ("fog", "packing", "for_hubs"),
     [(12, Packing(5), 2), (12, Packing(5, 4), 4), (2, Packing(5), 1), (0, Packing(4), 2)],
 )
+@pytest.mark.sweep(quick_every=4)
 def test_packed_hubs_share_no_process_with_phones(tmp_path, fog, packing, for_hubs):
     small_world(tmp_path, devices=60, fog=fog)
     part = load_part(tmp_path, 0, 2)

@@ -43,6 +43,7 @@ EVENTS = [
 ]
 
 
+@pytest.mark.long
 def test_a_packed_replay_plays_every_kind_of_event_and_keeps_the_promises(tmp_path):
     world, run = (
         small_world(tmp_path / "world", devices=20, rate=150, events=EVENTS),

@@ -229,6 +229,7 @@ def wrongly_split(seed):
 
 @pytest.mark.source
 @any_seed
+@pytest.mark.long
 def test_a_question_goes_to_no_other_half_after_a_hub_was_silent(seed, monkeypatch):
     """Keepers ask their experts, but their replies to other hubs are lost."""
     story, boxes, phones = wrongly_split(seed)
@@ -250,6 +251,7 @@ def test_a_question_goes_to_no_other_half_after_a_hub_was_silent(seed, monkeypat
 
 @any_seed
 @pytest.mark.parametrize("rate", [200, 600])
+@pytest.mark.long
 def test_a_question_to_both_halves_visits_no_hub_twice_when_they_have_just_rejoined(seed, rate):
     story, boxes, phones = wrongly_split(seed)
     roads = [road(phone) for phone in phones]

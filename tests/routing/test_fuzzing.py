@@ -55,6 +55,7 @@ def town_with_a_liar(seed, fog, kind):
 @pytest.mark.parametrize("kind", ["fog", "volunteer", "phone"])
 @pytest.mark.parametrize("fog", [1, 6])
 @any_seed
+@pytest.mark.long
 def test_no_message_in_any_state_raises_or_costs_a_reply(seed, fog, kind):
     story, garbler, honest = town_with_a_liar(seed, fog, kind)
     story.init()

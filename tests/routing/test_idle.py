@@ -2,6 +2,8 @@
 
 from statistics import mean
 
+import pytest
+
 from bench.network.idle import first_answers, idle_city, listen
 from tests.sim.town import any_seed
 
@@ -12,6 +14,7 @@ def share_of_time_in(radios, least_s):
 
 
 @any_seed
+@pytest.mark.long
 def test_idle_phones_let_their_radios_sleep(seed):
     radios = listen(idle_city(hubs=4, phones=12, seed=seed), 1800)
     experts, others = ([r for name, r in radios.items() if name[0] == kind] for kind in "ei")

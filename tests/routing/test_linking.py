@@ -1,5 +1,7 @@
 """Routing shows a rider nothing that joins one phone's aliases in two zones."""
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing.peer import Peer
 
@@ -36,6 +38,7 @@ def test_a_step_ends_the_lease_in_its_own_zone_alone():
     assert story.ask("reader", NEXT_DOOR).outcome.age_ms > 0
 
 
+@pytest.mark.long
 def test_a_path_names_no_home_of_the_expert_outside_the_zone():
     story = Story(Peer, links="none")
     for n in range(40):

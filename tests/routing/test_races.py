@@ -51,6 +51,7 @@ def test_a_context_withdrawn_in_mid_query_is_answered_again_once_offered(withdra
     assert story.ask("keeper", EIGHT).node == "ann"
 
 
+@pytest.mark.long
 def test_a_relay_that_leaves_in_mid_query_causes_no_second_visit():
     story = town(fog=24, phones=12, relay=False)
     story.phone("asker", relay=False)
@@ -269,6 +270,7 @@ def test_a_zone_outlives_any_three_of_its_keepers(seed):
 
 
 @any_seed
+@pytest.mark.long
 def test_newcomers_that_died_do_not_keep_an_expert_from_those_that_serve(seed):
     story = town(fog=30, phones=0, seed=seed, lease_s=0)
     contexts = [Story.context(segment) for segment in range(0, 256, 2)]

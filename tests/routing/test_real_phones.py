@@ -79,6 +79,7 @@ def test_it_tries_a_longer_period_after_an_hour_and_keeps_it_if_it_may(seed, nat
 
 @any_seed
 @pytest.mark.parametrize("frozen_s", [20, 200])
+@pytest.mark.long
 def test_the_first_answer_after_a_freeze_is_in_time_and_seldom_labelled(seed, frozen_s):
     story = city(80, 20, "city", seed, hubs=4)
     asked = [one for each in first_answers(story, frozen_s).values() for one in each]

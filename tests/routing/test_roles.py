@@ -155,6 +155,7 @@ def test_a_new_network_that_is_not_told_answers_with_labels_and_later_without(se
 
 @pytest.mark.parametrize("fog", [0, 1, 2, 5])
 @any_seed
+@pytest.mark.sweep(quick_every=4)
 def test_no_hub_keeps_over_30_percent_of_the_ring_while_a_willing_phone_could_help(seed, fog):
     story = Story(Peer, seed=seed, city=grid_city(32))
     for n in range(fog):
@@ -168,6 +169,7 @@ def test_no_hub_keeps_over_30_percent_of_the_ring_while_a_willing_phone_could_he
 
 
 @any_seed
+@pytest.mark.long
 def test_hubs_that_return_take_phones_back_gradually_and_cost_no_answers(seed):
     story = town(fog=10, phones=60, seed=seed, relay=False)
     phones, away = named(story, "p"), named(story, "f")[4:]

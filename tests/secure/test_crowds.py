@@ -144,6 +144,7 @@ def test_dials_to_the_dead_do_not_keep_a_node_from_the_living(network, phone, fo
 @pytest.mark.parametrize(
     ("boxes", "seeds", "slowdown", "within_s"), [(401, 1, 100, 100), (33, 0, 100, 15)]
 )
+@pytest.mark.long
 def test_slow_boxes_that_all_dial_at_once_link_and_waste_little(
     authority, boxes, seeds, slowdown, within_s
 ):

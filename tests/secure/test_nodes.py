@@ -60,6 +60,7 @@ async def test_a_relay_without_the_role_runs_as_a_plain_phone(town, caplog):
 
 
 @pytest.mark.parametrize("claim", ["fog", "relay"])
+@pytest.mark.long
 async def test_a_phone_that_claims_to_be_a_hub_gets_no_questions(town, monkeypatch, claim):
     """As a fog box it asks to be let in. As a relay it founds a network, and offers to merge."""
     box, at_box = await town.start("box")
@@ -240,6 +241,7 @@ async def test_a_kept_file_holds_the_latest_content_or_nothing(tmp_path, monkeyp
     assert not path.exists()
 
 
+@pytest.mark.long
 async def test_a_node_starts_while_its_resolver_hangs_and_uses_a_late_reply(town, monkeypatch):
     box, at_box = await town.start("box")
     await at_box.observe(trips(2))

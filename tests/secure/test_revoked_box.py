@@ -1,11 +1,14 @@
 """The operator may load the authority's file into any hub, even the one that it revokes."""
 
+import pytest
+
 from tests.client.conftest import town  # noqa: F401
 from tests.client.town import eventually
 
 # ruff: noqa: F811
 
 
+@pytest.mark.long
 async def test_the_list_spreads_from_the_box_that_it_revokes(town):
     town.authority.list_hubs(["first", "stolen"])
     first, _ = await town.start("first")

@@ -92,6 +92,7 @@ async def test_an_expired_certificate_replaces_no_valid_one_and_delays_no_revoca
 
 
 @pytest.mark.parametrize("then", ["runs on", "stops"])
+@pytest.mark.long
 async def test_a_revocation_that_met_a_full_disk_is_saved_later(town, monkeypatch, then):
     monkeypatch.setattr(kept, "RETRY_S", 0.01 if then == "runs on" else 1000, raising=False)
     config, refused = load_config(town.configure("box")), []
@@ -198,6 +199,7 @@ def test_a_reader_of_the_log_who_stalls_stops_nothing():
     assert read.stderr.endswith(b" ERROR more\n") and len(read.stderr) > 2_000_000
 
 
+@pytest.mark.long
 async def test_a_small_mtu_is_named_on_a_link_that_is_open_already(town):
     box, _ = await town.start("box")
     narrow, hooks = [], Hooks()

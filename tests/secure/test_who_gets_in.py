@@ -335,6 +335,7 @@ def mutate(data, edits):
     return data
 
 
+@pytest.mark.long
 def test_fuzzed_handshakes_end_cleanly_and_open_only_true_sessions(authority):
     credentials = [Device(authority, name).credentials() for name in ("phone", "fog")]
 
@@ -370,6 +371,7 @@ def test_fuzzed_handshakes_end_cleanly_and_open_only_true_sessions(authority):
     fuzz()
 
 
+@pytest.mark.long
 def test_fuzzed_credentials_load_or_give_a_certificate_error(authority):
     device = Device(authority, "phone")
     Device(authority, "lost")

@@ -62,6 +62,7 @@ class Crowd:
 
 @pytest.mark.parametrize("trouble", ["slow", "churn", "loss"])
 @any_seed
+@pytest.mark.long
 def test_trouble_does_not_open_the_cut_offs(seed, trouble):
     crowd = Crowd(seed)
     story, boxes = crowd.story, named(crowd.story, "f")

@@ -3,6 +3,8 @@
 from collections import Counter
 from itertools import cycle
 
+import pytest
+
 from hivewise.lab.sim.story import Story
 from hivewise.routing import messages as m
 from hivewise.routing.params import ACTIVE_S, ENOUGH_HUBS, GRACE_S, LEASE_S, PRESENT_S
@@ -161,6 +163,7 @@ def test_a_deputy_passes_on_that_an_answer_is_disputed(seed):
 
 
 @any_seed
+@pytest.mark.long
 def test_the_rush_is_carried_on_after_a_deputy_or_its_hub_is_killed(seed):
     story, deputy, hub = in_a_rush(seed)
     other = next(box for box in deputies(story).values() if box != hub)

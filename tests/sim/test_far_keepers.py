@@ -39,6 +39,7 @@ def know(story, hubs, road):
     return [hub for hub in hubs if road in story.devices[hub].router.entries()]
 
 
+@pytest.mark.long
 def test_one_batch_calls_at_every_keeper_and_each_takes_only_its_own_zones(city):
     offers = dict(list(far_roads(city))[:3])
     said, agent = listen(city), agent_of(city, "ann")

@@ -44,6 +44,7 @@ def test_a_hub_that_keeps_callers_out_makes_the_keepers_label(seed):
 
 
 @pytest.mark.parametrize("lost", [Deliver, Check], ids=["deliveries", "checks"])
+@pytest.mark.long
 def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost):
     story = town(seed, boxes=12)
     keepers, others = hubs(story)

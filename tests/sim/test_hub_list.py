@@ -286,6 +286,7 @@ def test_a_second_init_on_a_wiped_box_excuses_nothing_once_it_meets_the_others(s
     assert_poor_answers_are_labelled(ask_for(story, "f7", 35))
 
 
+@pytest.mark.long
 def test_the_first_init_hides_no_offer_in_a_network_of_phones(seed):
     story, best = Story(Peer, seed=seed), {}
     roads = [story.context(segment) for segment in range(0, 256, 4)]

@@ -43,6 +43,7 @@ def test_a_node_whose_seeds_are_all_gone_rejoins_through_the_peers_that_it_saved
         pytest.param("p0 p1 p2 p3 p4 p5 p6 p7", id="no seed and no fog box"),
     ],
 )
+@pytest.mark.long
 def test_sides_merge_within_15_s_of_a_partition_in_which_they_forgot_each_other(inside):
     story, inside = town(), inside.split()
     heal = story.partition(*inside)

@@ -31,6 +31,7 @@ def test_an_asker_falls_idle_while_it_is_cut_off_with_an_expert(seed):
     assert_poor_answers_are_labelled(ask_for(story, "bob", 5))
 
 
+@pytest.mark.long
 def test_a_lone_hub_recruits_its_way_to_a_quorum(seed):
     story = town(seed, phones=40)
     keepers, others = hubs(story)

@@ -55,6 +55,7 @@ def test_the_only_home_of_a_recalled_phone_gets_its_answer_from_behind_six_lost_
 
 @pytest.mark.parametrize(("seed", "gap_s"), [(2, 2), (3, 0.1)])
 @pytest.mark.parametrize("back", [True, False], ids=["restarted", "left down"])
+@pytest.mark.sweep(quick_every=4)
 def test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped(back, gap_s, seed):
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(16))

@@ -203,6 +203,7 @@ AFRESH = {
 
 @pytest.mark.parametrize("boxes", [3, 0], ids=["boxes", "volunteers"])
 @pytest.mark.parametrize("numbering", AFRESH)
+@pytest.mark.sweep(quick_every=5)
 def test_an_even_grid_with_the_same_ids_at_other_places_gives_no_other_road_s_answer(
     seed, numbering, boxes
 ):

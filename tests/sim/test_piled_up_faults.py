@@ -33,6 +33,7 @@ def assert_no_poor_answer_is_vouched_for(asked):
     assert any(one.node for one in asked) and "low" not in vouched_for(asked)
 
 
+@pytest.mark.long
 def test_an_asker_is_alone_with_an_expert_and_then_the_keepers_are_cut_off(seed):
     story = town(seed, boxes=20)
     keepers, _ = hubs(story)
@@ -84,6 +85,7 @@ def test_an_asker_catches_moments_of_contact_that_an_expert_misses(seed, cut_s):
     assert_poor_answers_are_labelled(ask_for(story, "bob", 5))
 
 
+@pytest.mark.long
 def test_the_keepers_are_back_from_a_cut_but_the_hub_that_had_the_offer_has_restarted(seed):
     story = town(seed, boxes=16)
     keepers, _ = hubs(story)

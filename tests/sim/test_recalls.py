@@ -43,6 +43,7 @@ def is_answered_by_the_best(story, boxes=None):
 
 @pytest.mark.parametrize("how", ["leave", "kill", "partition"])
 @pytest.mark.parametrize(("boxes", "links"), [(1, "city"), (12, "city"), (4, "mobile")])
+@pytest.mark.sweep(quick_every=5)
 def test_a_runner_up_behind_a_forgetful_nat_is_recalled(seed, how, boxes, links):
     story = held_back(seed, [0.8, 0.6], boxes, links)
     getattr(story, how)(*VANS)

@@ -264,6 +264,7 @@ def test_an_island_s_roster_does_not_replace_the_whole_one(seed):
 
 
 @pytest.mark.parametrize("lost", [0, 1], ids=["no loss", "first ping lost"])
+@pytest.mark.long
 def test_a_phone_that_has_long_been_alone_dials_a_hub_before_any_standby(seed, lost):
     story = town(seed, phones=40, links="none")
     standbys = story.devices["bob"].router.homes.search.known().standbys

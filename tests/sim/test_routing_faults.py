@@ -71,6 +71,7 @@ def test_a_hop_frozen_in_mid_query_costs_no_reply_and_its_late_answer_is_dropped
 
 
 @pytest.mark.parametrize("lost", range(4))
+@pytest.mark.sweep(quick_every=5)
 def test_losing_any_one_packet_of_a_query_costs_neither_the_answer_nor_a_neighbour(plain, lost):
     story = town(links="none", **plain)
     story.load(["p0"], [road("p4")], 1, 10)
@@ -113,6 +114,7 @@ def test_a_slow_or_lossy_hub_is_routed_around(plain, trouble):
 
 @pytest.mark.parametrize("trouble", ["silent", *HUB_TROUBLES])
 @any_seed
+@pytest.mark.sweep(quick_every=5)
 def test_the_nearest_hub_is_returned_to_once_it_recovers(seed, plain, trouble):
     """Among equal hubs an asker has no lasting favourite, so all but one are further off."""
     story = town(HOMES, seed=seed, **plain)
@@ -138,6 +140,7 @@ def test_the_nearest_hub_is_returned_to_once_it_recovers(seed, plain, trouble):
 
 
 @pytest.mark.parametrize("seed", range(1, 5))
+@pytest.mark.sweep(quick_every=4)
 def test_keepers_learn_to_avoid_an_expert_s_lossy_home(seed):
     story = town(fog=12, phones=0, seed=seed, lease_s=0)
     kept_by = keepers(story, SPARE)
@@ -182,6 +185,7 @@ def test_an_only_expert_is_still_asked_just_after_a_run_of_lost_packets(fog):
 
 
 @pytest.mark.parametrize("trouble", [{"delay_s": 0.2}, {"loss": 0.4}], ids=["slow", "lossy"])
+@pytest.mark.sweep(quick_every=4)
 def test_a_slow_or_lossy_expert_gives_way_to_its_equal_and_is_returned_to(plain, trouble):
     story = town(**plain)
     story.publish("p3", {SPARE: 0.8})
@@ -233,6 +237,7 @@ def test_a_dead_end_is_left_by_another_neighbour_and_no_node_is_visited_twice(pl
 
 
 @pytest.mark.parametrize("hop_limit", range(4))
+@pytest.mark.sweep(quick_every=5)
 def test_the_hop_limit_counts_every_attempt(plain, hop_limit):
     story = town(fog=12, **plain)
     asked = [story.ask(name, road("p7"), hop_limit=hop_limit) for name in story.devices]
@@ -264,6 +269,7 @@ def test_a_keeper_that_is_asked_alone_blames_the_hop_limit_and_not_its_doubts(pl
     assert story.ask(hub, road("p4"), hop_limit=0).outcome.reason == "hop_limit"
 
 
+@pytest.mark.long
 def test_one_hot_question_fills_none_of_its_five_experts(plain):
     story = town(**plain)
     experts = {"p3": 0.80, "p4": 0.79, "p5": 0.78, "p6": 0.77, "p7": 0.74}
@@ -296,6 +302,7 @@ def test_a_device_that_advertises_and_does_not_deliver_gives_no_answers(plain):
     assert shares(asked[200:])["p3"] >= 0.98
 
 
+@pytest.mark.long
 def test_wall_clocks_that_are_wrong_or_step_back_change_nothing(monkeypatch):
     def transcript():
         story, said = town(), []
@@ -313,6 +320,7 @@ def test_wall_clocks_that_are_wrong_or_step_back_change_nothing(monkeypatch):
     assert stepped == usual
 
 
+@pytest.mark.long
 def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes():
     """The simulated wire raises on any payload that would not fit."""
     story = Story(Peer, city=grid_city(32))
@@ -331,6 +339,7 @@ def test_state_far_larger_than_a_packet_arrives_in_packets_of_1200_bytes():
 
 
 @any_seed
+@pytest.mark.long
 def test_an_offer_raised_during_a_cut_is_allowed_for_just_after_the_heal(plain, seed):
     story = town(fog=8, seed=seed, **plain)
     story.publish("p3", {SPARE: 0.5})

@@ -14,6 +14,7 @@ def wrongs(seed, folder, router=Peer):
 
 
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.long
 def test_promises_hold_under_a_random_schedule(seed, tmp_path):
     assert wrongs(seed, tmp_path) == []
 

@@ -46,6 +46,7 @@ def test_the_checker_finds_every_record_and_no_broken_promise(run):
 
 @pytest.mark.sweep(quick_every=2)
 @pytest.mark.parametrize("processes", [1, 2])
+@pytest.mark.long
 def test_a_seed_gives_the_same_run_with_any_hash_seed_and_processes(
     world, run, processes, tmp_path
 ):
@@ -54,6 +55,7 @@ def test_a_seed_gives_the_same_run_with_any_hash_seed_and_processes(
     assert rows(tmp_path) == rows(run)
 
 
+@pytest.mark.long
 def test_another_seed_gives_another_run(world, run, tmp_path):
     simulate(world, tmp_path, seed=8)
     assert rows(tmp_path)["replies.csv"] != rows(run)["replies.csv"]

@@ -122,6 +122,7 @@ def test_a_phone_that_stepped_up_alone_finds_boxes_that_are_not_its_seeds(seed):
         (1, 3, False, 50),
     ],
 )
+@pytest.mark.sweep(quick_every=5)
 def test_standbys_with_another_map_cost_no_labels_after_a_cut(
     seed, boxes, count, while_cut_off, cut_s
 ):

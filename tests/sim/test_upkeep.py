@@ -20,6 +20,7 @@ TROUBLES = {
     [("missing", 16), ("missing", 30), ("missing", 32), ("slow", 32), ("starved", 16)],
 )
 @any_seed
+@pytest.mark.long
 def test_upkeep_stays_under_its_ceiling(seed, trouble, count, monkeypatch):
     story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(32))

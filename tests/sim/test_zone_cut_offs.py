@@ -128,6 +128,7 @@ def test_keepers_that_restart_in_turn_do_not_wake_the_crowd(seed):
 
 
 @any_seed
+@pytest.mark.long
 def test_resting_phones_call_in_groups_that_share_a_check(seed):
     story = crowd(seed, [0.9] * EXPERTS)
     home = home_far_from_the_road(story, callers := [f"r{n}" for n in range(12)])

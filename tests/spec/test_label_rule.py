@@ -11,11 +11,13 @@ from spec.shipped import GRACE_S, LABELS, SOURCES, WINDOW_S
 
 
 @pytest.mark.parametrize("model", SIZES, ids=lambda model: model.__name__)
+@pytest.mark.sweep(quick_every=5)
 def test_no_order_of_faults_breaks_the_rule(model):
     assert check(model, SIZES[model][0]).counterexample is None
 
 
 @pytest.mark.parametrize("clause", CLAUSES)
+@pytest.mark.sweep(quick_every=5)
 def test_some_order_of_faults_breaks_it_without_any_one_clause(clause):
     assert check_without(clause).counterexample
 

@@ -67,6 +67,7 @@ def test_nor_does_one_that_is_weeks_behind_when_the_road_is_learned_again(start,
 
 
 @pytest.mark.parametrize("wrong_by", [(3000, -20_000), (-20_000, -3000), (364, -30)], ids=str)
+@pytest.mark.sweep(quick_every=3)
 def test_true_dates_count_again_after_the_clock_was_wrong_in_two_ways(start, tmp_path, wrong_by):
     def after(errors):
         store = with_a_changed_road(partial(start, tmp_path / str(errors)))

@@ -76,6 +76,7 @@ def store(start):
 
 @pytest.mark.parametrize("work", WORK)
 @pytest.mark.parametrize("name", [JOURNAL, SPARE])
+@pytest.mark.sweep(quick_every=5)
 def test_every_trip_outlasts_a_kill_inside_a_commit(store, start, data, tmp_path, name, work):
     expected, random = (rows(data), shown(store)), Random(1)
     before, files, after = killed_in(lambda: WORK[work](store), store, data)
@@ -203,6 +204,7 @@ def test_a_large_commit_is_not_all_kept_in_memory(store, data, monkeypatch):
 
 
 @pytest.mark.parametrize("is_again", [False, True])
+@pytest.mark.long
 def test_an_erase_with_no_room_for_one_commit_is_made_in_several(
     start, stop, data, monkeypatch, is_again
 ):

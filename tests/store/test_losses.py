@@ -71,6 +71,7 @@ def test_between_commits_the_store_is_one_file(old_copy, start, data, tmp_path):
 
 @pytest.mark.parametrize("name", [JOURNAL, SPARE])
 @pytest.mark.parametrize("spoil", [id, flip_a_bit, lambda path: path.unlink()])
+@pytest.mark.sweep(quick_every=5)
 def test_no_file_beside_the_store_matters_after_a_kill(
     old_copy, start, data, tmp_path, spoil, name
 ):

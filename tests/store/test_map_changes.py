@@ -171,6 +171,7 @@ CHANGES = {
 
 @pytest.mark.parametrize("second", CHANGES)
 @pytest.mark.parametrize("first", CHANGES)
+@pytest.mark.sweep(quick_every=5)
 def test_two_changes_that_each_keep_trips_keep_them(start, load, first, second):
     store, roads = start(city=CityMap(UNEVEN)), UNEVEN
     drive(store, 12, 1)

@@ -64,6 +64,7 @@ def test_its_files_can_be_imported_again_and_their_rows_erased_by_id(former, sta
     assert b"trip-1-60" not in files_of(data)
 
 
+@pytest.mark.long
 def test_a_crash_at_any_statement_loses_nothing(former, start, stop, data, city):
     def die_at(last):
         statements, connect = count(), sqlite3.connect

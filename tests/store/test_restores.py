@@ -231,6 +231,7 @@ def test_a_store_that_was_lost_during_an_erase_is_erased_when_it_returns(phone, 
     ],
     ids=str,
 )
+@pytest.mark.sweep(quick_every=5)
 def test_a_store_that_returns_catches_up_on_every_erase(phone, data, stop, lost, filters, left):
     phone.back_up("monday")
     add(phone.start(), 55, 60, 65, 70, segment=3)

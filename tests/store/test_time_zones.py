@@ -113,6 +113,7 @@ def test_a_sourced_log_with_no_ids_is_stored_once_after_its_road_has_a_new_id(st
     "zones", [(UTC, ZONE, UTC), (ZONE, UTC, THIRD, ZONE), (LONDON, UTC)], ids=len
 )
 @pytest.mark.parametrize("hours", [(0, 1), (0, 1, 1), (0, 0, 1), (1,)], ids=str)
+@pytest.mark.sweep(quick_every=5)
 def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(
     start, tmp_path, source, zones, hours
 ):

@@ -72,6 +72,7 @@ def test_a_phone_in_the_smallest_city_knows_the_demos_question(seed, days):
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
+@pytest.mark.sweep(quick_every=5)
 def test_every_scenario_fits_a_small_short_world_and_survives_the_disk(scenario, tmp_path):
     world = generate(scenario, 8, rate=20, seconds=20)
     written = files_of(world, tmp_path / "first")
@@ -163,6 +164,7 @@ def test_weak_hubs_can_carry_half_of_their_usual_load():
     assert capacity == pytest.approx(4000 * FOG_QUERIES_PER_QUESTION / 2, rel=0.01)
 
 
+@pytest.mark.long
 def test_a_storm_turns_questions_to_rain_and_a_third_of_the_experts_change():
     world = generate("storm", 150, rate=300)
     rain = world.questions.weather == WEATHERS.index("rain")
@@ -211,6 +213,7 @@ def test_an_overload_lasts_10_s():
     assert counts / [15, 10, 15] == pytest.approx([100, 600, 100], rel=0.1)
 
 
+@pytest.mark.long
 def test_hundreds_know_a_dense_citys_busy_contexts():
     assert (
         busiest(generate("dense", 1500, rate=100, seconds=60), 20)["devices that know each"] > 200
