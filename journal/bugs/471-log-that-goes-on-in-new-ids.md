@@ -1,6 +1,6 @@
 # 471. A van's log that goes on in the new ids has its old rows stored again
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the last fixes
 
@@ -11,6 +11,19 @@ did not help. It came with the fix of 463. 0.5.0 passes.
 **Cause.** With few rows a road, all rows on roads with no match are compared with the stored trips, even those after the
 last match. The new rows shared an id and a minute with trips from the detectors, and so counted as differing.
 
-**Fix.** None yet.
+**Fix.** The drives before the first row that differs are a repeat, whatever follows, if they match at 30 or more times
+and are in fine units, such as seconds. A pause of 15 minutes ends a drive.
 
-**Test.** Expected to fail: `tests/store/test_few_rows_a_road.py::test_a_van_s_log_may_go_on_in_the_new_ids_beside_detectors`.
+**Cost.** Another road's log loses its first drives if they are equal to the second for that long. Of 3,360 seeded
+stories (`tests/store/repeated_logs.py`), none got worse. In the 480 whose log goes on in the new ids, 11,821 rows are
+doubled, against 13,129 before, and 17,261 are lost, as before. 0.5.0 doubles none of them and loses 34,459.
+
+**What is left.** Old rows are still stored again if they are fewer, are in steps of 5 s or more, have an early
+correction, or have no pause after them. Import the new rows by themselves.
+
+**What failed.** Judging the first rows against how often the later ones agree, with no pause asked for, also mended
+shorter logs. But it lost 13 rows of another road's log that agreed until a jam, and 2 new rows that were equal by
+chance. Leaving out all rows after the last match was not chosen: one early match by chance would then lose its row.
+
+**Test.** `tests/store/test_few_rows_a_road.py::test_a_van_s_log_may_go_on_in_the_new_ids_beside_detectors` and the
+three after it. The cases with 29 rows and with steps of 10 s are expected to fail.

@@ -14,7 +14,7 @@ import re
 import struct
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import datetime, timedelta, tzinfo
-from itertools import chain, count, groupby, pairwise
+from itertools import chain, count, pairwise
 from typing import Final, TypeAlias
 from zlib import crc32
 
@@ -24,6 +24,8 @@ from msgspec.structs import astuple, replace
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS
 from hivewise.model.observation import Observation, row_name, row_text
+from hivewise.node.store import chance
+from hivewise.node.store.chance import FEWEST_MATCHES, Content, Place
 from hivewise.node.store.clocks import clock_of, moments_like, offset_of, on_clock
 from hivewise.node.store.database import KEY_TABLES, Database, Row
 from hivewise.node.store.roads import RoadKey, Roads
@@ -36,11 +38,6 @@ _MOST_KEYS: Final = (50_000, 1_000_000)
 of it at every commit, so they move there in sorted bulk."""
 _MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
 """Any `_name`, in the id that an import with a source gives a row."""
-_FEWEST_MATCHES: Final = 3
-_MOST_CORRECTED: Final = 0.02
-"""The share of a coarse log's rows that may have been changed since it was last imported."""
-_BEYOND_CHANCE: Final = 30
-"""Two roads do not agree in all of so many rows, if their units are fine."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -228,37 +225,36 @@ class TripTable:
         matched = {content for _, content in matches}
         equals = [(trip, ids) for trip, ids in moved if trip.content() in matched]
         is_new_source = all(o.id for o in judged) and not any(trip.id for trip, _ in equals)
-        is_old = (sum(others) >= _FEWEST_MATCHES and sum(others) > len(others) / 2) or (
+        is_old = (sum(others) >= FEWEST_MATCHES and sum(others) > len(others) / 2) or (
             len(matches) > max(len(rivals) / 2, len(rivals) - len(others)) and not is_new_source
         )
         if not is_old:
             return equals
         compared = set(rivals)
-        if len(judged) < _FEWEST_MATCHES * len({o.segment for o in judged}):
+        if len(judged) < FEWEST_MATCHES * len({o.segment for o in judged}):
             # With so few rows a road, most of those that differ are on roads with no match.
             compared.update(Trip.of(o).content() for o in batch if o.segment not in taken)
-        if not self._contradict(compared, matched):
-            return []
-        repeated = _surely_repeated(compared, matched)
-        return [(trip, ids) for trip, ids in equals if trip.sent_as not in repeated]
+        by_chance = self._by_chance(set(map(_unpacked, compared)), set(map(_unpacked, matched)))
+        return [(trip, ids) for trip, ids in equals if _unpacked(trip.content()) in by_chance]
 
-    def _contradict(self, rows: set[bytes], matched: set[bytes]) -> bool:
-        """Whether many stand in the place of other trips, of a road that had their id.
+    def _by_chance(self, rows: set[Content], matched: set[Content]) -> set[Content]:
+        """The matches that are no repeats, though most rows match."""
+        differing = self._differing(rows, matched)
+        if not (differing and chance.contradict(rows, matched, differing)):
+            return set()
+        return matched - chance.surely_repeated(rows, matched, differing)
 
-        Two detectors that log in coarse units agree in most rows. A log agrees with itself in all
-        but those that were corrected.
-        """
-        if len(places := {_CONTENT.unpack(row)[:2] for row in rows - matched}) < _FEWEST_MATCHES:
-            return False
+    def _differing(self, rows: set[Content], matched: set[Content]) -> set[Place]:
+        """Where they stand in the place of other trips, of a road that had their id."""
+        if len(places := {(row[0], row[1]) for row in rows - matched}) < FEWEST_MATCHES:
+            return set()
         sql = "SELECT sent_as, time, weather, seconds, generation FROM trips"
         ids = ",".join({str(place[0]) for place in places})
         sql += f" WHERE time BETWEEN ? AND ? AND sent_as IN ({ids})"
-        times, sent = [place[1] for place in places], {_CONTENT.unpack(row) for row in rows}
+        times = [place[1] for place in places]
         stored = self._database.select(sql, min(times), max(times))
         former = (row[:4] for row in stored if self.roads.now((row[0], row[4])) != row[0])
-        differing = len(places & {row[:2] for row in former if row not in sent})
-        share = _most_corrected(rows)
-        return differing >= max(_FEWEST_MATCHES, int(share * (differing + len(matched))))
+        return places & {row[:2] for row in former if row not in rows}
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
@@ -436,29 +432,6 @@ class _Admission:
         return equal[place] if place < len(equal) else None
 
 
-def _surely_repeated(rows: set[bytes], matched: set[bytes]) -> set[int]:
-    """The segments whose rows are an old log, whatever else came in the call."""
-    logs = {id: set(log) for id, log in groupby(sorted(rows, key=_segment_in), _segment_in)}
-    return {
-        id
-        for id, log in logs.items()
-        if len(log) >= _BEYOND_CHANCE and log <= matched and _most_corrected(log) > _MOST_CORRECTED
-    }
-
-
-def _most_corrected(contents: set[bytes]) -> float:
-    """The share of a log's rows that may differ from the stored trips, if it is still their log.
-
-    Another road differs from it at least half as often as its own rows do from one to the next, if
-    the two vary independently. In coarse units they may not: both can change only at rush hour.
-    A further road's first row has none before it, and counts as coarse if it is in whole minutes.
-    """
-    rows = sorted(_CONTENT.unpack(content) for content in contents)
-    changes = (a[3] != b[3] if a[0] == b[0] else b[3] % 60 != 0 for a, b in pairwise(rows))
-    changing: float = sum(changes) / len(rows)
-    return changing / 4 if changing > 1 / 2 else _MOST_CORRECTED
-
-
 def _number_again(known: list[_Known], zones: Sequence[tzinfo]) -> None:
     """A file's equal rows are numbered by the city's clock, on which autumn repeats an hour.
 
@@ -548,6 +521,10 @@ def _chosen_names(batches: Sequence[Sequence[Observation]]) -> set[str]:
     """The parts of their ids that look like a row's name, but are the sender's own."""
     sent = chain.from_iterable(batches)
     return {name for o in sent for name in _MADE_NAME.findall(o.id or "") if name != _name(o)}
+
+
+def _unpacked(content: bytes) -> Content:
+    return _CONTENT.unpack(content)
 
 
 def _segment_in(content: bytes) -> int:
