@@ -15,11 +15,16 @@ Trips that waited for a step go on waiting, and a waiting erase keeps to the clo
 A file's equal rows are numbered by the city's clock, so in the hour that autumn repeats two zones number them
 differently. Stored trips of that hour are numbered again before they are matched.
 
-**Cost.** Up to three bytes for each such trip, and one more look-up for each former zone. Neither was timed. Earlier releases
-kept no offsets, so nothing can tell which of their trips had one, and those stay where they are.
+**Cost.** Up to three bytes for each such trip, and one more look-up for each former zone. Neither was timed.
+
+**What is left.** Trips that 0.5.0 or earlier stored stay where they are, and no rule can move the right ones. 0.5.0
+writes the very same row for `07:20:00Z` under `UTC` and for `07:20:00` under `UTC` or `Europe/Copenhagen`, and its store
+names no zone. The first must move and the others must not. Erase them and import their log again.
 
 **What failed.** Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
 would no longer match an old copy of the store.
 
 **Test.** `tests/store/test_time_zones.py` and
 `tests/store/test_clock_changes.py::test_trips_with_offsets_follow_a_corrected_time_zone`.
+`tests/store/test_former_releases.py::test_only_its_trips_with_an_offset_follow_a_corrected_time_zone` is expected to
+fail.

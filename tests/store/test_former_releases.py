@@ -10,6 +10,7 @@ from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
 from zlib import crc32
+from zoneinfo import ZoneInfo
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from hivewise.node.store.database import FILE_NAME, Database, StoreDamaged
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from hivewise.node.store.trip_table import Trip
+from tests.known.issues import known_issue, should
 from tests.store.make_former import MAP, log, trips
 from tests.store.trips import erase, files_limited_to, shown
 
@@ -205,3 +207,15 @@ def test_a_backup_of_0_4_0_without_its_file_times_shares_nothing(former, start, 
     assert not shown(
         start(tmp_path / "restored/data", stamp=tmp_path / "restored/keys/controls-stamp")
     )
+
+
+@known_issue("113, release 0.5.0 did not record which trips came with an offset")
+@pytest.mark.parametrize("former", [3], indirect=True)
+def test_only_its_trips_with_an_offset_follow_a_corrected_time_zone(former, start):
+    def times(zone, segment):
+        table = start(zone=zone)._stored.table
+        return [trip.observation().wall_time for some in table.scan([segment]) for trip in some]
+
+    corrected = ZoneInfo("Europe/Copenhagen")
+    assert times(corrected, 1) == times(UTC, 1) and times(UTC, 7)
+    should(times(corrected, 7) != times(UTC, 7), "it stayed in its hour")
