@@ -1,6 +1,7 @@
 """A log counts once, and whole, whatever ids the maps have given its roads."""
 
 from datetime import UTC, timedelta
+from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
@@ -293,3 +294,15 @@ def test_a_feed_with_few_rows_a_road_is_told_from_the_other_roads(start, city, o
     assert observe(store, old) == (0, len(old))
     assert observe(store, feed(3)) == (len(old), 0)
     assert observe(store, feed(3)) == observe(store, old) == (0, len(old))
+
+
+@pytest.mark.parametrize("id", ["9f86d081884c7d65/1", "9f86d081884c7d65/1.0"])
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+def test_an_id_that_begins_like_a_row_s_name_counts_once(start, id, order):
+    forms = [replace(trip(60), id=None, repeat=1), trip(60, id=id)]
+    forms.append(trip(60, id=LIKE_A_MADE_ID))
+    store = start()
+    for n in order * 2:
+        (receipt,), _ = store.add([[forms[n]]])
+        assert (receipt.conflict, store.count) == (None, 1)
+    assert erase(store, ids=[id]).erased == 1

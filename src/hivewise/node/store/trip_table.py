@@ -520,7 +520,8 @@ def _made_name(id: str, content: bytes) -> re.Match[str] | None:
 def _chosen_names(batches: Sequence[Sequence[Observation]]) -> set[str]:
     """The parts of their ids that look like a row's name, but are the sender's own."""
     sent = chain.from_iterable(batches)
-    return {name for o in sent for name in _MADE_NAME.findall(o.id or "") if name != _name(o)}
+    ids = ((o, "/" + o.id.removesuffix(".0")) for o in sent if o.id)  # as a source would have them
+    return {name for o, id in ids for name in _MADE_NAME.findall(id) if name != _name(o)}
 
 
 def _unpacked(content: bytes) -> Content:
