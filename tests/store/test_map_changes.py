@@ -338,6 +338,31 @@ def test_under_any_run_of_maps_each_segment_has_its_own_roads_time(start, city, 
         assert found == pytest.approx(expected, rel=0.05)
 
 
+@pytest.mark.parametrize("driven_before", [False, True])
+@pytest.mark.parametrize(("meant_at", "left"), [(2000, {1: 1, 2: 3}), (3000, {1: 1})])
+def test_an_erase_by_an_id_that_names_two_roads_must_say_which(
+    store, city, load, meant_at, left, driven_before
+):
+    if driven_before:
+        drive(store, 3, 3)
+    still_open = edited(city, without=[2]).segments.values()
+    store = load(store, CityMap(replace(r, segment=n) for n, r in enumerate(still_open, 1)))
+    if not driven_before:
+        drive(store, 2, 3)
+    with pytest.raises(ValueError, match=r"two roads .*: 2\."):
+        erase(store, segments=[1, 2])
+    assert (times(store), store.count) == ({1: 1, 2: 3}, 9)
+    assert erase(store, segments=[2], area=Area(meant_at, 0, 10)) == Erased(3)
+    assert times(store) == left
+    assert erase(store, segments=[2]) == Erased(3)
+
+
+def test_an_erase_takes_a_rebuilt_roads_old_and_new_trips(store, city, load):
+    store = load(store, edited(city, replace(city.segments[1], length_m=400.0)))
+    drive(store, 1, 3)
+    assert erase(store, segments=[1]) == Erased(6)
+
+
 def test_an_erase_by_a_map_that_the_disk_refused_keeps_to_its_road(
     store, city, load, start, monkeypatch
 ):

@@ -111,6 +111,42 @@ def test_an_erase_that_waited_keeps_the_usual_spread(start, restarts):
     assert shown(start()) == before
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("has_prior", [False, True])
+@pytest.mark.parametrize("meanwhile", ["erase", "midnight", "trips"])
+def test_a_pause_in_sharing_leaves_no_mark_on_the_usual_spread(
+    start, tmp_path, meanwhile, has_prior, restarts
+):
+    def shown_after(share):
+        folder, day = tmp_path / str(share), TODAY + timedelta(meanwhile == "midnight")
+        add(store := start(folder), *(60 + n / 10 for n in range(20)))
+        add(store, 70, segment=2)
+        if has_prior:
+            store.renew_prior()
+        store.switch(Switches(share=share))
+        if meanwhile == "erase":
+            erase(store, segments=[2])
+        elif meanwhile == "trips":
+            add(store, *range(20, 80, 3), segment=3)
+        store.tend(day)
+        return shown(sharing(start(folder, day) if restarts else store))
+
+    assert shown_after(share=False) == shown_after(share=True)
+
+
+@pytest.mark.parametrize("change", ["new ids", "an area that was moved"])
+def test_a_map_at_the_days_first_start_keeps_the_usual_spread(start, city, change):
+    add(store := start(), *(60 + n / 10 for n in range(20)), segment=2)
+    store.set_private_areas([HOME])
+    store.renew_prior()
+    before, day, roads = [*shown(store).values()], TODAY + timedelta(1), city.segments.values()
+    if change == "new ids":
+        city = CityMap(replace(road, segment=road.segment + 100) for road in roads)
+    else:
+        assert not shown(start(today=day, city=CityMap(replace(r, y=5000.0) for r in roads)))
+    assert [*shown(start(today=day, city=city)).values()] == before
+
+
 def test_a_context_left_with_too_few_trips_is_withdrawn_and_no_other(store, start):
     other = shown(store)[OTHER_ROAD]
     erase(store, ids=[trip(65).id])

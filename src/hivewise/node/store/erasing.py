@@ -199,6 +199,37 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
             )
 
 
+def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
+    """Raises ValueError if an id would take a lost road's trips, and those of another road too."""
+    if erasure.segments is None or erasure.ids is not None or erasure.area is not None:
+        return
+    roads, named = table.roads, set(erasure.segments)
+    ids = sorted({sent for (sent, _), now in roads.moved.items() if now is None and sent in named})
+    if not ids:
+        return
+    found = matching(pinned(replace(erasure, segments=ids), city, roads), table)
+    keys, rows = {trip.road for trips in found for trip in trips}, roads.described(ids)
+    driven = {roads.now(key) for key in keys}
+    taken_over = {roads.now(key) for key in keys if key in roads.moved}
+    lost = [key for key in keys if roads.now(key) is None and key[0] in driven]
+    unclear = {k[0] for k in lost if k[0] in taken_over or not _is_rebuilt(rows.get(k), k[0], city)}
+    if unclear:
+        raise ValueError(
+            "nothing was erased, as each of these ids names two roads with trips, one that the map"
+            f" has lost and one that has its id now: {', '.join(map(str, sorted(unclear)))}. Give"
+            " an area as well, round the one that you mean or round both, or the trips' own ids"
+        )
+
+
+def _is_rebuilt(row: Described | None, segment: int, city: CityMap) -> bool:
+    """Whether a segment lies where a lost road did, so that a rider takes the two for one."""
+    if row is None or (road := city.segments.get(segment)) is None:
+        return True  # nothing tells them apart
+    was = row.lies_at.road
+    is_near = city.distance_m(road, was.x, was.y) < max(road.length_m, was.length_m) / 2
+    return is_near and row.is_placed and row.lies_at.geographic == city.geographic
+
+
 def matching(erasure: Pinned, table: TripTable) -> Iterator[list[Trip]]:
     zone, *_ = *zones_named([erasure.zone]), table.zone
     keys = None if erasure.roads is None else _still_meant(erasure.roads, table.roads)

@@ -14,12 +14,12 @@ class PrivateRoads:
     def __init__(self, city: CityMap, wishes: Wishes) -> None:
         """Nothing is shared while the map may put an area over other roads than were meant."""
         moved = {marks.area for marks in wishes.landmarks if not marks.stand(city)}
-        self._on_map, self._shares = city.segments, wishes.share
+        self._on_map, self.shares = city.segments, wishes.share
         self._inside: set[int] = set()
         self.warnings: list[str] = []
         for area in wishes.areas:
             if area in moved or not area.fits(city):
-                self._shares = False
+                self.shares = False
                 self.warnings.append(
                     f"nothing is shared, as this map cannot place the private area {area}: its"
                     " roads have moved or gone. Remove it, and add it as this map places them"
@@ -34,7 +34,7 @@ class PrivateRoads:
 
     def __call__(self, segment: int) -> bool:
         """A road that has left the map is withheld too, as it has no zone."""
-        return not self._shares or segment in self._inside or segment not in self._on_map
+        return not self.shares or segment in self._inside or segment not in self._on_map
 
     def why(
         self, segment: int, ends: Container[int]

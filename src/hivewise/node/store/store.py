@@ -131,6 +131,7 @@ class Store:
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
         state = replace(state, wishes=replace(wishes, pending=()), line=state.line or new_line())
         self._private = private = PrivateRoads(city, wishes)
+        state = state.with_pause(private.shares)
         self._stored = StoredModel(
             self._database, state, city, today, calendar, self._zone, private, self._freshness
         )
@@ -139,6 +140,8 @@ class Store:
         self._to_erase = set()
         if wishes.pending:
             self._withhold_doomed()
+        if state.paused and private.shares:
+            self._review(today)
         self._tend(today, in_pieces=False)  # those take too long for a start
         if self._follow_tally():
             self._stored.state = replace(self._stored.state, line=new_line())
@@ -375,7 +378,10 @@ class Store:
             self._follow_file()
         city, roads = self._stored.city, self._stored.roads
         erasing.check(erasure, city, roads, self._zone)
-        wishes = self._controls.erasing(meant := erasing.as_meant(erasure, city, self._zone), city)
+        meant = erasing.as_meant(erasure, city, self._zone)
+        with suppress(StoreError):
+            erasing.check_ids(meant, city, self._stored.table)
+        wishes = self._controls.erasing(meant, city)
         before, by_area = self.count, erasure.area is not None
         erasure = erasing.to_wait(meant, city, roads, wishes.pending)
         if erasure.everything:
@@ -427,7 +433,9 @@ class Store:
     def _review(self, today: date) -> None:
         self._private = private = PrivateRoads(self._stored.city, self.wishes)
         doomed = self._to_erase
-        self._stored.review(today, lambda s: doomed is None or s in doomed or private(s))
+        self._stored.review(
+            today, lambda s: doomed is None or s in doomed or private(s), shares=private.shares
+        )
 
     def _erasure_waits(self) -> bool:
         state, wishes = self._stored.state, self.wishes

@@ -49,6 +49,18 @@ class State(msgspec.Struct, frozen=True):
     """When trips were last added or erased, in microseconds since 1970. It never goes back."""
     added_under: int = 0
     """The serial of the wishes when trips were last added. No erasure of those was waiting."""
+    paused: tuple[date, bool] | None = None
+    """While the controls share nothing: the day when that began, and whether it had a prior."""
+
+    def with_pause(self, shares: bool) -> "State":
+        if shares or self.paused:
+            return self
+        return msgspec.structs.replace(self, paused=(self.today, self.prior != NO_PRIOR))
+
+    @property
+    def lost_prior(self) -> bool:
+        """Whether it was renewed during a pause, and so from no context at all."""
+        return self.paused not in (None, (self.today, self.prior != NO_PRIOR))
 
     def save(self, database: Database) -> None:
         value = sealed(msgpack.encode(self))

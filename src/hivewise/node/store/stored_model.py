@@ -83,10 +83,12 @@ class StoredModel:
         self.model = Model(
             state.today, state.version, cells, private, self._secret, city.segments, state.prior
         )
-        if today != state.today or state.revision != REVISION:
+        if renew_prior := today != state.today or state.revision != REVISION:
             self.model.apply(self.model.review(today, state.version, renew_prior=True))
         if followed and not learned_afresh:
             self._apply(self._followed(followed), saved=False)
+            if renew_prior:  # only now are the cells under this map's ids
+                self.model.apply(self.model.review(today, self.model.version, renew_prior=True))
 
     def _load(
         self,
@@ -222,10 +224,11 @@ class StoredModel:
     def hidden_ends(self) -> frozenset[int]:
         return self.ends.hidden if self._freshness and self._freshness.hide_ends else frozenset()
 
-    def review(self, today: date, private: Callable[[int], bool]) -> None:
+    def review(self, today: date, private: Callable[[int], bool], *, shares: bool) -> None:
         """For a new day or other private segments. It writes nothing: see `save`."""
-        self._private = private
-        self._review(today)
+        self._private, state = private, self.state.with_pause(shares)
+        self.state = replace(state, paused=None) if shares else state
+        self._review(today, renew_prior=shares and state.lost_prior)
 
     def renew_prior(self) -> None:
         self._review(self.model.today, renew_prior=True)
@@ -382,7 +385,7 @@ class StoredModel:
         state = replace(state, set_backs=(), by_old_calendar=())
         self._apply(_Change(state, publication, dict.fromkeys(self._relearn_on, 0)), saved=False)
         self.ends = TripEnds(self._secret, self.roads, self._zone)
-        self.review(self.model.today, self._private)
+        self._review(self.model.today)
 
     def note_emptied(self, emptied: int, erased: int) -> None:
         """Only once the file is gone. Saved in that, this state would spare its trips."""
