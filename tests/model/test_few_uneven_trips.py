@@ -1,19 +1,54 @@
-"""A rider whom another bears out did not just meet green lights."""
+"""Three to five trips show no stops, so a red light looks like a van that stops."""
 
 import pytest
 from msgspec.structs import replace
 
+from hivewise.model.confidence import confidence_of, entropy_of
 from hivewise.model.consensus import weigh
+from hivewise.model.estimate import Estimate
 from tests.model.test_confidence import commuted
 from tests.model.test_consensus import expert
 
+STEADY = replace(expert(40.0, 3), low_s=38.0, high_s=42.0, confidence=0.99)
 
-@pytest.mark.parametrize(
-    "count", [8, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="known issue 472"))]
-)
+
+def vans():
+    return [commuted([factor * s for s in (45, 140, 330)]) for factor in (1, 0.93)]
+
+
+def rider(seconds, deviation=1.0):
+    """Of three trips. A deviation of 1 is that of a rider whose roads all have lights."""
+    entropy, reach = entropy_of(deviation**2, 3), 4.7**deviation
+    times = seconds, seconds / reach, seconds * reach
+    return Estimate(*times, confidence_of(entropy), 3, deviation**2, entropy)
+
+
+@pytest.mark.parametrize("count", [3, 5, 8])
 def test_two_uneven_riders_do_not_outweigh_two_of_few_trips_who_agree(count):
-    steady = replace(expert(40.0, 3), low_s=38.0, high_s=42.0, confidence=0.99)
     box = commuted([38.0 + n % 5 for n in range(count)])
-    vans = [commuted([factor * s for s in (45, 140, 330)]) for factor in (1, 0.93)]
-    pooled, _, disputed = weigh([steady, box, *vans])
-    assert disputed or pooled.seconds < 60
+    pooled, reply, disputed = weigh([STEADY, box, *vans()])
+    assert reply == 0 and (disputed or pooled.seconds < 60)
+
+
+def test_two_uneven_riders_who_hardly_move_the_consensus_cause_no_dispute():
+    pooled, _, disputed = weigh([rider(40, 0.3), rider(41, 0.3), *vans()])
+    assert pooled.seconds < 50 and not disputed
+
+
+def test_riders_of_few_trips_who_are_under_60_percent_apart_cause_no_dispute():
+    assert not weigh([rider(seconds, 0.1) for seconds in (40, 40, 60, 60)])[2]
+
+
+def test_a_rider_who_is_outvoted_does_not_keep_the_most_confident_out():
+    pooled, _, disputed = weigh([STEADY, STEADY, rider(100, 0.5), rider(2000, 0.5)])
+    assert pooled.seconds < 45 and not disputed
+
+
+@pytest.mark.parametrize("seconds", [(4, 4, 40, 40), (4, 40, 4, 40), (40, 40, 4, 4)])
+def test_unsure_riders_who_met_only_green_are_left_out_in_any_order(seconds):
+    pooled, _, _ = weigh([rider(one, 1.3) for one in seconds])
+    assert (pooled.seconds, pooled.experts) == (40, 2)
+
+
+def test_an_unsure_rider_who_is_far_too_slow_cannot_remove_those_who_outvote_it():
+    assert weigh([rider(4), rider(5000), rider(4), rider(14)])[0].seconds < 14

@@ -95,18 +95,16 @@ def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
     rivals = _agreed_against(first, voters)
     contradicted = bool(rivals) or _outvoted(first, voters)
     disputed = first not in voters or (contradicted and _is_apart(first, voters))
-    if first in voters and (rivals or _met_only_green(first, voters)):
-        voters.remove(first)  # the pool loses little by that, even where it was only unlucky
-    while outvoted := [opinion for opinion in voters if _outvoted(opinion, voters)]:
-        middle = fsum([opinion.time for opinion in voters]) / len(voters)
-        voters.remove(max(outvoted, key=lambda opinion: abs(opinion.time - middle)))
+    left = _left_in(first, bool(rivals), voters)
     reply = opinions.index(rivals[0]) if rivals and disputed else 0
-    if len(voters) == 1 or (len(voters) == 2 and _side(voters[0], voters[1], ONE_AGAINST)):
+    if len(left) == 1 or (len(left) == 2 and _side(left[0], left[1], ONE_AGAINST)):
         # Nothing tells which of two is right, and a time between them would be wrong either way.
-        low, high = min(o.low for o in voters), max(o.high for o in voters)
-        consensus = _consensus(voters[0].time, low, high, len(voters), voters[0].stops, False)
-        return consensus, reply, disputed or len(voters) == len(opinions)
-    return _pooled(voters), reply, disputed
+        low, high = min(o.low for o in left), max(o.high for o in left)
+        consensus = _consensus(left[0].time, low, high, len(left), left[0].stops, False)
+        disputed = disputed or len(left) == len(opinions)
+    else:
+        consensus = _pooled(left)
+    return consensus, reply, disputed or _is_overruled(first, voters, consensus)
 
 
 def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, float]:
@@ -118,6 +116,24 @@ def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, fl
         return estimate.low_s, estimate.high_s
     more = exp(log(high_s / low_s) * (_WIDER_IN_A_CROWD - 1) / 2)
     return min(round(low_s / more, 2), low_s), max(round(high_s * more, 2), high_s)
+
+
+def _left_in(first: _Opinion, has_rivals: bool, voters: list[_Opinion]) -> list[_Opinion]:
+    """Those of the voters that make up the consensus."""
+    left = voters[:]
+    is_green = first in left and not has_rivals and _met_only_green(first, left)
+    if is_green or (first in left and has_rivals):
+        left.remove(first)  # the pool loses little by that, even where it was only unlucky
+    while outvoted := [opinion for opinion in left if _outvoted(opinion, left)]:
+        middle = fsum([opinion.time for opinion in left]) / len(left)
+        left.remove(max(outvoted, key=lambda opinion: abs(opinion.time - middle)))
+    if is_green and not _met_only_green(first, left):  # one who said so was outvoted
+        left.insert(0, first)
+    if any(opinion.own_doubt <= _ERRORS[1] ** 2 for opinion in voters):
+        return left
+    # Where nobody is sure, any may have met only green. This comes after the vote, so that one
+    # who is far off cannot first remove those who would outvote it.
+    return [opinion for opinion in left if not _met_only_green(opinion, left)]
 
 
 def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...], capped: bool = False) -> int:
@@ -177,6 +193,20 @@ def _met_only_green(one: _Opinion, opinions: list[_Opinion]) -> bool:
     if any(other.count > COUNTS[0] for other in opinions):  # more trips may bear it out
         return False
     return sum([_side(one, other, TWO_AGAINST, capped=True) for other in opinions]) <= -2
+
+
+def _is_overruled(one: _Opinion, opinions: list[_Opinion], consensus: Consensus) -> bool:
+    """Whether it was left out for meeting only green, and the consensus is far from two who agree.
+
+    A light gives such answers, but so do two vans that stop on a clear road.
+    """
+    agreed = [other for other in opinions if abs(other.time - one.time) < TWO_AGAINST[1]]
+    slower = [other for other in opinions if other.time - one.time > ONE_AGAINST[1]]
+    if len(agreed) < 2 or len(slower) < 2 or not _met_only_green(one, opinions):
+        return False
+    errors, least = APART
+    doubt = 1 / fsum([1 / other.doubt for other in agreed])
+    return log(consensus.seconds) - one.time > max(errors * sqrt(doubt), least)
 
 
 def _is_apart(one: _Opinion, opinions: list[_Opinion]) -> bool:
