@@ -19,6 +19,9 @@ _PLAIN_RANKS: Final = 3.5
 _PLAIN_CHANGE: Final = log(1.25)
 _FEWEST_DAYS: Final = 4  # that can raise the alarm
 _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
+_LONGEST_SPELL: Final = 12  # days. The end of a longer one is found like any other change
+_RANKS_BACK: Final = 2.5  # for a return to the earlier level. Four days against six can reach it
+_ODD: Final = 0.05  # the share of other days that may lie beyond a spell's median
 
 _FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
@@ -57,9 +60,9 @@ def _since_change(trips: list[Trip]) -> list[Trip]:
         (trips[(start + end) // 2][1] + trips[(start + end - 1) // 2][1]) / 2
         for start, end in zip(starts, [*starts[1:], len(trips)], strict=True)
     ]
-    first = 0
-    while change := _first_change(days[first:]):
-        first += change
+    earlier = first = 0
+    while change := _first_change(days[first:]) or _change_back(days[earlier:first], days[first:]):
+        earlier, first = first, first + change
     return trips[starts[first] :]
 
 
@@ -107,6 +110,31 @@ def _plainest_change(days: Sequence[float]) -> int:
     if not first or abs(median(since) - median(before)) < _PLAIN_CHANGE:
         return 0
     return first if abs(_rank_sum(before, since)) >= _PLAIN_RANKS else 0
+
+
+def _change_back(earlier: Sequence[float], days: Sequence[float]) -> int:
+    """Of the days since a change, the first that is back at the earlier level, or 0.
+
+    A short spell has too few days to set a scale of its own, so the earlier level stands in.
+    """
+    if not earlier:
+        return 0
+    usual, first, best = median(sorted(earlier)), 0, _RANKS_BACK
+    for start in range(_FEWEST_DAYS, min(_LONGEST_SPELL, len(days) - _FEWEST_DAYS) + 1):
+        spell, since = sorted(days[:start]), sorted(days[start:])
+        level, now = median(spell), median(since)
+        is_back = abs(now - level) >= max(_PLAIN_CHANGE, 2 * abs(now - usual))
+        if is_back and _is_odd(level, earlier) and _is_odd(level, since):
+            ranks = abs(_rank_sum(spell, since))
+            if ranks > best:
+                first, best = start, ranks
+    return first
+
+
+def _is_odd(level: float, days: Sequence[float]) -> bool:
+    """Whether nearly all of the days lie to one side of it. A run of red lights is not odd."""
+    above = sum([value > level for value in days])
+    return min(above, len(days) - above) <= _ODD * len(days)
 
 
 def _rank_sum(before: Sequence[float], since: Sequence[float]) -> float:
