@@ -30,6 +30,12 @@ def test_two_uneven_riders_do_not_outweigh_two_of_few_trips_who_agree(count):
     assert reply == 0 and (disputed or pooled.seconds < 60)
 
 
+@pytest.mark.xfail(strict=True, reason="known issue 472: the two are too unsure for a label")
+def test_two_uneven_riders_do_not_outweigh_two_whose_other_roads_have_lights():
+    pooled, _, disputed = weigh([rider(seconds, 0.5) for seconds in (40, 40, 120, 120)])
+    assert disputed or pooled.seconds < 60
+
+
 def test_two_uneven_riders_who_hardly_move_the_consensus_cause_no_dispute():
     pooled, _, disputed = weigh([rider(40, 0.3), rider(41, 0.3), *vans()])
     assert pooled.seconds < 50 and not disputed

@@ -1,0 +1,36 @@
+"""Slow trips that a route adds up as if they were red lights, which anyone meets by chance."""
+
+from random import Random
+
+from bench.model.trip import Oracle
+from hivewise.api.trips import ask_trip
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.publishing import Model
+from tests.known.issues import should, unless_spared
+from tests.model.test_confidence import DAY, TODAY, commuted, trips
+from tests.model.test_routes import ROUTE, at, offering
+
+
+@unless_spared("a rider's own stops are taken for a light that the others missed (500)")
+async def test_a_van_that_stops_does_not_slow_the_route_of_two_cars(struck):
+    car = commuted(trips(5, 40, 0.07))
+    van = commuted([39, 41, 180, 210, 240]) if struck else car
+    slot = slot_of("weekday", 8, "clear")
+    oracle = Oracle({context_of(leg.segment, slot): [car, car, van] for leg in ROUTE})
+    alone = await ask_trip(ROUTE, at(8, 10), "clear", offering({8: car}, ROUTE).ask_all)
+    trip = await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
+    should(trip.degraded or trip.seconds < 1.2 * alone.seconds, f"it takes {trip.seconds} s")
+
+
+@unless_spared("the legs' stops are taken to be independent (502)")
+async def test_a_route_that_is_jammed_one_day_a_week_takes_its_usual_time(struck):
+    random, slot = Random(1), slot_of("weekday", 8, "clear")
+    samples = [
+        (context_of(leg.segment, slot), DAY - ago, seconds * random.lognormvariate(0, 0.12))
+        for ago in range(20)
+        for seconds in [135 if struck and ago % 5 == 2 else 45]
+        for leg in ROUTE
+    ]
+    oracle = Oracle({c: [one] for c, one in Model.from_history(samples, TODAY).estimates.items()})
+    trip = await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
+    should(trip.degraded or trip.seconds < 1.15 * 45 * len(ROUTE), f"it takes {trip.seconds} s")
