@@ -37,6 +37,7 @@ from hivewise.routing.params import (
     EPOCH_S,
     GRACE_S,
     LEASE_S,
+    PING_S,
     PRESENT_S,
     PROBE_S,
     REFRESH_S,
@@ -370,8 +371,9 @@ class AskerTrust:
     """What a phone may conclude from its homes. Silence counts only while its app is asking."""
 
     __slots__ = (
-        "_added_at", "_alone_at", "_alone_since", "_anchored_by", "_excused_at", "_homes",
-        "_introduced", "_split_at", "active_until", "anchor", "born_at", "oldest_list",
+        "_added_at", "_alone_at", "_alone_since", "_anchored_by", "_await_until", "_doubt_from",
+        "_excused_at", "_homes", "_introduced", "_split_at", "active_until", "anchor", "born_at",
+        "oldest_list",
     )  # fmt: skip
 
     def __init__(self, now: float, recently_partitioned: bool, oldest_list: int) -> None:
@@ -384,6 +386,7 @@ class AskerTrust:
         self._introduced: dict[str, Contact] = {}
         self.born_at = self._added_at = self._alone_since = self._alone_at = -inf
         self._split_at, self._anchored_by = inf, ""
+        self._doubt_from = self._await_until = inf
         self.active_until = now + ACTIVE_S  # its app may have asked while it was down
         self._excused_at = now
         self.oldest_list = oldest_list
@@ -392,6 +395,7 @@ class AskerTrust:
     def recently_partitioned(self, now: float, as_of: float) -> bool:
         """Whether, after a restart, it could not trust the homes that it finds."""
         silent = now < self.active_until and as_of - self.anchor.heard_at > _ASKER_USUAL_S
+        silent = silent or now > self._doubt_from
         return silent or not self.anchor.no_recent_break(now, self.born_at)
 
     def add(self, home: str, now: float) -> None:
@@ -444,6 +448,27 @@ class AskerTrust:
         if now - self._alone_since > ASKER_BREAK_S:
             self._break_with(list(self._homes), now)
 
+    def back_from_cut(self, since: float, now: float) -> bool:
+        """Returns whether it begins to await the home that it heard last, at `since`.
+
+        A home that was cut off with it hid the cut for up to `PRESENT_S`, and may have died before
+        it could tell. If so much more would make a break, it is one, unless that home is heard.
+        """
+        break_at = since + ASKER_BREAK_S
+        if begins := now <= break_at < now + PRESENT_S and self._await_until == inf:
+            self._doubt_from, self._await_until = break_at, max(break_at, now + PING_S)
+        return begins
+
+    def cut_was_short(self) -> None:
+        """Or else that home is there to tell that it was not."""
+        self._doubt_from = self._await_until = inf
+
+    def awaits_home(self, now: float) -> bool:
+        if now > self._await_until:
+            self._doubt_from = self._await_until = inf
+            self._break_with(list(self._homes), now)
+        return self._await_until < inf
+
     def outnumbered(self, home: str, missed: list[str], now: float) -> None:
         """A home has lost its supermajority, and cannot reach these others.
 
@@ -471,6 +496,8 @@ class AskerTrust:
         return now < self.active_until and now >= _matters_until(self._excused_at, self.born_at)
 
     def _unbroken(self, home: str, now: float) -> bool:
+        if now > self._doubt_from:
+            return False
         return self._homes[home].unbroken(now, _ASKER_USUAL_S, self.born_at)
 
     def _inherit(self, home: str, now: float) -> None:

@@ -406,6 +406,8 @@ class Homes:
         live = [home for home in self.all if home.link.usable]
         apart = homes_apart(live)
         self._split_at = min(self._split_at, now) if apart else inf
+        if self.search.in_vain:
+            watch.cut_off()
         if watch.active:
             watch.judge(bool(apart) or self.search.kept_out)
         if not live:

@@ -100,6 +100,11 @@ class Search:
         return self._host.agenda.now < self._usual_heard_at.get(address, -inf) + _SLOWEST_ROUND_S
 
     @property
+    def in_vain(self) -> bool:
+        """Whether it has no home, and no hub has answered its first rounds of pings."""
+        return self._hub_heard_at < self.alone_at < self._host.agenda.now - PATIENCE_S
+
+    @property
     def kept_out(self) -> bool:
         """Whether a hub that its homes miss answers, and yet has not taken this phone's calls.
 

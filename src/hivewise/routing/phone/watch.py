@@ -31,14 +31,18 @@ def homes_apart(live: list[Home]) -> list[Home]:
 
 class Watch:
     __slots__ = (
-        "_agenda", "_alone_since", "_former", "_homes", "_kept_alive_at", "_trust", "beacon", "nat",
+        "_agenda", "_alone_since", "_awaited", "_cut_off_at", "_former", "_homes", "_kept_alive_at",
+        "_last_heard", "_trust", "beacon", "nat",
     )  # fmt: skip
 
     def __init__(self, agenda: Agenda, homes: list[Home], trust: AskerTrust, phase: float) -> None:
         self._agenda, self._homes, self._trust = agenda, homes, trust
         self.nat = Nat(agenda)
         self._kept_alive_at = agenda.now - phase * self.nat.period_s  # phones may start together
-        self._alone_since = inf
+        self._alone_since, self._cut_off_at = inf, -inf
+        self._last_heard: Neighbour | None = None
+        self._awaited: Neighbour | None = None
+        """The home that it heard last: while it is alone, and once it is back with others."""
         self._former: dict[int, Address] = {}
         """The listed hubs that have been its homes, the latest last."""
         self.beacon: Neighbour | None = None
@@ -121,15 +125,39 @@ class Watch:
             for home in self._homes
         ]
         trust.hear(heard, split, now)
-        alone = not any(home.link.usable for home in self._homes)
-        if alone and self._alone_since == inf:
-            self._alone_since = max([home.link.heard_at for home in self._homes], default=now)
-        if self._alone_since < inf:
-            trust.alone(self._alone_since, now)
-            self._alone_since = self._alone_since if alone else inf
+        self._count_time_alone(now)
         for home in self._homes:
             link, view = home.link, home.view
             link.trusted = view.steady and trust.trusts(link.name, now, split, view.list_number)
+
+    def cut_off(self) -> None:
+        """No other hub answers either, so this is more than the death of its homes."""
+        self._cut_off_at = self._agenda.now
+
+    def _count_time_alone(self, now: float) -> None:
+        alone = not any(home.link.usable for home in self._homes)
+        if alone and self._alone_since == inf:
+            links = [home.link for home in self._homes]
+            last = self._last_heard = max(links, key=lambda link: link.heard_at) if links else None
+            self._alone_since = now if last is None else last.heard_at
+        if (since := self._alone_since) < inf:
+            self._trust.alone(since, now)
+        if since < inf and not alone:
+            if self._cut_off_at > since and self._trust.back_from_cut(since, now):
+                self._awaited = self._last_heard
+            self._alone_since, self._last_heard = inf, None
+        if self._awaited is None or self._is_back(self._awaited):
+            self._trust.cut_was_short()
+        if not self._trust.awaits_home(now):
+            self._awaited = None
+
+    def _is_back(self, link: Neighbour) -> bool:
+        """On a new link it may have restarted, but then it is not steady."""
+        return link.usable or any(
+            home.link.name == link.name and home.view is not UNSEEN and home.view.steady
+            for home in self._homes
+            if home.link.usable
+        )
 
     def keep_alive(self, live: list[Home], vigilant: bool, split: bool) -> float:
         """All links at once, and only those that matter must reply. Returns when to do so next,
@@ -151,6 +179,9 @@ class Watch:
             if self._needs_keep_alive(live):
                 self._send_keep_alives(live, watched, vigilant)
         due = min(self._kept_alive_at + self.nat.quiet_s, self.nat.look_at)
+        if self._awaited is not None and self.active:
+            self._awaited.nudge()
+            due = min(due, now + 2 * STEP_S)
         for home in live if self.active else ():
             home.link.retest()
             due = min(due, home.link.retest_at) if home.link.retest_at > now else due
