@@ -1,6 +1,6 @@
 # 403. While the boxes are down, a volunteer that missed a new holiday keeps its older calendar
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the calendar and routing fixes
 
@@ -14,12 +14,12 @@ phone is refused.
 **Cause.** In `OtherCalendars._by_boxes` a hub keeps the boxes' last word, whatever other volunteers remember, and a word has no age. A phone with links
 to both kinds takes both words, and so treats the date as evenly split.
 
-**Fix.** None. By the code, it ends when a box is back or the boxes are retired. The fix of 394 stays, since that bug gave wrong answers with no label
-after a single cut.
+**Fix.** `Hello` has a new last field, `word_ms`: how long ago the volunteer last heard the source of its calendar. A hub gives its word up for one that is over 10 s later,
+and a phone takes the latest. A volunteer that wakes from a pause says that it only remembers its word, though its links to boxes still seem open.
 
-**Cost.** None.
+**Cost.** Up to nine bytes in a greeting. Words that are within 10 s of each other both stand, as before. If boxes that were cut off from each other differed,
+volunteers follow those that were heard last.
 
-**What failed.** Nothing was tried. A vote among the remembered words would settle this case, but would spread the older calendar where most volunteers
-missed the change. To choose the later word, a greeting must tell its age.
+**What failed.** A vote among the remembered words was rejected on paper, as it would spread the older calendar where most volunteers missed the change.
 
-**Test.** `tests/known/test_older_calendars.py` is expected to fail, for the volunteer and for the phone.
+**Test.** `tests/routing/test_volunteers_calendars.py`, the last four tests. The finder's script passes on an installed build.

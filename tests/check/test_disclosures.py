@@ -59,7 +59,7 @@ PLAIN = {
     "Step": "node chose expected why",
     "Working": "id",
     "Hello": "map layout revocations capacity address willing list_number member dating leading "
-    "clock from_boxes",
+    "clock from_boxes word_ms",
     "ZoneClock": "day digest",  # of the config's time zone
     "Dating": "zone weekend holidays",  # from the config
     "Member": "seat term name version address capacity alias_key standbys map",

@@ -16,19 +16,21 @@ PLAIN, HOLIDAY, LATER = (Dating("UTC", (5, 6), days) for days in [(), (739_983,)
 class Hub:
     """It stands for a node, and for every link to that node."""
 
-    def __init__(self, name, own):
+    def __init__(self, name, own, now=0.0):
         kind, role = ("fog", "fog") if name == "box" else ("phone", "relay")
         dates = Fake(own=own, boxes={}, clock=lambda: None, follow=lambda leading: None)
         dates.elect = lambda present, away: elect(present, away, str)
         self.list = Fake(number=1, seat_of={"box": 32})
         self.name, self.member, self.open, self.session = name, True, True, Fake(role=role)
         host = Fake(dates=dates, settings=Fake(kind=kind), hubs=Fake(current=self.list))
-        host.agenda, host.model = None, Fake(estimates={})
+        self.agenda, self.heard_at = Fake(now=now, waited_s=0.0), now
+        host.agenda, host.model = self.agenda, Fake(estimates={})
         self.calendars = OtherCalendars(host)
 
     def hears(self, *others):
         for other in others:
             other.open, other.hello = True, Hello("", 0, b"", 1, None, True, other.list.number)
+            other.heard_at = other.agenda.now = self.agenda.now
             other.calendars.tell(other.hello)
             self.calendars.heard(other, is_hub=True)
         return self.calendars.leading
@@ -70,3 +72,38 @@ def test_volunteers_vote_once_the_box_is_retired():
         bob.hears(ann)
         ann.list.number = bob.list.number = 2
     assert ann.calendars.leading == bob.calendars.leading == ()
+
+
+def last_heard_the_box(at, dating, now=100.0, noticed=True):
+    volunteer, box = Hub(f"v{at}", PLAIN, at), Hub("box", dating)
+    volunteer.hears(box)
+    volunteer.agenda.now = now
+    if noticed:
+        volunteer.loses(box)
+    return volunteer
+
+
+@pytest.mark.parametrize("missed", [1, 6])
+def test_the_later_word_wins_however_many_volunteers_missed_it(missed):
+    hubs = [last_heard_the_box(n, HOLIDAY) for n in range(missed)]
+    hubs += [last_heard_the_box(50 + n, LATER) for n in range(missed, 7)]
+    for hub in reversed(hubs):
+        assert hub.hears(*[other for other in hubs if other is not hub]) == (LATER,)
+
+
+def test_a_phone_takes_the_later_word():
+    phone = Hub("phone", HOLIDAY, 100.0).calendars
+    for volunteer in last_heard_the_box(50, HOLIDAY), last_heard_the_box(0, PLAIN):
+        Hub("other", HOLIDAY, 100.0).hears(volunteer)  # this writes its greeting
+        phone.heard(volunteer, is_hub=False)
+    assert phone.leading == ()
+
+
+def test_a_volunteer_that_wakes_with_a_dead_link_to_a_box_spreads_no_older_word():
+    woken = last_heard_the_box(0, HOLIDAY, noticed=False)
+    assert last_heard_the_box(50, LATER).hears(woken) == (LATER,)
+
+
+def test_words_of_about_one_age_do_not_change_places():
+    ann, bob = last_heard_the_box(50, HOLIDAY), last_heard_the_box(55, LATER)
+    assert (ann.hears(bob), bob.hears(ann)) == ((HOLIDAY,), (LATER,))

@@ -324,6 +324,8 @@ class Hello(Message, tag=6):
     """Of the zone in its `dating`."""
     from_boxes: Count = 0
     """From a volunteer: 2 if `leading` is from a box that it is linked to, and 1 if it was."""
+    word_ms: Milliseconds = 0
+    """Since it last heard from the source of that."""
 
 
 class Landmarks(Message, tag=52):

@@ -2,10 +2,12 @@
 
 The city dates each moment as most boxes do, and hubs tell that to their phones. A node that differs
 dates its questions that way, and offers no answer which it would change. A date on which boxes are
-evenly split is refused. A volunteer that loses the boxes goes by their last word.
+evenly split is refused. A volunteer that loses the boxes goes by their last word, or by a
+later one that another remembers.
 """
 
 from collections.abc import Callable, Iterable
+from math import inf
 from typing import Final
 
 from msgspec.structs import replace
@@ -13,9 +15,9 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Dating
 from hivewise.model.context import Context
 from hivewise.routing.interface import Dates, Host
-from hivewise.routing.messages import MAX_LEADING, Hello
+from hivewise.routing.messages import MAX_LEADING, Hello, in_ms
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import FULL_MESH
+from hivewise.routing.params import FULL_MESH, GRACE_S
 
 _A_TURN: Final = 100
 _PAUSE_S: Final = 0.005
@@ -25,6 +27,9 @@ _PAUSE_S: Final = 0.005
 _UNHEARD: Final = 0
 _REMEMBERED: Final = 1
 _LINKED: Final = 2
+
+_LATER_S: Final = GRACE_S
+"""One word must be this much later to replace another, as a greeting may be so long on its way."""
 
 
 class OtherCalendars:
@@ -43,6 +48,10 @@ class OtherCalendars:
         self._last_word: set[Dating] = set()
         self._last_word_list = 0
         """The boxes' latest result, and the list then. A later list may have retired them."""
+        self._sources: list[Neighbour] = []
+        self._earlier_source_at = -inf
+        """The links that it has that word from, and when any former one was last heard."""
+        self._word_at_of: dict[Neighbour, float] = {}
         self.withheld: set[Context] = set()
         self.on_change: Callable[[list[Context]], None] = lambda contexts: None
         self._unreviewed: dict[Context, None] = {}
@@ -54,7 +63,10 @@ class OtherCalendars:
         """For a hub's greeting."""
         if (dates := self._dates) is not None:
             hello.dating, hello.leading, hello.clock = dates.own, self.leading, dates.clock()
-            hello.from_boxes = self._from_boxes
+            if self._from_boxes != _UNHEARD:  # after a pause, its links to boxes only seem open
+                age_s = self._agenda.now - self._word_at()
+                hello.from_boxes = self._from_boxes if age_s < _LATER_S else _REMEMBERED
+                hello.word_ms = in_ms(age_s)
 
     def heard(self, link: Neighbour, is_hub: bool) -> bool:
         """After a link's greeting or its end. Returns whether this node's greeting has changed."""
@@ -62,8 +74,10 @@ class OtherCalendars:
             return False
         self.unchecked = False
         self._hubs.pop(link, None)
+        self._word_at_of.pop(link, None)
         if link.open and link.member is not None and link.hello and link.hello.dating:
             hello = self._hubs[link] = _in_known_names(link.hello, self._dates)
+            self._word_at_of[link] = self._agenda.now - self._agenda.waited_s - hello.word_ms / 1000
             if hello.dating and self._is_box and link.session.role == "fog":
                 self._dates.note(link.name, hello.dating)
                 self._met.add(link.name)
@@ -93,21 +107,36 @@ class OtherCalendars:
     def _by_boxes(self, is_hub: bool) -> set[Dating]:
         """Their result, from the nearest source. It is empty if nobody in reach knows it.
 
-        What another hub only remembers is not handed on, or it would outlast every restart.
+        What another hub only remembers is handed on only in place of an older word, or it would
+        outlast every restart.
         """
-        told: dict[int, list[Hello]] = {}
-        for hello in self._hubs.values():
-            told.setdefault(hello.from_boxes, []).append(hello)
-        boxes = self._boxes()
-        if fresh := boxes or told.get(_LINKED):
+        boxes = [link for link in self._hubs if link.session.role == "fog"]
+        self._earlier_source_at, self._sources = self._word_at(), boxes or self._saying(_LINKED)
+        if fresh := [self._hubs[link] for link in self._sources]:
             self._last_word = _results(fresh)
             self._last_word_list = max([hello.list_number for hello in fresh])
         elif self._list.current.number > self._last_word_list:
             self._last_word = set()
         self._from_boxes = _LINKED if boxes else _REMEMBERED if self._last_word else _UNHEARD
-        if fresh or (is_hub and self._last_word):
+        if fresh:
             return self._last_word
-        return _results(told.get(_REMEMBERED, []))
+        remembered, at = self._latest_remembered()
+        if not (is_hub and self._last_word):
+            return remembered
+        if at > self._word_at() + _LATER_S:
+            self._last_word, self._earlier_source_at = remembered, at
+        return self._last_word
+
+    def _word_at(self) -> float:
+        return max([self._earlier_source_at, *[link.heard_at for link in self._sources]])
+
+    def _latest_remembered(self) -> tuple[set[Dating], float]:
+        words = [(self._word_at_of[link], self._hubs[link]) for link in self._saying(_REMEMBERED)]
+        latest = max([at for at, _ in words], default=-inf)
+        return _results([hello for at, hello in words if at >= latest - _LATER_S]), latest
+
+    def _saying(self, from_boxes: int) -> list[Neighbour]:
+        return [link for link, hello in self._hubs.items() if hello.from_boxes == from_boxes]
 
     def _boxes(self) -> list[Hello]:
         return [hello for link, hello in self._hubs.items() if link.session.role == "fog"]
