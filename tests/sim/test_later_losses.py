@@ -77,3 +77,19 @@ def test_a_runner_up_is_found_though_the_keepers_that_held_it_back_have_stopped(
     story.leave(*VANS)
     story.load([asker], [ROAD], 2, STABLE_S)
     assert {one.node for one in story.load([asker], [ROAD], 2, 5)} == {second}
+
+
+def answers_after_its_agent_s_cut(seed, cut_s):
+    story, agent = resting_at_one_agent(seed)
+    heal = story.sever([agent], [box for box in named(story, "f") if box != agent])
+    story.leave(*VANS)
+    story.run(cut_s)
+    heal()
+    return story.load(named(story, "f"), [ROAD], 4, STABLE_S)[-1].node == "r0"
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("cut_s", [0.3, 1, 5])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_resting_phone_is_recalled_though_its_agent_is_cut_off_as_the_experts_leave(seed, cut_s):
+    assert answers_after_its_agent_s_cut(seed, cut_s)

@@ -66,7 +66,7 @@ class Hub:
         self.adviser = Adviser(host, mesh)
         self._volunteers = Volunteers(host, mesh)
         self._door = Door(host.agenda, host.wire)
-        paths.deliver, mesh.on_return = self._deliver, self.agent.returned
+        paths.deliver, mesh.on_return = self._deliver, self._returned
         mesh.on_keepers = self._keepers_changed
         now = self._mended_at = self._turn_at = self._review_at = self._placed_at = host.agenda.now
         self.knows_others = len(directory.members) > 1
@@ -263,6 +263,10 @@ class Hub:
         elif isinstance(message, m.Reopen):
             self.keeper.on_reopen(message)
             self.agent.on_reopen(message)
+
+    def _returned(self, hubs: int) -> None:
+        self.agent.returned(hubs)
+        self.keeper.returned(hubs)
 
     def _keepers_changed(self, gained: list[tuple[int, int]]) -> None:
         zones = self.riders.zones = self.mesh.ring.range_of(self.mesh.seat)

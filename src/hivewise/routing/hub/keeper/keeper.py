@@ -1,5 +1,6 @@
 """A hub as the keeper of its zones: it takes offers in, and hands out cut-offs."""
 
+from collections import deque
 from collections.abc import Callable
 from math import inf
 from typing import Final
@@ -14,7 +15,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure
 from hivewise.routing.packing import MAX_AGE_S, mark_of, with_mark
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REFRESH_S, REST_S, SPREAD_S
-from hivewise.routing.ring import NOTHING
+from hivewise.routing.ring import NOTHING, seats_in
 
 _SWEEP_S: Final = 5.0
 _YOUNG_S: Final = GRACE_S + REFRESH_S + SPREAD_S
@@ -59,6 +60,8 @@ class Keeper:
         self.unsure: dict[int, Zone] = {}
         self.on_reports: Callable[[list[m.Report]], None] = lambda reports: None
         self._sweep_at = host.agenda.now + _SWEEP_S
+        self._reopened: deque[tuple[float, int, m.Reopen]] = deque()
+        """When each of the last grace was sent, and to which hubs."""
 
     def sure(self, zone: Zone) -> bool:
         return zone.tenure.sure(self._agenda.now, self._mesh.trust.born_at)
@@ -104,6 +107,8 @@ class Keeper:
     def tick(self) -> None:
         now, mesh = self._agenda.now, self._mesh
         self._recheck()
+        while self._reopened and self._reopened[0][0] < now - GRACE_S:
+            self._reopened.popleft()
         for number, zone in list(self.others.items()):
             if mesh.agreed_list < mesh.directory.seating.number:
                 zone.until = max(zone.until, now + _HAND_OVER_S)
@@ -222,8 +227,17 @@ class Keeper:
             if (zone := self.zones.get(number)) is not None:
                 zone.cut_offs.made_at = -inf
                 zone.checkers = {home: to for home, to in zone.checkers.items() if to > now}
-                for hub in dict.fromkeys([*self._mesh.ring.keepers(number), *zone.checkers]):
-                    self._paths.send(hub, m.Reopen(number, m.pack(cut_offs)))
+                hubs = dict.fromkeys([*self._mesh.ring.keepers(number), *zone.checkers])
+                reopen = m.Reopen(number, m.pack(cut_offs))
+                self._reopened.append((now, sum([1 << hub for hub in hubs]), reopen))
+                for hub in hubs:
+                    self._paths.send(hub, reopen)
+
+    def returned(self, hubs: int) -> None:
+        """A short cut may have ended their links, and so lost what was on its way."""
+        for _, told, reopen in self._reopened:
+            for seat in seats_in(told & hubs):
+                self._paths.send(seat, reopen)
 
     def on_reopen(self, reopen: m.Reopen) -> None:
         for context in m.unpack(reopen.cut_offs):

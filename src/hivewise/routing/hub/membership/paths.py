@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, Routable, Routed
+from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, Reopen, Routable, Routed
 from hivewise.routing.neighbour import UNTRUSTED, Neighbour
 from hivewise.routing.next_hop import KEEPS, RELAYS, Way
 from hivewise.routing.params import PRESENT_S
@@ -65,7 +65,9 @@ class Paths:
         if link is None and not routed.retrace and (relays := self._relays(routed.to)):
             link = self._random.choice(relays)
         link = link or self._source(routed.to) or self._mesh.linking.by_seat.get(routed.to)
-        if link is not None:
+        if link is not None and isinstance(routed.body, Reopen):  # nobody would send it again
+            link.send(routed)
+        elif link is not None:
             link.cast(routed)
 
     def first_steps(self, seat: int) -> list[Neighbour]:
