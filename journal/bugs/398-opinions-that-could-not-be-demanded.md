@@ -1,6 +1,6 @@
 # 398. After a cut, rare questions can go on leaving a new offer out of the consensus
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the random schedules
 
@@ -11,12 +11,16 @@ pool a slow expert's new offer, and have no label. With no cut they pool it.
 for an opinion. So each opinion was let go before the next question. In 910825 the expert could reach only a box that it had
 never heard of. That is [known issue 86](86-box-never-heard-of.md), which the schedules applied only to labels and poor answers.
 
-**Fix.** None in the router, and `lab check` reports both runs. The schedules now count an offer that issue 86 hides under that issue.
-They count replies that are 7 s or more apart under this one, for 145 s after a cut or a hub's event.
+**Fix.** A keeper doubted its agent's word for 130 s after a break, which is the time that labels need. Opinions need less. One now stands if it was asked for at least
+10 s after the agent's return, and the agent has reported the expert since. After 43 s any opinion stands, at deputies too, since the agent has by then reported
+or given up every expert. The schedules no longer excuse rare questions.
 
-**Cost.** In those 145 s, no schedule fails for an offer that is left out of rare questions, even at a hub that the event did not touch.
+They still count under issue 86 an offer whose phone is blocked and cannot have heard of the box that joins it to the asker. That excuse ends no stable period
+and hides no other offer.
+
+**Cost.** None was seen. In 210 simulated stories of an erase, wipe or departure around a cut or pause, no opinion outlived its time. Until the agent's first report,
+within 30 s of the cut's end, an opinion is still kept for only 8 s. At a deputy that lasts 43 s.
 
 **What failed.** Excusing such replies in the checker itself, after any event, hid the issue.
 
-**Test.** `tests/known/test_rare_questions.py`, expected to fail.
-`tests/check/test_excuses.py::test_only_a_cut_or_a_hub_s_event_excuses_rare_questions` and the test before it bound the excuses.
+**Test.** `tests/sim/test_rare_questions.py`. `tests/check/test_excuses.py::test_a_supposed_cut_excuses_only_the_unpooled_offer_that_it_hides` bounds the excuse under 86.

@@ -60,23 +60,3 @@ def test_a_supposed_cut_excuses_only_the_unpooled_offer_that_it_hides(run, struc
     left = breaches(run)
     assert left.excuse_unpooled(cut(struck, 0, to_s))[UNPOOLED] == 3 - count
     assert left.findings()[UNPOOLED]["count"] == count
-
-
-@pytest.mark.parametrize(
-    ("actions", "struck", "times_s", "count"),
-    [
-        ("", "c", [32, 42, 52], 3),
-        ("partition heal", "c", [32, 42, 52], 0),
-        ("partition heal", "c", [32, 38, 44], 3),
-        ("partition heal", "c", [148, 158, 168], 3),
-        ("kill", "d", [32, 42, 52], 3),
-        ("kill", "fog2", [32, 42, 52], 0),
-    ],
-)
-def test_only_a_cut_or_a_hub_s_event_excuses_rare_questions(run, actions, struck, times_s, count):
-    for at_s, action in enumerate(actions.split(), 1):
-        run.event(at_s, action, struck)
-    ask_after_a_new_offer(run, times_s)
-    left = breaches(run)
-    assert left.excuse_rare_questions()[UNPOOLED] == 3 - count
-    assert left.findings()[UNPOOLED]["count"] == count

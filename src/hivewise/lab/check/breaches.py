@@ -70,16 +70,7 @@ class Breaches:
         """The replies that leave out only offers which these cuts would hide."""
         if not cuts or not self._unpooled.any():
             return Counter()
-        return self._leave_unpooled(_news(self._with(cuts)).unpooled())
-
-    def excuse_rare_questions(self) -> Counter[str]:
-        """The replies that lack an opinion which their hub had to let go since the one before."""
-        if not self._unpooled.any():
-            return Counter()
-        news = _news(self._judge)
-        return self._leave_unpooled(news.unpooled(news.upsets(self._judge.journeys.links.hubs)))
-
-    def _leave_unpooled(self, left: Bools) -> Counter[str]:
+        left = _news(self._with(cuts)).unpooled()
         ended = int((self._unpooled & ~left).sum())
         self._unpooled &= left
         return +Counter({UNPOOLED: ended})

@@ -1,13 +1,12 @@
 """A change in what a device publishes must reach replies within 10 s of when a hub learns of it."""
 
-from collections.abc import Sequence
 from math import inf
 from typing import Final
 
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Bools, History, Spans, search, take
+from hivewise.lab.check.lookup import Bools, History, search, take
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.panels import OPINIONS, Said, can_give
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, Run
@@ -21,10 +20,6 @@ _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
 _CHANCES: Final = 3
 """In so many different seconds a hub must have replied without an opinion, and never with it."""
-_KEPT_S: Final = 7.0
-_WARY_S: Final = 130.0 + STABLE_AFTER_S
-"""For so long after an upset, a hub may not count on being told of changes. It must then let each
-opinion go within the 10 s, so one that it fetched can be demanded only for the shorter time."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
 
 
@@ -119,31 +114,18 @@ class News:
         size = len(scores.stale)
         return {kind: np.bincount(rows, minlength=size) > 0 for kind, rows in found.items()}
 
-    def unpooled(self, upsets_s: Sequence[float] = ()) -> Bools:
+    def unpooled(self) -> Bools:
         """The replies of a hub that goes on leaving a new offer out of its consensus.
 
         No reply need wait for an opinion, so a few may lack one. But the first has it fetched.
-        Rare questions soon after any of the `upsets_s` are excused.
         """
         scores, unpooled = self._scores, np.zeros(len(self._answers), bool)
-        due, upset_s = self._due_opinions(), np.array([-inf, *upsets_s])
+        due = self._due_opinions()
         due = due.with_columns(voucher=scores.replies["vouched_by"].gather(due["reply"]))
         for offer, _, replies in due.group_by("offer", "voucher").agg("reply").iter_rows():
-            if self._chances(np.sort(scores.asked.due_s[replies]), upset_s) >= _CHANCES:
+            if len(np.unique(scores.asked.due_s[replies] // 1)) >= _CHANCES:
                 unpooled[replies] |= not any(self._may_pool(one, offer) for one in replies[::-1])
         return unpooled
-
-    def upsets(self, hubs: Spans) -> list[float]:
-        """When a cut, or a device that is ever a hub, had an event."""
-        ever = np.full(len(self._run.names), inf)
-        among = set(np.flatnonzero(hubs.meets(np.arange(len(ever)), -ever, ever)).tolist())
-        events = self._run.timeline.disturbances
-        return [one.at_s for one in events if one.action in CUTS or among.intersection(one.devices)]
-
-    def _chances(self, due_s: Floats, upset_s: Floats) -> int:
-        """The seconds with the first reply, or one that could use what the last had fetched."""
-        calm = due_s - upset_s[np.searchsorted(upset_s, due_s, side="right") - 1] >= _WARY_S
-        return len(np.unique(due_s[calm | (np.diff(due_s, prepend=due_s[0]) < _KEPT_S)] // 1))
 
     def _due_opinions(self) -> pl.DataFrame:
         """Each unlabelled `reply`, and each of its context's best four `offer`s that is news.

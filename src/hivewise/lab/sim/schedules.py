@@ -319,7 +319,6 @@ class Schedule:
             ("85, heavy loss at an expert", breaches.excuse_unheard(self.lossy_links())),
             (unheard_of, breaches.excuse_unheard(ways_of)),
             (unheard_of, breaches.excuse_unpooled(ways)),
-            ("398, rare questions after a cut", breaches.excuse_rare_questions()),
             (unheard_of, breaches.excuse_cuts([*ways, *self.mute_phones(beside_a_box=True)])),
             ("84, phones with nobody to dial", breaches.excuse_cuts([*self.mute_phones()])),
             (

@@ -498,7 +498,7 @@ class Consulting:
         """Whether the expert was asked lately, or else its agent would have told of a change."""
         if holding.asked_at < holding.changed_at:
             return False
-        watched = self._mesh.would_tell(holding.agent, holding.told_at)
+        watched = self._mesh.would_tell(holding.agent, holding.told_at, holding.asked_at)
         return watched or at < holding.asked_at + OPINION_S
 
     # The reply

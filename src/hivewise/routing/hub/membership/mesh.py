@@ -299,19 +299,34 @@ class Mesh:
     def _trust(self, link: Neighbour) -> None:
         link.trusted = link.steady and self.has_unbroken_contact(link.seat)
 
-    def would_tell(self, agent: int, told_at: float) -> bool:
-        """Whether an agent would have told of any change since that report."""
+    def would_tell(self, agent: int, told_at: float, asked_at: float) -> bool:
+        """Whether an agent would have told of any change since that report and that ask."""
         lately = self._agenda.now < told_at + _REPORTED_S
         same_run = told_at > self.restarted_at.get(agent, -inf)
         if agent == self.seat and self._agenda.now < self.trust.lost_track_at + GRACE_S:
             return False  # it was away, and has yet to find out which of its phones have gone
-        return self.prompt and lately and same_run and self.has_unbroken_contact(agent)
+        if agent < 0 or not (self.prompt and lately and same_run):
+            return False
+        return self.has_unbroken_contact(agent) or bool(
+            self._back_before(told_at, asked_at) >> agent & 1
+        )
 
     def telling(self) -> int:
         """The agents of which that holds for every recent report."""
         since = self._agenda.now - _REPORTED_S
         new = sum([1 << seat for seat, at in self.restarted_at.items() if at > since])
-        return max(self._unbroken, 0) & ~new if self.prompt else 0
+        in_touch = max(self._unbroken, 0) | self._back_before(since, -inf)
+        return in_touch & ~new if self.prompt else 0
+
+    def _back_before(self, told_at: float, asked_at: float) -> int:
+        """The agents whose latest absence can hide no change since such a report and ask.
+
+        An ask shows what changed in a cut, if the phones have had a grace to find their homes. An
+        earlier one will do once the agent has had the time to report or give up every expert.
+        """
+        now = self._agenda.now
+        since = min(told_at, max(asked_at, now - _REPORTED_S) - GRACE_S)
+        return self.trust.contacts.unbroken(now, self.trust.born_at, since)
 
     def has_unbroken_contact(self, seat: int) -> bool:
         return seat >= 0 and self._unbroken > 0 and bool(self._unbroken >> seat & 1)
