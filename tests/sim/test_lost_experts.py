@@ -134,3 +134,18 @@ def test_a_full_expert_costs_a_phone_no_answer_about_other_roads(seed):
             story.run(0.01)
         nodes.append(story.ask("ann", roads[0]).node)
     assert set(nodes) == {"f0"}
+
+
+@pytest.mark.parametrize("how", ["leave", "kill", "erase"])
+def test_a_refusal_has_a_nearby_answer_once_the_context_s_last_expert_is_gone(seed, how):
+    story, riders = Story(Peer, seed=seed), ["ann", "bob", "cy"]
+    story.boxes(["f0", "f1"])
+    story.publish("f1", {Story.context(ROAD >> 8, hour=9): 0.7})
+    for name in riders:
+        story.phone(name, {ROAD: 0.9}, dialable=False)
+    story.settle()
+    for name in riders:
+        story.publish(name, {ROAD: 0}) if how == "erase" else getattr(story, how)(name)
+    for one in story.load(["f0", "f1"], [ROAD], 2, 20)[-10:]:
+        assert one.outcome.answer is None and one.outcome.reason == "expert_lost"
+        assert one.outcome.nearby[1].node == "f1"

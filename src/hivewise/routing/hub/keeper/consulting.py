@@ -87,6 +87,16 @@ class Consultation(Call):
     """Of the experts that it has had asked, those whose radios were idle."""
     overdue = False
     """Whether one of them has twice failed to answer."""
+    refused: Reply | None = None
+    """What came of the context's own row, if that had nobody left to ask."""
+
+
+def _had_nobody_to_ask(query: Consultation, reply: Reply) -> bool:
+    """A row outlives its experts by minutes, for the sake of labels."""
+    if reply.answer is not None or reply.referral is not None or query.referred is not None:
+        return False
+    waited = bool(query.idle) or query.overdue  # its asker may hold an interim answer
+    return not waited and reply.reason in ("unknown", "expert_lost", "catching_up")
 
 
 class Consulting:
@@ -154,8 +164,13 @@ class Consulting:
         """None while it must wait for an expert. With `last`, there is no more time for that."""
         while True:
             reply = self._consult_row(query, last)
-            in_vain = reply is not None and query.target != query.context and reply.nearby is None
-            if last or not (in_vain and query.may_ask and self._look_nearby(query)):
+            if reply is None or last or not query.may_ask or reply.nearby is not None:
+                return reply
+            if query.target == query.context:
+                if not _had_nobody_to_ask(query, reply):
+                    return reply
+                query.refused = reply
+            if not self._look_nearby(query):
                 return reply
 
     def _consult_row(self, query: Consultation, last: bool) -> Reply | None:
@@ -320,7 +335,8 @@ class Consulting:
             return None
         row, steps, query.steps = self._row(query), query.steps, None
         reply, query.steps = self.consult(query, last=True) or refusal("timeout"), steps
-        stale = None if row is None else self._last_resort(query, row)
+        is_nearby = query.target != query.context
+        stale = None if row is None or is_nearby else self._last_resort(query, row)
         if stale is not None and not near(thousandths(reply.answer), thousandths(stale.answer)):
             reply = stale
         elif reply.reason != "disputed":
@@ -518,9 +534,11 @@ class Consulting:
         if query.referred is not None:
             keeper, best = query.referred[0].keeper, max(best, query.referred[0].cut_off)
         if query.target != query.context:
+            nearby = None if answer is None else (query.target & 255, answer, disputed)
+            if (refused := query.refused) is not None:
+                return Reply(0, 0, None, refused.reason, best=refused.best, nearby=nearby)
             row = self._rows.get(query.context)
             best = 0 if row is None else row.remembered(self._agenda.now)
-            nearby = None if answer is None else (query.target & 255, answer, disputed)
             return Reply(0, 0, None, judge(0, best, sure, False, "catching_up"), nearby=nearby)
         reason = judge(thousandths(answer), best, sure, disputed, query.shortfall)
         if answer is None or reason == "busy":  # that may last, so a retry beats a poor answer
