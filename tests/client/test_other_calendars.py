@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hivewise import Observation, embed
 from hivewise.node.config import load_config
+from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.calendars import Calendars
 from hivewise.node.runtime.desk import Desk
@@ -346,6 +347,25 @@ async def test_today_turns_out_to_be_another_day_while_a_question_waits(
     else:
         reply = await ask(rider, 2, None)
     assert reply.outcome == "refusal", "the box knows that road on weekdays only"
+
+
+@pytest.mark.source
+@pytest.mark.parametrize(("holiday", "outcome"), [(MONDAY, "refusal"), (FRIDAY, "answer")])
+async def test_a_holiday_is_learned_before_a_trip_s_legs_are_asked(
+    town, monkeypatch, holiday, outcome
+):
+    async def learn_and_ask(desk, *args):
+        if not desk.calendars.others:
+            desk.calendars.follow((replace(desk.calendars.own, holidays=(holiday.toordinal(),)),))
+        return await ask_all(desk, *args)
+
+    _, join = await boxes(town, 1)
+    _, rider = await town.start("rider", **join)
+    await answered(rider, 2)
+    ask_all = planning._ask_all
+    monkeypatch.setattr(planning, "_ask_all", learn_and_ask)
+    trip = await rider.trip([2], "08:30", "rain", date=MONDAY, deadline_ms=5000)
+    assert trip.legs[0].reply.outcome == outcome, "the box knows that road on weekdays only"
 
 
 @pytest.mark.source

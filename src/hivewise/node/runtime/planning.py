@@ -20,6 +20,7 @@ from hivewise.api.questions import (
 )
 from hivewise.api.replies import Reply, Trip
 from hivewise.api.trips import ask_trip
+from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context, describe_slot, split
 from hivewise.node.http.deadline import Deadline
@@ -29,6 +30,7 @@ from hivewise.node.runtime.workload import Job
 SENDING_S: Final = 0.01
 CONTEXTS_A_TURN: Final = 128
 """Those of one turn that are bound for one neighbour share packets."""
+_LAST_DAY: Final = dt.date.max.toordinal()
 
 
 async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgspec.Raw:
@@ -54,10 +56,17 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
             )
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
-        if route.date or desk.calendars.today(zone) == desk.today:
+        same_date = route.date is not None or desk.calendars.today(zone) == desk.today
+        if same_date and _agree_around(date, calendar, desk.calendars.calendar):
             return await _written(trip, off_map, job)
-    # It has since learned the city's clock, by which today is another day.
+    # It has since learned the city's settings, by which the trip is on another kind of day.
     return await plan(desk, route, arrived, by_rider)
+
+
+def _agree_around(date: dt.date, one: Calendar, other: Calendar) -> bool:
+    """A trip's legs may reach into the day before and the day after."""
+    days = range(max(date.toordinal() - 1, 1), min(date.toordinal() + 1, _LAST_DAY) + 1)
+    return all(one.days_of(day) == other.days_of(day) for day in map(dt.date.fromordinal, days))
 
 
 async def _ask_all(
