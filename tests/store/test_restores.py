@@ -462,6 +462,36 @@ def test_a_backup_s_waiting_erase_takes_no_later_trips(
     assert phone.restore("monday", "data", "keys").count == (5 if has_obeyed else 3)
 
 
+@pytest.mark.parametrize(("then_erased", "left"), [(None, 5), (2, 2), (1, 3)])
+def test_nor_does_it_after_a_start_on_a_disk_that_is_still_full(
+    phone, monkeypatch, then_erased, left
+):
+    with refusing_commits(monkeypatch):
+        assert erase(phone.start(), segments=[1]).pending
+    phone.back_up("monday")
+    add(phone.start(), 70, 71)
+    phone.back_up("tuesday")
+    with refusing_commits(monkeypatch):
+        store = sharing(phone.restore("monday", "data", "keys"))
+        if then_erased:
+            assert erase(store, segments=[then_erased]).pending
+    assert sharing(phone.put_back_store("tuesday")).count == left
+    assert phone.start().wishes.share
+    assert ROAD not in shown(phone.put_back_store("monday"))
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: each conversion draws a new key")
+def test_an_erase_after_restoring_an_earlier_releases_backup_reaches_a_newer_store(phone):
+    store = phone.start()
+    store._wish(replace(store.wishes, key=None))  # as release 0.5.0 left it
+    store.tend(store.today)
+    phone.back_up("monday")
+    add(phone.start(), 55, 60, 65, segment=3)
+    phone.back_up("tuesday")
+    erase(phone.restore("monday", "data", "keys"), segments=[3])
+    assert phone.put_back_store("tuesday").count == 6
+
+
 def test_an_erase_by_id_spares_an_equal_trip_that_only_a_newer_copy_has(phone, data):
     phone.back_up("monday")
     phone.start().add([[trip(55, id="other van")]])

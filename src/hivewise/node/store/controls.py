@@ -188,7 +188,8 @@ class ControlFiles:
             return
         pending, now = self.wishes.pending, self.wishes.serial + 1
         found = self._sealed.missed(in_store.key, key, changed_at)
-        if missed := [replace(e, missed_at=now) for e in found if e not in pending]:
+        waiting = [replace(e, given_at=0) for e in pending]
+        if missed := [replace(e, missed_at=now) for e in found if e not in waiting]:
             self.change(replace(self.wishes, pending=(*pending, *missed)))
 
     def drop_missed_by_others(self, in_store: Wishes) -> None:
@@ -196,6 +197,14 @@ class ControlFiles:
         kept = tuple(e for e in self.wishes.pending if e.missed_at <= in_store.serial)
         if kept != self.wishes.pending:
             self.change(replace(self.wishes, pending=kept))
+
+    def drop_overtaken(self, added_under: int) -> None:
+        """A store that has taken trips since keeps them. Any copy may then have erased ones."""
+        kept = tuple(e for e in self.wishes.pending if not 0 < e.given_at < added_under)
+        if kept != self.wishes.pending:
+            now = max(self._next_serial(), self.wishes.trusted_from)
+            wishes = replace(self.wishes, pending=kept, gap_at=now, share=False, lost=True)
+            self.change(past_the_gap(wishes))
 
     def _next_serial(self) -> int:
         return max(self.wishes.serial + 1, time.time_ns() // 1000)

@@ -41,6 +41,8 @@ class Pinned(Erasure, frozen=True, omit_defaults=True):
     places: tuple[Place, ...] = ()
     landmarks: Landmarks | None = None
     """These two show its segments and its area to a store that missed it, on a later map."""
+    given_at: int = 0
+    """The serial at which it began to wait, if known. No store takes trips while it waits."""
 
     @property
     def needs_map(self) -> bool:

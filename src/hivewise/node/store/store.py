@@ -105,6 +105,7 @@ class Store:
             state = self._recounted(state, rows)
         if state is not None:
             self._controls.drop_missed_by_others(state.wishes)
+            self._controls.drop_overtaken(state.added_under)
             state = self._spared_if_it_ran_on(state)
         if state is not None and self._may_have_erased_trips(state):
             self._stop_sharing()  # since some erasures may have left no trace
@@ -391,8 +392,9 @@ class Store:
             wishes = replace(past_the_gap(wishes), emptied_at=emptied_at)
             self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
         else:
-            new = [erasure] * (erasure not in wishes.pending)
-            self._wish(replace(wishes, pending=(*wishes.pending, *new)))
+            others = [e for e in wishes.pending if replace(e, given_at=0) != erasure]
+            given_at = max(wishes.erased_at, self._stored.state.added_under)
+            self._wish(replace(wishes, pending=(*others, replace(erasure, given_at=given_at))))
         self._carry_out_erasures(in_pieces=True)
         self._stored.save()
         self._follow_tally()
