@@ -15,7 +15,7 @@ rows a road in a batch, the 13% that differ then pass for corrections (423).
 
 **What failed.** Such a feed has the very rows of the old feed in the former ids with a tenth corrected, so any rule that
 stores one doubles the other. Three rules discounted matches that chance would give. Each lost fewer rows and doubled
-more in the seeded stories of `tests/store/repeated_logs.py`, 480 for each column, which are all hard cases.
+more in the seeded stories of `tests/store/repeated_logs.py`, all hard cases: 360 a column, with no `id`.
 
 | A match proves nothing if | Other road's log: lost | Log goes on in new ids: lost, doubled | Old log, a tenth corrected: doubled |
 | --- | --- | --- | --- |
@@ -23,6 +23,6 @@ more in the seeded stories of `tests/store/repeated_logs.py`, 480 for each colum
 | (The rule of 463) | 15,118 | 17,261, 11,821 | 23,448 |
 | The road's nearest other trip has its seconds. With none, as below | 5,843 | 8,367, 17,285 | 42,589 |
 | That, or it is a multiple of 5 s that another road has then | 4,222 | 6,057, 17,969 | 48,450 |
-| That, or it is any multiple of 5 s | 2,734 | 4,266, 20,665 | 54,699 |
+| That, or it is any multiple of 5 s | 2,734 | 4,266, 20,665 | 54,834 |
 
 **Test.** Expected to fail: `tests/store/test_few_rows_a_road.py::test_a_feed_in_half_minutes_is_told_from_the_other_roads`.
