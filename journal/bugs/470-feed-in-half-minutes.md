@@ -1,6 +1,6 @@
 # 470. After new ids, a feed of many roads in half minutes loses most of its rows
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the last fixes
 
@@ -11,9 +11,17 @@ feed in half minutes, but a build from just before the fix of 463 stored it whol
 **Cause.** `_most_corrected` takes the first row of a road for fine units unless it is in whole minutes. With one or two
 rows a road in a batch, the 13% that differ then pass for corrections (423).
 
-**Fix.** None. Give every log its own `--source` from the start, or its rows ids.
+**Fix.** Once three rows and 2% differ, a log is another road's if most of its matches prove nothing, by the table's last
+rule.
 
-**What failed.** Such a feed has the very rows of the old feed in the former ids with a tenth corrected, so any rule that
+**Cost.** What is left of 423 and 471 now holds for all steady logs and those in steps of 5 s or more: see the table.
+A call that is in doubt reads up to 50,000 more stored trips, which was not timed.
+
+**What is left.** A log in seconds still loses rows if it agrees with the other road's in three quarters of them, and
+that road's trips change from row to row, or it has only one.
+Give every log its own `--source` from the start, or its rows ids.
+
+**What failed.** No rule is free. Such a feed has the very rows of the old feed in the former ids with a tenth corrected, so any rule that
 stores one doubles the other. Three rules discounted matches that chance would give. Each lost fewer rows and doubled
 more in the seeded stories of `tests/store/repeated_logs.py`, all hard cases: 360 a column, with no `id`.
 
@@ -25,4 +33,5 @@ more in the seeded stories of `tests/store/repeated_logs.py`, all hard cases: 36
 | That, or it is a multiple of 5 s that another road has then | 4,222 | 6,057, 17,969 | 48,450 |
 | That, or it is any multiple of 5 s | 2,734 | 4,266, 20,665 | 54,834 |
 
-**Test.** Expected to fail: `tests/store/test_few_rows_a_road.py::test_a_feed_in_half_minutes_is_told_from_the_other_roads`.
+**Test.** `tests/store/test_few_rows_a_road.py::test_a_feed_in_half_minutes_is_told_from_the_other_roads` and the file's
+last two. The last one's case in seconds is expected to fail.

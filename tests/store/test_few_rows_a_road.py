@@ -30,7 +30,7 @@ def observe(store, rows):
     return receipt.stored, receipt.duplicates
 
 
-@pytest.mark.parametrize("unit_s", [60, known(30, 470)])
+@pytest.mark.parametrize("unit_s", [60, 30])
 def test_a_feed_in_half_minutes_is_told_from_the_other_roads(start, city, unit_s):
     observe(store := start(), [(n, 0, unit_s) for n in range(31, 61)])
     store.set_map(raised(city, 30))
@@ -71,3 +71,20 @@ def test_no_row_of_a_seeded_story_is_lost_or_doubled(tmp_path, second, shape):
     for unit_s in UNITS_S[:3] if second == "other" else UNITS_S:  # coarser logs may be equal
         story = Story(second, shape, "noisy", unit_s, draw.choice(NAMING), draw.choice(CHANGES), 0)
         assert play(story, tmp_path / str(unit_s)) == (0, 0), story
+
+
+@pytest.mark.parametrize(("is_steady", "receipt"), [(True, (30, 0)), (False, (3, 27))])
+def test_stored_trips_show_whether_a_feed_would_agree_by_chance(start, city, is_steady, receipt):
+    roads = range(31, 61)
+    old = [(n, at, n + 0.5 + at * (not is_steady)) for n in roads for at in (0, 1)]
+    observe(store := start(), old)
+    store.set_map(raised(city, 30))
+    rows = [(n, 0, n + 0.5 + 60 * (n % 10 == 3)) for n in roads]
+    assert [observe(store, rows) for _ in range(2)] == [receipt, (0, 30)]
+
+
+@pytest.mark.parametrize("seconds", [30, known(31, 470)])
+def test_two_roads_may_change_together_at_every_row(start, city, seconds):
+    observe(store := start(), old := [(31, at, seconds * (1 + at % 2)) for at in range(50)])
+    store.set_map(raised(city, 30))
+    assert observe(store, [(n, at, s + 60 * (at % 10 == 3)) for n, at, s in old]) == (50, 0)

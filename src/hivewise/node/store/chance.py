@@ -5,6 +5,8 @@ the former ids, or the other road's log. `matched` are those that equal a trip o
 road, and `differing` are the places where that road has another trip than the row.
 """
 
+from bisect import bisect_left
+from collections.abc import Callable
 from itertools import groupby, pairwise
 from typing import Final, TypeAlias
 
@@ -24,14 +26,41 @@ _PAUSE_US: Final = 900_000_000
 """A gap this long in a log ends a drive."""
 
 
-def contradict(rows: set[Content], matched: set[Content], differing: set[Place]) -> bool:
+def contradict(
+    rows: set[Content],
+    matched: set[Content],
+    differing: set[Place],
+    stored_near: Callable[[set[Content]], list[Content]],
+) -> bool:
     """Whether so many rows differ from the stored trips that they are another road's.
 
     Two detectors that log in coarse units agree in most rows. A log agrees with itself in all
     but those that were corrected.
     """
     compared = len(differing) + len(matched)
-    return len(differing) >= max(FEWEST_MATCHES, int(_most_corrected(rows) * compared))
+    if len(differing) < max(FEWEST_MATCHES, int(_MOST_CORRECTED * compared)):
+        return False
+    if len(differing) >= int(_most_corrected(rows) * compared):
+        return True
+    return _are_commonplace(matched, stored_near(matched))
+
+
+def _are_commonplace(matched: set[Content], stored: list[Content]) -> bool:
+    """Whether most matches prove nothing, as their seconds would have matched anyway.
+
+    That is so if the road's nearest trip at another time has them too, or if they are round.
+    """
+    logs = {id: list(log) for id, log in groupby(sorted(stored), lambda trip: trip[0])}
+
+    def is_commonplace(row: Content) -> bool:
+        segment, time, _, seconds = row
+        log = logs.get(segment, [])
+        first, end = bisect_left(log, (segment, time)), bisect_left(log, (segment, time + 1))
+        beside = log[max(first - 1, 0) : first] + log[end : end + 1]
+        nearest = sorted((abs(trip[1] - time), trip[3]) for trip in beside)
+        return seconds % _ROUND_S == 0 or (bool(nearest) and nearest[0][1] == seconds)
+
+    return sum(map(is_commonplace, matched)) > len(matched) / 2
 
 
 def surely_repeated(

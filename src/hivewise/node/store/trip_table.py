@@ -38,6 +38,8 @@ _MOST_KEYS: Final = (50_000, 1_000_000)
 of it at every commit, so they move there in sorted bulk."""
 _MADE_NAME: Final = re.compile(r"/[0-9a-f]{16}/(?=\d+$)")
 """Any `_name`, in the id that an import with a source gives a row."""
+_MOST_NEAR: Final = 50_000
+"""Stored trips that are read to see how a call's roads vary: ten for each row of an import's."""
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -240,7 +242,7 @@ class TripTable:
     def _by_chance(self, rows: set[Content], matched: set[Content]) -> set[Content]:
         """The matches that are no repeats, though most rows match."""
         differing = self._differing(rows, matched)
-        if not (differing and chance.contradict(rows, matched, differing)):
+        if not chance.contradict(rows, matched, differing, self._former_near):
             return set()
         return matched - chance.surely_repeated(rows, matched, differing)
 
@@ -255,6 +257,14 @@ class TripTable:
         stored = self._database.select(sql, min(times), max(times))
         former = (row[:4] for row in stored if self.roads.now((row[0], row[4])) != row[0])
         return places & {row[:2] for row in former if row not in rows}
+
+    def _former_near(self, rows: set[Content]) -> list[Content]:
+        """The trips nearest to their times, of the roads that had their ids."""
+        ids, times = ",".join({str(row[0]) for row in rows}), sorted(row[1] for row in rows)
+        sql = f"SELECT * FROM trips WHERE sent_as IN ({ids}) ORDER BY abs(time - ?) LIMIT ?"
+        found = self._database.select(sql, times[len(times) // 2], _MOST_NEAR)
+        former = (t for t in self._read(found) if self.roads.now(t.road) != t.sent_as)
+        return [_unpacked(content) for trip in former if (content := trip.content())]
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
