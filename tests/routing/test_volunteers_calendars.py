@@ -107,3 +107,18 @@ def test_a_volunteer_that_wakes_with_a_dead_link_to_a_box_spreads_no_older_word(
 def test_words_of_about_one_age_do_not_change_places():
     ann, bob = last_heard_the_box(50, HOLIDAY), last_heard_the_box(55, LATER)
     assert (ann.hears(bob), bob.hears(ann)) == ((HOLIDAY,), (LATER,))
+
+
+@pytest.mark.parametrize("are_listed", [True, False])
+def test_listed_relays_that_are_away_vote_until_they_are_retired(are_listed):
+    ann, bob, odd = Hub("ann", HOLIDAY), Hub("bob", HOLIDAY), Hub("odd", PLAIN)
+    dates = odd.calendars._dates
+    dates.note = dates.boxes.__setitem__
+    odd.list.seat_of = dict.fromkeys(["odd", *["ann", "bob"] * are_listed])
+    assert odd.hears(ann, bob) == (HOLIDAY,)
+    odd.loses(ann)
+    odd.loses(bob)
+    assert odd.calendars.leading == (HOLIDAY,) * are_listed
+    odd.list.seat_of = {"odd": 0}
+    odd.calendars.recount(is_hub=True)
+    assert odd.calendars.leading == ()

@@ -81,7 +81,7 @@ class OtherCalendars:
             if hello.dating and self._is_box and link.session.role == "fog":
                 self._dates.note(link.name, hello.dating)
                 self._met.add(link.name)
-        elif link.open and link.member is not None and self._is_box:
+        elif link.open and link.member is not None:
             self._dates.forget(link.name)  # it is back on a release that has no vote
         return self.recount(is_hub)
 
@@ -142,6 +142,8 @@ class OtherCalendars:
         return [hello for link, hello in self._hubs.items() if link.session.role == "fog"]
 
     def _vote(self, dates: Dates) -> set[Dating]:
+        if not self._is_box:
+            self._note_listed_relays(dates)
         own, away = dates.own, self._away(dates)
         hellos = self._boxes() if self._is_box else list(self._hubs.values())
         present = [own, *[hello.dating or own for hello in hellos]]
@@ -150,6 +152,13 @@ class OtherCalendars:
             lately = dates.elect(present, [away[name] for name in away if name in self._met])
             found = found if found <= lately else found | lately
         return found
+
+    def _note_listed_relays(self, dates: Dates) -> None:
+        """In a network with no box they stand in for boxes, so their votes are kept too."""
+        for link, hello in self._hubs.items():
+            if hello.dating and link.name in self._list.current.seat_of:
+                dates.note(link.name, hello.dating)
+                self._met.add(link.name)
 
     def _away(self, dates: Dates) -> dict[str, Dating]:
         """Listed boxes with no link, as each was last heard. Where not all hubs link to each other,
