@@ -1,17 +1,19 @@
 # 395. A box that was rolled back to 0.5.0 kept its vote on the calendar
 
-**Status:** fixed
+**Status:** open
 
-**Found by:** a tester's lead
+**Found by:** a tester's lead, and then the independent test of the network
 
-**How it showed.** In a test, two boxes came back with greetings like those of 0.5.0. Their earlier settings went on outvoting the third box.
+**How it showed.** Three boxes were upgraded, two with a mistaken holiday. Those two went back to 0.5.0 and their old settings. The third went on giving the
+weekend's 41 s for a Monday of 120 s, with no label after five minutes. It warned that its holidays differ.
 
-**Cause.** A box that told no calendar counted as away, and so voted as it was last heard, whatever its settings had become.
+**Cause.** The two releases do not link. So such a box counts as away, and votes as it was last heard, whatever its settings have become.
 
-**Fix.** A greeting with no calendar ends that box's vote.
+**Fix.** None. A box's vote ends when it is retired, or is heard again on this release.
 
 **Cost.** None.
 
-**What failed.** Nothing.
+**What failed.** Ending a box's vote on a greeting with no calendar. No real 0.5.0 can deliver that greeting.
 
-**Test.** `tests/client/test_other_calendars.py::test_a_box_that_is_back_on_a_release_with_no_vote_loses_its_own`.
+**Test.** `tests/known/test_rolled_back_votes.py`, expected to fail. It stops the two boxes, which is all that the third sees of their rollback. A fix must tell
+the two cases apart, and so would need a real 0.5.0 in that test.
