@@ -369,6 +369,33 @@ async def test_a_holiday_is_learned_before_a_trip_s_legs_are_asked(
 
 
 @pytest.mark.source
+async def test_a_reply_that_overtakes_a_later_link_s_greeting_waits_for_it(town, monkeypatch):
+    """As when an idle phone calls a box that has since been given a holiday."""
+
+    def on_reply(peer, link, reply):
+        if link not in greeted:
+            greeted.append(link)
+            hello, link.hello = link.hello, None
+            take(peer, link, reply)
+            dating = replace(hello.dating, holidays=(MONDAY.toordinal(),))
+            peer.links.on_hello(link, replace(hello, dating=dating))
+        else:
+            take(peer, link, reply)
+
+    def handle(peer, link, reply):
+        (on_reply if changed else take)(peer, link, reply)
+
+    greeted, changed, take = [], False, Peer._on_reply
+    monkeypatch.setattr(Peer, "_on_reply", handle)
+    _, join = await boxes(town, 1)
+    _, rider = await town.start("rider", **join)
+    await answered(rider, 2)
+    changed = True
+    reply = await ask(rider, 2, MONDAY)
+    assert greeted and (reply.outcome, reply.reason) == ("refusal", "no_route")
+
+
+@pytest.mark.source
 async def test_a_reply_that_overtakes_the_first_greeting_waits_for_it(town, monkeypatch):
     def on_hello(links, link, hello):
         if link.name == "box" and not replies:

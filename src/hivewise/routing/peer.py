@@ -36,7 +36,7 @@ from hivewise.routing.summary import OwnSummary
 _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
 _GREETING_S: Final = 0.005
-"""A reply that has overtaken the first hub's greeting looks for it this often."""
+"""A reply that has overtaken its hub's greeting looks for it this often."""
 _DETOURS: Final = 3
 """So many asks by way of a home, in one zone, are worth asking for another link."""
 
@@ -217,7 +217,7 @@ class Peer:
     def _on_reply(self, link: Neighbour, reply: m.Reply) -> None:
         """Some may be for questions that it sent while it was a phone."""
         if self.asking.pending and reply.id in self.asking.pending:
-            if link.hello is None and self.links.calendars.unchecked:
+            if link.hello is None and self._host.dates is not None:  # it may tell of a new holiday
                 agenda = self._host.agenda
                 agenda.at(agenda.now + _GREETING_S, partial(self._on_reply, link, reply))
             else:
