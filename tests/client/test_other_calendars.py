@@ -312,19 +312,6 @@ async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer
 
 
 @pytest.mark.source
-@pytest.mark.long
-async def test_a_box_that_is_back_on_a_release_with_no_vote_loses_its_own(town, monkeypatch):
-    async def leads():
-        return not await outvoted(last)
-
-    async with last_of_three(town, holidays=(FRIDAY,)) as last:
-        monkeypatch.setattr(other_calendars.OtherCalendars, "tell", lambda self, hello: None)
-        for name in "box", "box1":
-            await town.start(name, seeds=((await last.status()).advertised,), kind="fog")
-        await eventually(leads)
-
-
-@pytest.mark.source
 @pytest.mark.parametrize("whole_trip", [False, True])
 async def test_today_turns_out_to_be_another_day_while_a_question_waits(
     town, monkeypatch, whole_trip

@@ -42,8 +42,6 @@ class OtherCalendars:
         """The boxes that have greeted this router. Any other's vote may be out of date."""
         self.leading: tuple[Dating, ...] = ()
         """Empty if this node's own leads alone."""
-        self.unchecked = host.dates is not None
-        """Whether no hub has greeted this node yet, so that its questions may be misdated."""
         self._from_boxes = _UNHEARD
         self._last_word: set[Dating] = set()
         self._last_word_list = 0
@@ -72,7 +70,6 @@ class OtherCalendars:
         """After a link's greeting or its end. Returns whether this node's greeting has changed."""
         if self._dates is None or (link.member is None and link not in self._hubs):
             return False
-        self.unchecked = False
         self._hubs.pop(link, None)
         self._word_at_of.pop(link, None)
         if link.open and link.member is not None and link.hello and link.hello.dating:
@@ -81,8 +78,6 @@ class OtherCalendars:
             if hello.dating and self._is_box and link.session.role == "fog":
                 self._dates.note(link.name, hello.dating)
                 self._met.add(link.name)
-        elif link.open and link.member is not None:
-            self._dates.forget(link.name)  # it is back on a release that has no vote
         return self.recount(is_hub)
 
     def recount(self, is_hub: bool) -> bool:
