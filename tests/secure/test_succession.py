@@ -242,3 +242,17 @@ def test_a_recovered_successor_signs_a_list_that_phones_heed(authority, tmp_path
     later = Authority(successor.folder, lambda: time.time() + 60)
     later.recover(Bulletin.read(later.revocations(), later.roots))
     assert later.hubs().number >= authority.hubs().contents.oldest
+
+
+def test_a_successor_that_fails_half_way_has_no_key_and_can_be_made_again(authority, monkeypatch):
+    folder = authority.folder.with_name("heir")
+
+    def refuse(*_):
+        assert not (folder / "authority.key").exists(), "a kill would leave it able to sign"
+        raise OSError("the disk is full")
+
+    with monkeypatch.context() as full, pytest.raises(OSError, match="full"):
+        full.setattr("hivewise.pki.ledger.Ledger.bar", refuse)
+        Authority.create(folder, replaces=authority)
+    made = Authority.create(folder, replaces=authority)
+    assert Authority(folder).certificate == made.certificate

@@ -58,6 +58,7 @@ MAX_DAYS: Final = 100 * 365
 SIGNING_KEY_FILE: Final = "authority.key"
 HANDED_OVER: Final = (CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
 
+_MADE: Final = (SIGNING_KEY_FILE, REVOKED_FILE, LEDGER_FILE, AUTHORITY_FILE)
 _PEM: Final = serialization.Encoding.PEM
 
 
@@ -83,12 +84,14 @@ class Authority:
     """A folder with the authority's key and a ledger of all that it signed. Arguments and results
     are PEM. Several threads or processes may use one folder at once."""
 
-    def __init__(self, folder: Path, clock: Callable[[], float] = time.time) -> None:
+    def __init__(
+        self, folder: Path, clock: Callable[[], float] = time.time, *, unsaved_key: bytes = b""
+    ) -> None:
         self.folder = folder
         self._clock = clock
         try:
             self.certificate = (folder / AUTHORITY_FILE).read_bytes()
-            self._key = load_key((folder / SIGNING_KEY_FILE).read_bytes())
+            self._key = load_key(unsaved_key or (folder / SIGNING_KEY_FILE).read_bytes())
         except OSError as error:
             raise CertificateError(
                 f"no usable authority in {folder}: {error.filename}: {error.strerror}"
@@ -109,7 +112,7 @@ class Authority:
     ) -> Self:
         """One that `replaces` another starts from its list of hubs, so that no box changes seat.
         Whatever that one has revoked, or revokes from now on, is revoked here too."""
-        refuse_existing(folder, SIGNING_KEY_FILE, AUTHORITY_FILE, REVOKED_FILE, LEDGER_FILE)
+        refuse_existing(folder, *_MADE)
         if replaces is not None:
             with replaces._open() as old:
                 old.refuse_if_restored("hand its list of hubs on")
@@ -124,20 +127,29 @@ class Authority:
             .sign(key, hashes.SHA256())
         )
         make_folder(folder)
-        write_new(folder / SIGNING_KEY_FILE, pem, secret=True)
         write_new(folder / AUTHORITY_FILE, certificate.public_bytes(_PEM))
-        create_ledger(folder)
-        authority = cls(folder, clock)
+        try:
+            create_ledger(folder)
+            authority = cls(folder, clock, unsaved_key=pem)
+            authority._begin(pem, replaces)
+        except BaseException:
+            for file in _MADE:
+                (folder / file).unlink(missing_ok=True)
+            raise
+        return authority
+
+    def _begin(self, key: bytes, replaces: "Authority | None") -> None:
+        """The key is saved after the revocations, so that a half-made folder can sign nothing."""
         with nullcontext() if replaces is None else replaces._open() as replaced:
-            with authority._open(new=True) as ledger:
+            with self._open(new=True) as ledger:
                 if replaced is not None:
                     ledger.inherit(Seating(replaced).to_hand_on())
                     ledger.bar(replaced.marks())
                     replaced.carry(ledger)
+            write_new(self.folder / SIGNING_KEY_FILE, key, secret=True)
             if replaces is not None and replaced is not None:
-                way = os.path.relpath(folder.resolve(), replaces.folder.resolve())
-                replaced.successor = name, way
-        return authority
+                way = os.path.relpath(self.folder.resolve(), replaces.folder.resolve())
+                replaced.successor = self.identity.name, way
 
     def enrol(
         self,

@@ -66,8 +66,11 @@ _RESTORED: Final = (
 
 def create_ledger(folder: Path) -> None:
     """In the first format, so that there is one way to the present one."""
-    with closing(sqlite3.connect(folder / LEDGER_FILE)) as db:
-        db.executescript(_FORMAT_1)
+    try:
+        with closing(sqlite3.connect(folder / LEDGER_FILE)) as db:
+            db.executescript(_FORMAT_1)
+    except sqlite3.Error as error:
+        raise CertificateError(f"cannot make the ledger {folder / LEDGER_FILE}: {error}") from error
 
 
 @contextmanager
