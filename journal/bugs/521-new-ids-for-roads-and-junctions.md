@@ -5,7 +5,8 @@
 **Found by:** the independent test of the operator's tools
 
 **How it showed.** A backup was restored after one map with new road ids and another with new junction ids. Its trips were
-set aside, with a warning. One map that changes both does the same, as in 0.5.0. Loading the maps in between brings them back.
+set aside, with a warning. One map that changes both does the same, as in 0.5.0. Loading the store's own map and then each later one
+brings them back. Once they are set aside, the map between is not enough.
 Two of the test's random sequences also set them aside when a new origin, a survey and one kind of new ids were skipped together.
 Those two were not reproduced or explained.
 

@@ -19,8 +19,8 @@ def test_trips_follow_new_ids_for_roads_and_junctions_at_once(start):
     assert shown(start(city=street(100, 100)))
 
 
-def test_the_map_between_brings_them_back(start):
+def test_their_own_map_and_then_each_later_one_brings_them_back(start):
     add(store := start(city=street()), 55, 60, 65)
-    for city in street(100, 100), street(100), street(100, 100):
+    for city in street(100, 100), street(), street(100), street(100, 100):
         store.set_map(city)
     assert shown(store)
