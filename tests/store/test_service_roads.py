@@ -30,6 +30,18 @@ CHANGES = {
         [*TOWN, replace(SERVICE, segment=100), replace(MAIN, segment=101, y=200, length_m=600)],
         [None, 100],
     ),
+    "a bypass close by replaces it": (
+        [*TOWN, replace(SERVICE, segment=100), replace(MAIN, segment=101, y=-40, length_m=308)],
+        [None, 100],
+    ),
+    "their ids shift, and the main road is redrawn": (
+        [*TOWN, replace(SERVICE, segment=100), replace(MAIN, segment=99, y=-3)],
+        [None, 100],
+    ),
+    "their ids shift, and the main road is measured again": (
+        [*TOWN, replace(SERVICE, segment=100), replace(MAIN, segment=99, length_m=297)],
+        [None, 100],
+    ),
     "the main road closes": ([*TOWN, replace(SERVICE, segment=100)], [None, 100]),
 }
 OLD = CityMap([*TOWN, MAIN, SERVICE])
@@ -60,6 +72,13 @@ def test_a_service_road_that_takes_a_closed_road_s_id_and_moves_towards_it_is_to
     city = CityMap([*TOWN, replace(SERVICE, segment=100, y=4)])
     other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
     assert other.find(describe(OLD, 100)) is None
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a survey alone could have made this map")
+def test_a_service_road_that_takes_the_main_road_s_id_while_both_are_redrawn_is_told():
+    city = CityMap([*TOWN, replace(SERVICE, segment=100, y=9), replace(MAIN, segment=101, y=3)])
+    other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
+    assert other.find(describe(OLD, 100)) != 100
 
 
 LOOP = replace(MAIN, to_node=30)

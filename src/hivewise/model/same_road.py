@@ -26,6 +26,9 @@ _RESURVEY_SHARE: Final = 0.05
 _ROUNDING_M: Final = 2
 _WHOLE_METRES_M: Final = 0.5
 """What rounding alone may do to a length."""
+_CLEARLY: Final = 8
+"""A segment that fits a road's twin so many times better is that twin, whatever its id.
+Less would set trips aside when just these two roads are surveyed again."""
 _NEXT_ROAD_M: Final = 500
 _ADJOINS_M: Final = 50
 """A new survey may move two midpoints by half of this each."""
@@ -239,14 +242,27 @@ class MapChange:
     def facing(self, place: Place, found: Segment) -> Segment | None:
         """That segment, or its street's other direction if the roads at its ends say so.
 
-        None if one of the roads between its junctions has gone, and this is more like another.
+        None if it is clearly another of the roads between its junctions. If one of those has gone,
+        it need only be more like another.
         """
         faced = self._faced(place, found)
-        if faced is None or not place.twins or self._left(place, faced) > len(place.twins):
+        if faced is None or not place.twins:
             return faced
+        if self._left(place, faced) > len(place.twins):
+            return None if any(self._is_twin(place, faced, t) for t in place.twins) else faced
         own, other = place.misfit(faced), place.twins_misfit(faced)
         is_named = faced.segment == place.road.segment  # a loop's directions differ in nothing else
         return faced if own < other or (own == other and is_named) else None
+
+    def _is_twin(self, place: Place, found: Segment, twin: Twin) -> bool:
+        """Whether it is clearly that twin of the road, and no other segment can be."""
+        own, other = place.misfit(found), place.misfit(found, twin)
+        if own <= _CLEARLY * other + _WHOLE_METRES_M or own <= 2 * self._usual_misfit_m:
+            return False
+        # The twin may have stayed where it was, or moved along with the road.
+        places = place, Place(place.geographic, found)
+        rest = [p.misfit(s, twin) for s in self._joining(found) if s != found for p in places]
+        return min(rest, default=inf) > other + min(_ROUNDING_M, own / 2)
 
     def _left(self, place: Place, found: Segment) -> int:
         """How many segments between its junctions may be this road or a twin of it."""
@@ -289,9 +305,17 @@ class MapChange:
     @cached_property
     def _usual_move_m(self) -> float:
         """Three in four landmarks have a like road within this of where they were, or inf."""
+        return self._usual(lambda place, s: abs(point_of(s) - point_of(place.road)))
+
+    @cached_property
+    def _usual_misfit_m(self) -> float:
+        """Likewise, in place and length together."""
+        return self._usual(Place.misfit)
+
+    def _usual(self, gap: Callable[[Place, Segment], float]) -> float:
         places = filter(self.has_alike, map(self.carried, self._landmarks))
         close = [place._replace(slack_m=0.0) for place in places]
-        gaps = [[abs(point_of(s) - point_of(p.road)) for s in self.alike(p)] for p in close]
+        gaps = [[gap(p, s) for s in self.alike(p)] for p in close]
         moves = sorted([min(found, default=inf) for found in gaps])
         return moves[3 * len(moves) // 4] if moves else 0.0
 
