@@ -357,6 +357,19 @@ def test_an_erase_by_an_id_that_names_two_roads_must_say_which(
     assert erase(store, segments=[2]) == Erased(3)
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: a store that is away cannot be checked")
+def test_a_missed_erase_by_an_id_of_two_roads_spares_one(store, city, start, stop, data):
+    new = edited(city, replace(city.segments[2], segment=1), without=[2])
+    store.set_map(new)
+    stop()
+    copy = (data / FILE_NAME).read_bytes()
+    replace_store(data)
+    erase(start(city=new), segments=[1])
+    stop()
+    replace_store(data, copy)
+    assert start(city=new).count >= 3
+
+
 def test_an_erase_takes_a_rebuilt_roads_old_and_new_trips(store, city, load):
     store = load(store, edited(city, replace(city.segments[1], length_m=400.0)))
     drive(store, 1, 3)
