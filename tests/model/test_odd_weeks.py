@@ -37,3 +37,11 @@ def test_a_new_light_keeps_its_first_red_days_if_it_is_red_again():
     seconds = [40] * 60 + [100] * 5 + [40] * 4 + [110] + [40] * 7
     trips = [(day, log(one)) for day, one in enumerate(seconds)]
     assert counted(trips) == trips[60:]
+
+
+def test_a_pause_of_four_days_does_not_end_roadworks():
+    random = Random(2)
+    for _ in range(50):
+        seconds = [90] * 40 + [270] * 10 + [90] * 4 + [270]
+        trips = [(day, log(one) + random.gauss(0, 0.08)) for day, one in enumerate(seconds)]
+        assert set(trips[42:50]) <= set(counted(trips))

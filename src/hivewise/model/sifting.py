@@ -20,6 +20,7 @@ _PLAIN_CHANGE: Final = log(1.25)
 _FEWEST_DAYS: Final = 4  # that can raise the alarm
 _FIRST_DAYS: Final = 6  # that set the scale before any day is judged
 _LONGEST_SPELL: Final = 12  # days. The end of a longer one is found like any other change
+_DAYS_BACK: Final = 6  # that end a spell. Fewer may be a pause in it
 _RANKS_BACK: Final = 2.5  # for a return to the earlier level. Four days against six can reach it
 _ODD: Final = 0.05  # the share of other days that may lie beyond a spell's median
 
@@ -120,11 +121,12 @@ def _change_back(earlier: Sequence[float], days: Sequence[float]) -> int:
     if not earlier:
         return 0
     usual, first, best = median(sorted(earlier)), 0, _RANKS_BACK
-    for start in range(_FEWEST_DAYS, min(_LONGEST_SPELL, len(days) - _FEWEST_DAYS) + 1):
+    for start in range(_FEWEST_DAYS, min(_LONGEST_SPELL, len(days) - _DAYS_BACK) + 1):
         spell, since = sorted(days[:start]), sorted(days[start:])
         level, now = median(spell), median(since)
         is_back = abs(now - level) >= max(_PLAIN_CHANGE, 2 * abs(now - usual))
-        if is_back and _is_odd(level, earlier) and _is_odd(level, since):
+        lasts = sum([abs(day - now) < abs(day - level) for day in since]) >= _DAYS_BACK
+        if is_back and lasts and _is_odd(level, earlier) and _is_odd(level, since):
             ranks = abs(_rank_sum(spell, since))
             if ranks > best:
                 first, best = start, ranks
