@@ -308,22 +308,22 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [380](380-lights-on-unknown-legs.md) | Unknown short legs made a route's interval far too wide | fixed |
 | [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | partly fixed |
 | [382](382-filled-legs-leap-on-the-hour.md) | A trip's time leapt on the hour if some legs were filled from the map | fixed |
-| [383](383-lights-of-four-trips.md) | Routes over lights known from four trips were quicker than in 0.5.0 | partly fixed |
+| [383](383-lights-of-four-trips.md) | Routes over lights known from four trips were quicker than in 0.5.0 | fixed |
 | [384](384-ordinary-routes-too-wide.md) | An ordinary route's interval is wider than promised | open |
 | [390](390-a-wiped-box-keeps-its-place-in-the-consensus.md) | A wiped box kept its place in the consensus | fixed |
 | [391](391-a-restarted-hub-clears-a-suspicion.md) | A hub restarted as the keepers came back from a short cut, and poor answers had no label | fixed |
 | [392](392-relays-with-another-map-are-no-standbys.md) | A relay with another map was no standby, so it never took over | fixed |
 | [393](393-a-slow-expert-is-given-up-early.md) | An expert on a slow link was given up long before the deadline | partly fixed |
 | [394](394-a-volunteer-drops-the-boxes-calendar.md) | A volunteer that could not reach a box dropped the city's calendar | fixed |
-| [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | fixed |
+| [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | open |
 | [396](396-a-first-question-about-the-wrong-today.md) | A phone with another time zone got the wrong day's answer to its first question | fixed |
 | [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | partly fixed |
-| [398](398-opinions-that-could-not-be-demanded.md) | After a cut, rare questions can go on leaving a new offer out of the consensus | partly fixed |
+| [398](398-opinions-that-could-not-be-demanded.md) | After a cut, rare questions can go on leaving a new offer out of the consensus | fixed |
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
-| [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | open |
+| [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | fixed |
 | [401](401-dead-homes-named-again.md) | An expert that had found a new home named its dead ones again | fixed |
 | [402](402-homes-left-and-not-reported.md) | An expert left the homes that it had reported, and did not say so | partly fixed |
-| [403](403-a-volunteer-keeps-an-older-calendar.md) | While the boxes are down, a volunteer that missed a new holiday keeps its older calendar | open |
+| [403](403-a-volunteer-keeps-an-older-calendar.md) | While the boxes are down, a volunteer that missed a new holiday keeps its older calendar | fixed |
 | [404](404-a-long-deadline-loses-the-runner-up.md) | With a deadline of 2 s, a frozen expert's roads can be refused though the runner-up is running | open |
 | [405](405-a-backups-waiting-erase-took-later-trips.md) | A backup's waiting erase took the later trips of a newer store | fixed |
 | [406](406-rows-taken-for-a-closed-roads-trips.md) | A road's rows were dropped as repeats of a closed road's trips | fixed |
@@ -376,6 +376,29 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [461](461-a-joined-log-was-stored-again.md) | Of two stored logs that were joined, one was stored again on another road | partly fixed |
 | [462](462-rows-with-ids-taken-for-another-roads.md) | After new ids, rows with ids of their own were taken for another road's trips | fixed |
 | [463](463-a-feed-of-many-roads-lost-its-rows.md) | After new ids, a feed of many roads in whole minutes lost most of its rows | fixed |
-| [470](470-feed-in-half-minutes.md) | After new ids, a feed of many roads in half minutes loses most of its rows | open |
-| [471](471-log-that-goes-on-in-new-ids.md) | A van's log that goes on in the new ids has its old rows stored again | open |
-| [472](472-uneven-riders-and-five-trips.md) | Two riders of three uneven trips still double a road's time, if no expert has six trips | open |
+| [470](470-feed-in-half-minutes.md) | After new ids, a feed of many roads in half minutes loses most of its rows | partly fixed |
+| [471](471-log-that-goes-on-in-new-ids.md) | A van's log that goes on in the new ids has its old rows stored again | partly fixed |
+| [472](472-uneven-riders-and-five-trips.md) | Two riders of three uneven trips still double a road's time, if no expert has six trips | partly fixed |
+| [473](473-an-id-that-begins-like-a-made-one.md) | A log with ids like `9f86d081884c7d65/1` counted twice | fixed |
+| [485](485-a-lost-reopen-recalls-nobody.md) | A resting phone is not recalled if one packet to its agent is lost | partly fixed |
+| [486](486-no-nearby-after-the-last-expert.md) | Refusals lacked `nearby` for minutes after a context's last expert left | fixed |
+| [487](487-a-holiday-learned-during-a-trip.md) | A phone that lacked a holiday got the weekday's trip as it joined | fixed |
+| [488](488-an-idle-phone-misses-a-new-holiday.md) | After a new holiday, an idle phone's first question got the weekday's time | fixed |
+| [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | open |
+| [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | partly fixed |
+| [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | open |
+| [515](515-erase-by-an-id-of-two-roads.md) | Erasing a closed road by its old id also erased the road that has the id now | partly fixed |
+| [516](516-usual-spread-lost-while-not-sharing.md) | A restore, or any pause in sharing, threw away the usual spread | fixed |
+| [517](517-waiting-erase-after-a-second-start.md) | A backup's waiting erase took a newer store's later trips, if the node had run in between | fixed |
+| [518](518-missed-erase-after-the-upgrades-backup.md) | After a backup of 0.5.0 is restored, a newer store cannot read an erase that it missed | open |
+| [519](519-one-relay-sets-the-calendar.md) | With no box, one relay with wrong settings set the city's calendar | fixed |
+| [520](520-half-made-successor.md) | A successor that failed on a full disk signed revoked keys | fixed |
+| [521](521-new-ids-for-roads-and-junctions.md) | New ids for roads and junctions at once set every trip aside | open |
+| [540](540-comment-before-a-time.md) | A row that was commented out was stored, if the log's first column is the time | fixed |
+| [541](541-many-bad-rows-while-a-map-waits.md) | While a new map waited for its reload, over 100 bad rows stopped an import | fixed |
+| [542](542-row-taken-for-a-header.md) | A sound map's row was taken for a header | fixed |
+| [543](543-a-pause-ended-roadworks.md) | A pause of four days in roadworks dropped their trips | fixed |
+| [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | partly fixed |
+| [560](560-one-expert-s-stops-dictate-a-route.md) | One expert's stops can make the others' whole time a wait | open |
+| [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | partly fixed |
+| [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | open |
