@@ -398,7 +398,10 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [541](541-many-bad-rows-while-a-map-waits.md) | While a new map waited for its reload, over 100 bad rows stopped an import | fixed |
 | [542](542-row-taken-for-a-header.md) | A sound map's row was taken for a header | fixed |
 | [543](543-a-pause-ended-roadworks.md) | A pause of four days in roadworks dropped their trips | fixed |
-| [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | partly fixed |
+| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | open |
+| [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
+| [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
+| [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | open |
 | [560](560-one-expert-s-stops-dictate-a-route.md) | One expert's stops can make the others' whole time a wait | open |
 | [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | partly fixed |
 | [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | open |

@@ -313,3 +313,10 @@ def test_a_map_s_row_with_the_cells_x_and_y_is_no_header(tmp_path, segment):
         "\n".join([",".join(COLUMNS) + ",lit,bus", *rows, ""])
     )
     assert len(read_map(path).segments) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="known issue 544: an id may start so")
+@pytest.mark.parametrize("mark", ["//", "--", "%"])
+def test_a_row_that_another_mark_comments_out_before_its_id_is_not_stored(tmp_path, mark):
+    rows = [f"{mark * (n == 3)}t{n},{row}" for n, row in enumerate(ROWS)]
+    assert len(read(tmp_path, [f"id,{HEAD}", *rows])[0]) == 29

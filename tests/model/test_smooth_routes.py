@@ -12,6 +12,11 @@ from tests.model.test_confidence import commuted, trips
 from tests.model.test_routes import at, covered
 
 SMOOTH = commuted(trips(10, 5.5, 0.2))
+TOO_WIDE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue: so few passes cannot rule out stops (550)",
+)
 
 
 async def over(said, unknown=0, departs=None, next_hour=None):
@@ -25,6 +30,7 @@ async def over(said, unknown=0, departs=None, next_hour=None):
     return await ask_trip(route, departs or at(12, 20), "clear", Oracle(offered).ask_all)
 
 
+@TOO_WIDE
 @pytest.mark.parametrize("unknown", [0, 30])
 async def test_many_legs_with_no_delay_rule_out_stops_on_each_other(unknown):
     trip = await over([SMOOTH] * (80 - unknown), unknown)
@@ -35,6 +41,11 @@ async def test_many_legs_with_no_delay_rule_out_stops_on_each_other(unknown):
 async def test_they_do_not_if_other_legs_stop_or_are_held_up(seconds):
     trip = await over([SMOOTH] * 76 + [commuted(seconds)] * 4)
     assert trip.high_s > trip.seconds + 8 * 76
+
+
+async def test_smooth_legs_rule_out_no_lights_on_legs_that_nobody_knows():
+    trip = await over([SMOOTH] * 40, unknown=10)
+    assert trip.high_s > 50 * 5.5 + 7 * 40, "seven of ten lights are red, for 40 s each"
 
 
 async def test_one_leg_as_long_as_a_ferry_keeps_the_whole_allowance():
@@ -61,11 +72,7 @@ async def test_the_allowance_does_not_leap_toward_an_hour_of_more_trips():
     assert before.high_s == pytest.approx(after.high_s, rel=0.005)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue: so few passes cannot rule out stops (550)",
-)
+@TOO_WIDE
 @pytest.mark.parametrize(("count", "known", "unknown"), [(10, 12, 8), (4, 80, 0)])
 async def test_a_route_with_no_lights_has_a_high_end_near_its_time(count, known, unknown):
     trip = await over([commuted(trips(count, 5.5, 0.2))] * known, unknown)

@@ -370,6 +370,19 @@ def test_a_missed_erase_by_an_id_of_two_roads_spares_one(store, city, start, sto
     assert start(city=new).count >= 3
 
 
+@pytest.mark.parametrize(("area", "erased"), [(Area(2000, 0, 990), 3), (Area(2500, 0, 600), 6)])
+def test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id(
+    store, city, load, area, erased
+):
+    drive(store, 3, 3)
+    still_open = edited(city, without=[2]).segments.values()
+    store = load(store, CityMap(replace(r, segment=n) for n, r in enumerate(still_open, 1)))
+    with pytest.raises(ValueError, match="two roads"):
+        erase(store, segments=[2], area=Area(2500, 0, 490))
+    assert erase(store, segments=[2], area=area) == Erased(erased)
+    assert times(store) == ({1: 1, 2: 3} if erased == 3 else {1: 1})
+
+
 def test_an_erase_takes_a_rebuilt_roads_old_and_new_trips(store, city, load):
     store = load(store, edited(city, replace(city.segments[1], length_m=400.0)))
     drive(store, 1, 3)

@@ -19,7 +19,6 @@ from hivewise.model.stops import (
     blindness,
     held_between,
     mixed,
-    ruled_out,
     scaled,
     times_with,
     unseen_s,
@@ -33,8 +32,6 @@ SLOWER_IN: Final[dict[Weather, float]] = {"clear": 1.0, "rain": 1.15, "snow": 1.
 NEARBY_DEVIATION: Final = 0.15
 FREE_FLOW_DEVIATION: Final = 0.34
 _HELD_UP: Final = 2  # times the free-flow time, beyond which a time may hold a stop
-_SMOOTH_S: Final = 5.0  # an interval that reaches further above its time may hold a stop
-_LONG_S: Final = 25.0  # a longer leg may hide a ferry. Each time as much again counts as a delay
 _MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few trips all stopped
 _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
 _GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
@@ -64,10 +61,6 @@ class Times(msgspec.Struct, frozen=True, gc=False):
     """What it may save on average, if their few trips all stopped and others do not."""
     walked_s: float = 0.0
     """A wait that it may show too seldom, as riders took it for a walk."""
-    delayed: float = 0.0
-    """How far it shows stops, or is slow or uneven enough to hold some."""
-    smooth: float = 0.0
-    """How far it is blind and shows no delay, in trips that are enough to have shown one."""
 
     @property
     def deviation(self) -> float:
@@ -105,7 +98,6 @@ class KnownLegs(msgspec.Struct, frozen=True, gc=False):
 def times_of(segment: Segment, slot: int, reply: Reply, known: KnownLegs) -> Times:
     if times := _said("answer", reply.consensus or reply):
         experts = reply.consensus.experts if reply.consensus else 1
-        times = replace(times, delayed=_delayed(times, segment))
         if times.stops:
             count = max(reply.count or 0, STEP)
             hidden_s = walked_s(segment, times.stops, count)
@@ -113,9 +105,7 @@ def times_of(segment: Segment, slot: int, reply: Reply, known: KnownLegs) -> Tim
             times = replace(times, unseen_s=more_s, walked_s=hidden_s)
         elif blind := blindness(reply.count or 0, experts):
             delay_s = max(times.seconds - _HELD_UP * segment.free_flow_s, 0)
-            less_s = blind * _MAY_BE_QUICK * delay_s
-            smooth = 1 - times.delayed if blind < 1 else 0.0
-            times = replace(times, blind=blind, quicker_s=less_s, smooth=smooth)
+            times = replace(times, blind=blind, quicker_s=blind * _MAY_BE_QUICK * delay_s)
         return times if reply.degraded else replace(times, vouched=1.0, degraded=False)
     guess_s = segment.free_flow_s * pace_of(slot)
     if (near := reply.nearby) and (times := _said("nearby", near)):
@@ -154,9 +144,6 @@ def between(own: Times, other: Times, weight: float) -> Times:
     times = Times(
         own.source, seconds, low_s, high_s, vouched, None, more_s, degraded, blind, less_s, hidden_s
     )
-    delayed = (1 - weight) * own.delayed + weight * other.delayed
-    smooth = (1 - weight) * own.smooth + weight * other.smooth
-    times = replace(times, delayed=delayed, smooth=smooth)
     parts = [(w, t.stops) for w, t in ((1 - weight, own), (weight, other)) if w and t.stops]
     if not parts:
         return times
@@ -183,7 +170,6 @@ def widened(
     if hidden_s := [_WALKED_REACH * leg.walked_s for leg in legs if leg.walked_s]:
         high_s = seconds + math.hypot(high_s - seconds, *hidden_s)
     if any(blind := [leg.blind for leg in legs]):
-        blind = [one * part for one, part in zip(blind, still_blind(legs), strict=True)]
         high_s = with_blind_legs(seconds, high_s, blind)
         # With nearly no trips left above the interval, more may lie below it.
         low_s *= (seconds / low_s) ** (_GIVEN_UP * sum(blind) / len(blind)) if low_s else 1
@@ -191,18 +177,6 @@ def widened(
         less_s = sum(quicker_s) + _ALL_QUICK * math.hypot(*quicker_s)
         low_s = max(low_s - less_s, min(low_s, free_flow_s))
     return round(seconds, 2), round(low_s, 2), round(high_s, 2)
-
-
-def still_blind(legs: list[Times]) -> list[float]:
-    """The share of each leg's `blind` that is left, given what the whole route shows."""
-    delayed = sum(max(leg.delayed, leg.seconds / _LONG_S - 1) for leg in legs)
-    out = ruled_out(sum(leg.smooth for leg in legs), delayed)
-    return [1 - out * leg.smooth for leg in legs]
-
-
-def _delayed(times: Times, segment: Segment) -> float:
-    reach_s = times.high_s - min(times.seconds, _HELD_UP * segment.free_flow_s)
-    return 1.0 if times.stops else min(max(reach_s / _SMOOTH_S - 1, 0.0), 1.0)
 
 
 def _moved(seconds: float, source: int, slot: int, guess_s: float) -> float | None:

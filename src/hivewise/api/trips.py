@@ -7,7 +7,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.legs import KnownLegs, Times, between, pace_of, still_blind, times_of, widened
+from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, widened
 from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
@@ -154,8 +154,7 @@ def _contexts(segment: Segment, entry: _Entry) -> tuple[Context, Context]:
 
 def _known(legs: list[_Walked]) -> list[KnownLegs]:
     """For each leg, from the others. Their pace counts by their share of the route."""
-    blind = still_blind([leg.times for leg in legs])
-    shown = [_shown(leg, left) for leg, left in zip(legs, blind, strict=True)]
+    shown = [_shown(leg) for leg in legs]
     totals = [sum(column) for column in zip(*shown, strict=True)]
     free_flow_s = sum(leg.segment.free_flow_s for leg in legs) or 1.0
     each = []
@@ -166,7 +165,7 @@ def _known(legs: list[_Walked]) -> list[KnownLegs]:
     return each
 
 
-def _shown(leg: _Walked, left_blind: float) -> tuple[float, float, float]:
+def _shown(leg: _Walked) -> tuple[float, float, float]:
     """How far a leg is known, its log pace times its free-flow time, and how far it may stop.
 
     Each of its two hours counts by its weight, so that nothing leaps on the hour.
@@ -180,7 +179,7 @@ def _shown(leg: _Walked, left_blind: float) -> tuple[float, float, float]:
             if times.stops:
                 stops += weight * min(times.stops.share / _OFTEN_RED, 1) ** 2
             elif times.blind:
-                stops += weight * left_blind**2
+                stops += weight
             if min(times.seconds, free_s) > 0:
                 slower += weight * free_s * math.log(times.seconds / free_s / pace_of(slot))
     return known, slower, stops

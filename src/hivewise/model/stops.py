@@ -28,8 +28,6 @@ _LIKELY: Final = 0.3  # of what may be unseen. This much moves the time, and the
 _BLINDNESS: Final = {3: (1.0, 1.0), 6: (0.8, 0.0)}  # by count, of a sole expert and of several
 _ORDINARY_DELAY_S: Final = (10.0, 32.0)  # its mean, and how far above that one trip in ten lies
 _ONE_CROSSING: Final = (47.0, 4)  # how far on each of so few legs, where one long wait decides it
-_MAY_ALL_HIDE: Final = 10  # legs with rare stops, of which one rider's six trips may show none
-_LIKE_A_SHOWN_ONE: Final = 20  # more such legs for each leg that does show a delay
 
 _Group: TypeAlias = tuple[float, float, float]
 """A share of the trips, with the mean and the deviation of their log times."""
@@ -181,15 +179,6 @@ def blindness(count: int, experts: int) -> float:
     More experts help little, since those who met none are the most confident.
     """
     return _BLINDNESS.get(count, (0.0, 0.0))[experts > 1]
-
-
-def ruled_out(smooth: float, delayed: float) -> float:
-    """From 0 to 1, how far so many blind legs with no delay rule out stops on each other.
-
-    If many of them had stops, some would show. `delayed` counts the route's legs that do.
-    """
-    may_hide = _MAY_ALL_HIDE + _LIKE_A_SHOWN_ONE * delayed
-    return 1 - may_hide / max(smooth, may_hide)
 
 
 def with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> float:

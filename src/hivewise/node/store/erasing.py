@@ -10,7 +10,7 @@ from msgspec import msgpack
 from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
-from hivewise.model.areas import Landmarks
+from hivewise.model.areas import Area, Landmarks
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.same_road import MapChange, Place
 from hivewise.node.store.clocks import zones_named
@@ -144,10 +144,42 @@ def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
         keys = {
             k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
         }
+        if city and erasure.segments is not None:
+            lying = {k: city.segments[now] for k in keys if (now := roads.now(k)) in on_map}
+            lying = {k: places[k].road for k in keys if k in places} | lying
+            keys -= _neighbours(area, lying, city, roads)
     marks = _marks(keys, roads)
     listed = {(sent_as, generation): mark for sent_as, generation, mark in erasure.roads or ()}
     listed |= {key: marks.get(key, 0) for key in keys}
     return replace(erasure, roads=[(*key, listed[key]) for key in sorted(listed)])
+
+
+def _neighbours(
+    area: Area, lying: dict[RoadKey, Segment], city: CityMap, roads: Roads
+) -> set[RoadKey]:
+    """Those that an area only reaches, while it holds the middle of another road with their id."""
+    held: dict[int, list[Segment]] = {}
+    reached = {}
+    for key, road in lying.items():
+        if _holds(area, road, city):
+            held.setdefault(_id_of(key, roads), []).append(road)
+        else:
+            reached[key] = road
+    return {
+        key
+        for key, road in reached.items()
+        if (meant := held.get(_id_of(key, roads)))
+        and not any(_overlap(road, other, city) for other in meant)
+    }
+
+
+def _holds(area: Area, road: Segment, city: CityMap) -> bool:
+    """Its middle, that is. A circle round one road reaches the end of the next."""
+    return city.distance_m(road, *area.centre()) <= area.radius_m
+
+
+def _overlap(road: Segment, other: Segment, city: CityMap) -> bool:
+    return city.distance_m(road, other.x, other.y) < max(road.length_m, other.length_m) / 2
 
 
 def _marks(keys: Iterable[RoadKey], roads: Roads) -> dict[RoadKey, int]:
@@ -203,7 +235,7 @@ def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
 
 def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
     """Raises ValueError if an id would take a lost road's trips, and those of another road too."""
-    if erasure.segments is None or erasure.ids is not None or erasure.area is not None:
+    if erasure.segments is None or erasure.ids is not None:
         return
     roads, named = table.roads, set(erasure.segments)
     ids = sorted({sent for (sent, _), now in roads.moved.items() if now is None and sent in named})
@@ -214,6 +246,7 @@ def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
     driven = {roads.now(key) for key in keys}
     taken_over = {roads.now(key) for key in keys if key in roads.moved}
     lost = [key for key in keys if roads.now(key) is None and key[0] in driven]
+    lost = [key for key in lost if not _is_round_both(erasure.area, rows.get(key), key[0], city)]
     unclear = {k[0] for k in lost if k[0] in taken_over or not _is_rebuilt(rows.get(k), k[0], city)}
     if unclear:
         raise ValueError(
@@ -223,12 +256,17 @@ def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
         )
 
 
+def _is_round_both(area: Area | None, row: Described | None, segment: int, city: CityMap) -> bool:
+    if area is None or row is None or (road := city.segments.get(segment)) is None:
+        return area is not None
+    return _holds(area, road, city) and _holds(area, row.lies_at.road, city)
+
+
 def _is_rebuilt(row: Described | None, segment: int, city: CityMap) -> bool:
     """Whether a segment lies where a lost road did, so that a rider takes the two for one."""
     if row is None or (road := city.segments.get(segment)) is None:
         return True  # nothing tells them apart
-    was = row.lies_at.road
-    is_near = city.distance_m(road, was.x, was.y) < max(road.length_m, was.length_m) / 2
+    is_near = _overlap(road, row.lies_at.road, city)
     return is_near and row.is_placed and row.lies_at.geographic == city.geographic
 
 

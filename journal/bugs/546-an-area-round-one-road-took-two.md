@@ -1,0 +1,18 @@
+# 546. The erase that a refusal advised took both roads, if they meet
+
+**Status:** fixed
+
+**Found by:** the independent test of the last fixes to the store and to routes
+
+**How it showed.** Road 5 closed, and the next road got its id. `erase --segment 5` was refused (515). With a circle round road 5, as
+the refusal advised, it took the other road's 12 trips too. 0.5.0 takes both in either case.
+
+**Cause.** Any area was taken to settle which road was meant. But a circle round a road reaches its neighbour's end.
+
+**Fix.** Of two roads with the id, the erase takes those whose middles its area holds. If it only reaches both, it is refused.
+
+**Cost.** None.
+
+**What failed.** Nothing.
+
+**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`.
