@@ -15,7 +15,8 @@ rows a road in a batch, the 13% that differ then pass for corrections (423).
 rule.
 
 **Cost.** What is left of 423 and 471 now holds for all steady logs and those in steps of 5 s or more: see the table.
-A call that is in doubt reads up to 50,000 more stored trips, which was not timed.
+A call that is in doubt reads up to 50,000 more stored trips. Importing 360,000 rows again after new ids, with 4% corrected, took 96 s
+against 39 s before, on a crowded machine.
 
 **What is left.** A log in seconds still loses rows if it agrees with the other road's in three quarters of them, and
 that road's trips change from row to row, or it has only one.

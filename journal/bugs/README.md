@@ -401,6 +401,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | open |
 | [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
 | [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
+| [547](547-a-waiting-erase-set-the-usual-spread.md) | An erase that waited for room set the usual spread on a device's first day | fixed |
 | [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | open |
 | [560](560-one-expert-s-stops-dictate-a-route.md) | One expert's stops can make the others' whole time a wait | open |
 | [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | partly fixed |

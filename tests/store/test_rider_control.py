@@ -99,11 +99,13 @@ def test_erased_trips_leave_the_usual_spread_at_once(start, tmp_path):
     assert shown(store) == shown(start()) == never_had_them
 
 
+@pytest.mark.parametrize("has_prior", [False, True])
 @pytest.mark.parametrize("restarts", [False, True])
-def test_an_erase_that_waited_keeps_the_usual_spread(start, restarts):
+def test_an_erase_that_waited_keeps_the_usual_spread(start, restarts, has_prior):
     add(store := start(), *(60 + n / 10 for n in range(20)))
     add(store, 70, time=MORNING - timedelta(hours=5))
-    store.renew_prior()
+    if has_prior:
+        store.renew_prior()
     before = shown(store)
     with files_limited_to(CONTROLS_FIT):
         assert erase(store, ids=[trip(70).id]).pending

@@ -19,6 +19,7 @@ from hivewise.api.device import MAX_AREAS, AreaChanges, Erased, Erasure, Switche
 from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
+from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.context import SLOTS, Context, context_of, slot_distance, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication, Snapshot
@@ -435,8 +436,9 @@ class Store:
     def _review(self, today: date) -> None:
         self._private = private = PrivateRoads(self._stored.city, self.wishes)
         doomed = self._to_erase
+        shares = private.shares and doomed == set()
         self._stored.review(
-            today, lambda s: doomed is None or s in doomed or private(s), shares=private.shares
+            today, lambda s: doomed is None or s in doomed or private(s), shares=shares
         )
 
     def _erasure_waits(self) -> bool:
@@ -490,7 +492,8 @@ class Store:
         if (doomed := self._doomed()) != self._to_erase:
             self._to_erase = doomed
             self._review(self.today)
-            if doomed == set():  # the usual spread was last taken without the withheld roads
+            # Any usual spread was last taken without the withheld roads.
+            if doomed == set() and self._stored.model.prior != NO_PRIOR:
                 self._stored.renew_prior()
 
     def _doomed(self) -> set[int] | None:

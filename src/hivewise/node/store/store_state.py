@@ -50,7 +50,7 @@ class State(msgspec.Struct, frozen=True):
     added_under: int = 0
     """The serial of the wishes when trips were last added. No erasure of those was waiting."""
     paused: tuple[date, bool] | None = None
-    """While the controls share nothing: the day when that began, and whether it had a prior."""
+    """While nothing is shared, or an erase waits: the first day, and whether it had a prior."""
 
     def with_pause(self, shares: bool) -> "State":
         if shares or self.paused:
