@@ -408,3 +408,39 @@ async def test_a_reply_that_overtakes_the_first_greeting_waits_for_it(town, monk
     async with serve(load_config(config)) as node:
         reply = await ask(await town.client(node.api, node.token), 2, SUNDAY)
         assert replies and (reply.outcome, reply.reason) == ("refusal", "no_route")
+
+
+@pytest.mark.source
+@pytest.mark.parametrize(("time", "rounds"), [("08:30", 1), ("23:50", 2)])
+async def test_a_trip_that_learns_of_the_next_day_s_holiday_asks_nothing_twice(
+    town, monkeypatch, time, rounds
+):
+    async def learn_and_ask(desk, *args):
+        if not desk.calendars.others:
+            desk.calendars.follow((replace(desk.calendars.own, holidays=(TUESDAY.toordinal(),)),))
+        asked.append(set(args[-1]))
+        return await ask_all(desk, *args)
+
+    _, join = await boxes(town, 1)
+    _, rider = await town.start("rider", **join)
+    await answered(rider, 2)
+    asked, ask_all = [], planning._ask_all
+    monkeypatch.setattr(planning, "_ask_all", learn_and_ask)
+    await rider.trip([2], time, "rain", date=MONDAY, deadline_ms=5000)
+    assert len(asked) == rounds
+    assert sum(map(len, asked)) == len(set().union(*asked))
+
+
+@pytest.mark.source
+async def test_a_listed_relay_counts_the_votes_though_no_hub_greets_it(town, monkeypatch):
+    def counted(calendars, dates):
+        counts.append(dates)
+        return vote(calendars, dates)
+
+    counts, vote = [], other_calendars.OtherCalendars._vote
+    config = town.configure("relay", kind="phone", advertise="127.0.0.1:0", relay=True)
+    async with serve(load_config(config)) as node:
+        await (await town.client(node.api, node.token)).init()
+    monkeypatch.setattr(other_calendars.OtherCalendars, "_vote", counted)
+    async with serve(load_config(config)):
+        assert counts

@@ -122,3 +122,25 @@ def test_listed_relays_that_are_away_vote_until_they_are_retired(are_listed):
     odd.list.seat_of = {"odd": 0}
     odd.calendars.recount(is_hub=True)
     assert odd.calendars.leading == ()
+
+
+def test_two_volunteers_that_wake_together_spread_no_older_word():
+    box, ann, bob = Hub("box", HOLIDAY), Hub("ann", PLAIN), Hub("bob", PLAIN)
+    bob.hears(box)
+    ann.hears(box, bob)
+    ann.agenda.now = bob.heard_at = 100.0
+    ann.loses(box)
+    assert last_heard_the_box(50, LATER).hears(ann) == (LATER,)
+
+
+def test_listed_relays_that_come_back_as_leaves_have_no_vote():
+    free_monday = Dating("UTC", (5, 6), (739_985,))
+    ann, others = Hub("ann", free_monday), [Hub("bob", PLAIN), Hub("cat", PLAIN)]
+    dates = ann.calendars._dates
+    dates.note, dates.forget = dates.boxes.__setitem__, dates.boxes.pop
+    ann.list.seat_of = dict.fromkeys(["ann", "bob", "cat"])
+    assert ann.hears(*others) == (PLAIN,)
+    for other in others:
+        ann.loses(other)
+        other.member = None
+    assert ann.hears(*others) == ()

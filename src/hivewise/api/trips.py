@@ -98,7 +98,7 @@ class _Departure:
         clock = (self._start + dt.timedelta(0, after_s)).astimezone(self._zone)
         clock = clock.replace(tzinfo=None, microsecond=0)
         late = (clock.minute + clock.second / 60) / 60 - 0.5
-        other = clock + _HALF_HOUR if late >= 0 else clock - _HALF_HOUR
+        other = _in_other_hour(clock)
         slot_at = self._calendar.slot_at
         return _Entry(
             clock, slot_at(clock, self._weather), slot_at(other, self._weather), abs(late)
@@ -146,6 +146,16 @@ async def ask_trip(
             wanted += missing
             await pause()
     return replace(trips[0], also=[trips[number] for number in range(1, len(trips))])
+
+
+def dates_of(trip: Trip) -> set[dt.date]:
+    """Those of every hour that one of its legs blends in, at any of its departures."""
+    clocks = {leg.enters for one in (trip, *trip.also) for leg in one.legs}
+    return {_in_other_hour(clock).date() for clock in clocks} | {clock.date() for clock in clocks}
+
+
+def _in_other_hour(clock: dt.datetime) -> dt.datetime:
+    return clock + _HALF_HOUR if clock.minute >= 30 else clock - _HALF_HOUR
 
 
 def _contexts(segment: Segment, entry: _Entry) -> tuple[Context, Context]:

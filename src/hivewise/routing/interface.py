@@ -132,6 +132,9 @@ class Dates(Protocol):
     def note(self, box: str, dating: Dating) -> None:
         """Puts it among `boxes`."""
 
+    def forget(self, box: str) -> None:
+        """Drops its vote."""
+
     def elect(self, present: list[Dating], away: list[Dating]) -> set[Dating]:
         """How most of them date each moment. There are several ways where they are evenly split."""
 

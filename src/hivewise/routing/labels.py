@@ -465,8 +465,9 @@ class AskerTrust:
 
     def awaits_home(self, now: float) -> bool:
         if now > self._await_until:
+            # A phone that went idle meanwhile may not look until its next question.
+            self._break_with(list(self._homes), min(now, self._await_until + PRESENT_S))
             self._doubt_from = self._await_until = inf
-            self._break_with(list(self._homes), now)
         return self._await_until < inf
 
     def outnumbered(self, home: str, missed: list[str], now: float) -> None:
@@ -479,10 +480,10 @@ class AskerTrust:
             self._anchored_by = ""
             self._break_with(missed, now)
 
-    def _break_with(self, homes: list[str], now: float) -> None:
+    def _break_with(self, homes: list[str], at: float) -> None:
         self._introduced = {}
         for contact in [self.anchor, *[self._homes[home] for home in homes]]:
-            contact.mended_at = now
+            contact.mended_at = max(contact.mended_at, at)
 
     def trusts(self, home: str, now: float, split: bool, list_number: int) -> bool:
         return not split and self.heeds(list_number) and self._unbroken(home, now)

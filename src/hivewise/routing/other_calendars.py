@@ -48,7 +48,7 @@ class OtherCalendars:
         """The boxes' latest result, and the list then. A later list may have retired them."""
         self._sources: list[Neighbour] = []
         self._earlier_source_at = -inf
-        """The links that it has that word from, and when any former one was last heard."""
+        """The boxes that it has that word from, and when any other source last vouched for it."""
         self._word_at_of: dict[Neighbour, float] = {}
         self.withheld: set[Context] = set()
         self.on_change: Callable[[list[Context]], None] = lambda contexts: None
@@ -68,7 +68,11 @@ class OtherCalendars:
 
     def heard(self, link: Neighbour, is_hub: bool) -> bool:
         """After a link's greeting or its end. Returns whether this node's greeting has changed."""
-        if self._dates is None or (link.member is None and link not in self._hubs):
+        if self._dates is None:
+            return False
+        if self._has_stopped_relaying(link, self._dates):
+            self._dates.forget(link.name)
+        elif link.member is None and link not in self._hubs:
             return False
         self._hubs.pop(link, None)
         self._word_at_of.pop(link, None)
@@ -79,6 +83,11 @@ class OtherCalendars:
                 self._dates.note(link.name, hello.dating)
                 self._met.add(link.name)
         return self.recount(is_hub)
+
+    def _has_stopped_relaying(self, link: Neighbour, dates: Dates) -> bool:
+        """Such a relay is not away, and a leaf's greeting cannot renew its vote."""
+        is_leaf = link.open and link.hello is not None and link.member is None
+        return is_leaf and link.session.role != "fog" and link.name in dates.boxes
 
     def recount(self, is_hub: bool) -> bool:
         """Returns whether this node's greeting has changed."""
@@ -106,8 +115,11 @@ class OtherCalendars:
         outlast every restart.
         """
         boxes = [link for link in self._hubs if link.session.role == "fog"]
-        self._earlier_source_at, self._sources = self._word_at(), boxes or self._saying(_LINKED)
-        if fresh := [self._hubs[link] for link in self._sources]:
+        self._earlier_source_at, self._sources = self._word_at(), boxes
+        between = [] if boxes else self._saying(_LINKED)
+        for link in between:  # its heartbeats do not show that it still hears a box
+            self._earlier_source_at = max(self._earlier_source_at, self._word_at_of[link])
+        if fresh := [self._hubs[link] for link in boxes or between]:
             self._last_word = _results(fresh)
             self._last_word_list = max([hello.list_number for hello in fresh])
         elif self._list.current.number > self._last_word_list:

@@ -146,6 +146,8 @@ class Peer:
         )
         if host.observer is not None and settings.kind != "fog":
             host.observer.volunteered(True)
+        if seat >= FIRST_LISTED:  # the saved votes count even if no other hub ever greets it
+            links.calendars.recount(is_hub=True)
         hub.start()
 
     def _take_listed_seat(self) -> None:

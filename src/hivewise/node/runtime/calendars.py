@@ -56,6 +56,10 @@ class Calendars:
             self.boxes[box] = dating
             self.on_unsaved()
 
+    def forget(self, box: str) -> None:
+        if self.boxes.pop(box, None) is not None:
+            self.on_unsaved()
+
     def elect(self, present: list[Dating], away: list[Dating]) -> set[Dating]:
         return elect(present, away, partial(_clock, today=self.today().toordinal()))
 

@@ -19,7 +19,7 @@ from hivewise.api.questions import (
     time_of_day,
 )
 from hivewise.api.replies import Reply, Trip
-from hivewise.api.trips import ask_trip
+from hivewise.api.trips import AskAll, ask_trip, dates_of
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context, describe_slot, split
@@ -30,11 +30,16 @@ from hivewise.node.runtime.workload import Job
 SENDING_S: Final = 0.01
 CONTEXTS_A_TURN: Final = 128
 """Those of one turn that are bound for one neighbour share packets."""
-_LAST_DAY: Final = dt.date.max.toordinal()
 
 
 async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgspec.Raw:
     """A `Trip`. `arrived` is a reading of `time.monotonic()`, from which the deadline counts."""
+    return await _plan(desk, route, arrived, by_rider, {})
+
+
+async def _plan(
+    desk: Desk, route: Route, arrived: float, by_rider: bool, heard: dict[Context, Reply]
+) -> msgspec.Raw:
     check_question(route.weather, route.deadline_ms, route.hop_limit)
     if not 1 <= len(route.segments) <= MAX_LEGS:
         raise BadRequest(f"a trip has 1 to {MAX_LEGS} segments, not {len(route.segments)}")
@@ -49,7 +54,8 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
     calendar, zone = desk.calendars.calendar, desk.calendars.zone
     ends = arrived + inside(route.deadline_ms, SENDING_S)
     async with desk.workload.admit(len(segments), 1 + len(also_at), ends) as job:
-        ask_all = partial(_ask_all, desk, job, route, arrived, by_rider, min([departs, *also_at]))
+        ask = partial(_ask_all, desk, job, route, arrived, by_rider, min([departs, *also_at]))
+        ask_all = partial(_ask_once, ask, heard)
         try:
             trip = await ask_trip(
                 segments, departs, route.weather, ask_all, calendar, zone, also_at, job.pause
@@ -57,16 +63,22 @@ async def plan(desk: Desk, route: Route, arrived: float, by_rider: bool) -> msgs
         except OverflowError:
             raise BadRequest("the trip must lie within the years 1 to 9999") from None
         same_date = route.date is not None or desk.calendars.today(zone) == desk.today
-        if same_date and _agree_around(date, calendar, desk.calendars.calendar):
+        if same_date and _agree_on(trip, calendar, desk.calendars.calendar):
             return await _written(trip, off_map, job)
     # It has since learned the city's settings, by which the trip is on another kind of day.
-    return await plan(desk, route, arrived, by_rider)
+    return await _plan(desk, route, arrived, by_rider, heard if same_date else {})
 
 
-def _agree_around(date: dt.date, one: Calendar, other: Calendar) -> bool:
-    """A trip's legs may reach into the day before and the day after."""
-    days = range(max(date.toordinal() - 1, 1), min(date.toordinal() + 1, _LAST_DAY) + 1)
-    return all(one.days_of(day) == other.days_of(day) for day in map(dt.date.fromordinal, days))
+def _agree_on(trip: Trip, one: Calendar, other: Calendar) -> bool:
+    return one is other or all(one.days_of(day) == other.days_of(day) for day in dates_of(trip))
+
+
+async def _ask_once(
+    ask_all: AskAll, heard: dict[Context, Reply], contexts: Sequence[Context]
+) -> dict[Context, Reply]:
+    if new := [context for context in contexts if context not in heard]:
+        heard.update(await ask_all(new))
+    return {context: heard[context] for context in contexts}
 
 
 async def _ask_all(
