@@ -14,7 +14,7 @@ since the fix of bug 245, riders who met both red and green were too unsure to k
 is left out of the consensus if every expert has a `count` of 3 (455) and two others are far slower. Bug 472 says when it is disputed.
 That route is now 30% too low again.
 
-Among 20 riders, a second expert had often met only green, and stayed in. So where no expert is sure, the rule now holds for each of them.
+Among 20 riders, a second expert had often met only green, and stayed in. So where no expert is sure, the rule now holds for each of them. Bug 503 limits it by age.
 With 20 riders of four trips, all of whose roads have such lights, the time is off by:
 
 | Seed | 2 | 4 |

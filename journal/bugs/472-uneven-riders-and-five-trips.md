@@ -26,7 +26,7 @@ in each case (seed 4). Wrong means that the consensus is off the true median by 
 `bench.model.consensus` prints the same for `rush-hour` and `dense` (seed 52).
 
 **Cost.** More labels at lights, where the consensus lies between green and red. At most, with four riders of four trips on their first day,
-24% of roads are disputed, against 3% before and 8% in 0.5.0. Wrong ones fall there from 42 to 21%, against 37% in 0.5.0.
+24% of roads are disputed, against 3% before and 8% in 0.5.0. Wrong ones fall there from 42 to 21%, against 37% in 0.5.0. Bug 504 narrows the label.
 
 **What is left.** The labelled time is still doubled. And where most of the cars' other roads have lights, the cars are too unsure for a label. With
 four trips, 11% of such roads are then wrong, against 17% before and in 0.5.0.

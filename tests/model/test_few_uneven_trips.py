@@ -1,9 +1,11 @@
 """Three to five trips show no stops, so a red light looks like a van that stops."""
 
+from math import e, exp, log, pi
+
 import pytest
 from msgspec.structs import replace
 
-from hivewise.model.confidence import confidence_of, entropy_of
+from hivewise.model.confidence import DRIFT, confidence_of, entropy_of
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate
 from tests.model.test_confidence import commuted
@@ -58,3 +60,20 @@ def test_unsure_riders_who_met_only_green_are_left_out_in_any_order(seconds):
 
 def test_an_unsure_rider_who_is_far_too_slow_cannot_remove_those_who_outvote_it():
     assert weigh([rider(4), rider(5000), rider(4), rider(14)])[0].seconds < 14
+
+
+@pytest.mark.parametrize("periods", [8, 16])
+def test_old_riders_do_not_put_unsure_new_ones_out(periods):
+    new, old = rider(40, 1.3), rider(160, 1.3)
+    entropy = log(exp(2 * old.entropy) + 2 * pi * e * DRIFT**2 * periods) / 2
+    old = replace(old, entropy=entropy)
+    pooled, _, _ = weigh([new, new, old, old])
+    assert pooled.seconds < 60 and pooled.experts == 4
+
+
+def test_an_unsure_rider_who_also_met_green_at_a_long_light_causes_no_dispute():
+    assert not weigh([rider(20, 0.3), rider(21), rider(120), rider(125)])[2]
+
+
+def test_two_unsure_riders_who_agree_and_are_both_left_out_cause_a_dispute():
+    assert weigh([rider(seconds) for seconds in (20, 21, 110, 115)])[2]

@@ -36,6 +36,7 @@ _COMMON_STOPS: Final = 0.25  # a share from which another rider may well have se
 _LONE_DELAY_S: Final = 30.0  # the most that stops add to an average trip, on one expert's word
 _SURE_TO_SHOW: Final = 4.5  # stops expected. Two or more then happen 19 times in 20
 _NEARLY_NONE: Final = 0.25  # of the way between the two groups, within which a time is of one
+_MUCH_OLDER: Final = HALF_LIFE_DAYS // PERIOD_DAYS  # periods, in which a weight about halves
 _ROUNDS: Final = 3  # in which the share of stops and the trips that it implies settle
 
 
@@ -55,6 +56,7 @@ class _Opinion:
         self.doubt: float = min(max(error, _ERRORS[0]), _ERRORS[1]) ** 2
         self.own_doubt: float = max(error, _ERRORS[0]) ** 2
         """With no cap: doubt does not excuse an expert, but it does weaken its word on others."""
+        self.is_sure: bool = error <= _ERRORS[1]
         self.idle: int = idle_of(estimate)
         self.fade: float = 0.5 ** (self.idle * PERIOD_DAYS / HALF_LIFE_DAYS)
         self.count: int = min(max(estimate.count, 1), COUNTS[-1])
@@ -121,19 +123,19 @@ def interval(estimate: Estimate, consensus: Consensus | None) -> tuple[float, fl
 def _left_in(first: _Opinion, has_rivals: bool, voters: list[_Opinion]) -> list[_Opinion]:
     """Those of the voters that make up the consensus."""
     left = voters[:]
-    is_green = first in left and not has_rivals and _met_only_green(first, left)
+    is_green = first in left and not has_rivals and _gives_way(first, left)
     if is_green or (first in left and has_rivals):
         left.remove(first)  # the pool loses little by that, even where it was only unlucky
     while outvoted := [opinion for opinion in left if _outvoted(opinion, left)]:
         middle = fsum([opinion.time for opinion in left]) / len(left)
         left.remove(max(outvoted, key=lambda opinion: abs(opinion.time - middle)))
-    if is_green and not _met_only_green(first, left):  # one who said so was outvoted
+    if is_green and not _gives_way(first, left):  # one who said so was outvoted
         left.insert(0, first)
-    if any(opinion.own_doubt <= _ERRORS[1] ** 2 for opinion in voters):
+    if any(opinion.is_sure for opinion in voters):
         return left
     # Where nobody is sure, any may have met only green. This comes after the vote, so that one
     # who is far off cannot first remove those who would outvote it.
-    return [opinion for opinion in left if not _met_only_green(opinion, left)]
+    return [opinion for opinion in left if not _gives_way(opinion, left)]
 
 
 def _side(one: _Opinion, other: _Opinion, limits: tuple[float, ...], capped: bool = False) -> int:
@@ -195,6 +197,11 @@ def _met_only_green(one: _Opinion, opinions: list[_Opinion]) -> bool:
     return sum([_side(one, other, TWO_AGAINST, capped=True) for other in opinions]) <= -2
 
 
+def _gives_way(one: _Opinion, opinions: list[_Opinion]) -> bool:
+    """Whether it met only green, by the word of those not much older: the road may have changed."""
+    return _met_only_green(one, [o for o in opinions if o.idle - one.idle < _MUCH_OLDER])
+
+
 def _is_overruled(one: _Opinion, opinions: list[_Opinion], consensus: Consensus) -> bool:
     """Whether it was left out for meeting only green, and the consensus is far from two who agree.
 
@@ -203,6 +210,9 @@ def _is_overruled(one: _Opinion, opinions: list[_Opinion], consensus: Consensus)
     agreed = [other for other in opinions if abs(other.time - one.time) < TWO_AGAINST[1]]
     slower = [other for other in opinions if other.time - one.time > ONE_AGAINST[1]]
     if len(agreed) < 2 or len(slower) < 2 or not _met_only_green(one, opinions):
+        return False
+    # An unsure rider may agree by luck, so its word counts only where nobody is sure.
+    if any(other.is_sure for other in opinions) and not all(other.is_sure for other in agreed):
         return False
     errors, least = APART
     doubt = 1 / fsum([1 / other.doubt for other in agreed])
