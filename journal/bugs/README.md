@@ -402,7 +402,11 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
 | [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
 | [547](547-a-waiting-erase-set-the-usual-spread.md) | An erase that waited for room set the usual spread on a device's first day | fixed |
+| [548](548-a-named-successor-was-removed.md) | After a failed `ca create --replaces`, the old authority refused to revoke | fixed |
+| [549](549-a-power-cut-kept-erase-filters.md) | After a power cut in a write of the controls, an erase left its filter on the disk | fixed |
 | [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | open |
 | [560](560-one-expert-s-stops-dictate-a-route.md) | One expert's stops can make the others' whole time a wait | open |
 | [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | partly fixed |
 | [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | open |
+| [567](567-three-roads-between-two-junctions.md) | Beside a third road, an unchanged service road still got the main road's trips | fixed |
+| [570](570-labels-after-experts-restart-with-less.md) | After three experts restart with less confidence, labels last for over seven minutes | open |

@@ -9,6 +9,7 @@ from hivewise.node.runtime import kept
 from hivewise.pki.authority import Authority
 from hivewise.pki.bulletin import Bulletin
 from hivewise.pki.identity import DAY_S, CertificateError, Fault
+from hivewise.pki.ledger import Ledger
 from hivewise.pki.revocations import KnownRevocations
 from hivewise.pki.seating import Seating
 from tests.secure.harness import Device, boxes
@@ -256,3 +257,18 @@ def test_a_successor_that_fails_half_way_has_no_key_and_can_be_made_again(author
         Authority.create(folder, replaces=authority)
     made = Authority.create(folder, replaces=authority)
     assert Authority(folder).certificate == made.certificate
+
+
+def test_a_successor_stays_if_the_old_ledger_names_it_before_a_failure(authority, monkeypatch):
+    folder, write = authority.folder.with_name("heir"), Ledger.write_bulletin
+
+    def refuse_the_old(ledger):
+        if ledger.successor:
+            raise OSError("the disk is full")
+        write(ledger)
+
+    with monkeypatch.context() as full, pytest.raises(OSError, match="full"):
+        full.setattr(Ledger, "write_bulletin", refuse_the_old)
+        Authority.create(folder, replaces=authority)
+    with authority._open() as old:
+        assert old.successor[0] == Authority(folder).identity.name

@@ -461,3 +461,10 @@ def test_publications_alone_keep_a_reader_in_step_with_the_disk(start, seed):
         assert reader.estimates == shown(store)
         assert named.setdefault(reader.version, dict(reader.estimates)) == reader.estimates
     assert len(named) > 5
+
+
+def test_a_crash_before_a_controls_file_s_note_makes_no_erase_keep_its_filter(start, tmp_path):
+    add(start(folder := tmp_path / "cut"), 60, 61, 62)
+    (folder / "controls.2.original").unlink()
+    assert erase(start(folder), segments=[1]).erased == 3
+    assert not list(folder.glob("erasure.*"))

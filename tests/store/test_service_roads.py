@@ -97,3 +97,12 @@ def test_two_roads_of_one_length_are_told_by_their_ids(change):
     old = CityMap([*TOWN, *pair])
     found = MapChange(CityMap([*TOWN, *left]), [Place(False, r) for r in sample_of(old)]).find
     assert [(now := found(Place.of(old, road))) and now.segment for road in pair] == expected
+
+
+def test_a_service_road_that_takes_the_main_road_s_id_is_told_beside_a_third_road():
+    third = replace(SERVICE, segment=102, y=24, length_m=303)
+    old = CityMap([*TOWN, MAIN, SERVICE, third])
+    roads = [replace(r, segment=r.segment - 1) for r in (replace(MAIN, y=-3), SERVICE, third)]
+    other = OtherMaps(CityMap([*TOWN, *roads])).with_landmarks(OtherMaps(old).landmarks())
+    assert other.find(describe(old, 100)) != 100
+    assert other.find(describe(old, 101)) == 100

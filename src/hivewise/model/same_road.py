@@ -259,10 +259,14 @@ class MapChange:
         own, other = place.misfit(found), place.misfit(found, twin)
         if own <= _CLEARLY * other + _WHOLE_METRES_M or own <= 2 * self._usual_misfit_m:
             return False
-        # The twin may have stayed where it was, or moved along with the road.
-        places = place, Place(place.geographic, found)
-        rest = [p.misfit(s, twin) for s in self._joining(found) if s != found for p in places]
-        return min(rest, default=inf) > other + min(_ROUNDING_M, own / 2)
+        # The twin may have stayed where it was, or all have moved along with the road.
+        rest, there = (
+            [s for s in self._joining(found) if s != found],
+            Place(place.geographic, found),
+        )
+        stayed = min([place.misfit(s, twin) for s in rest], default=inf)
+        moved = max([min([there.misfit(s, t) for s in rest], default=inf) for t in place.twins])
+        return min(stayed, moved) > other + min(_ROUNDING_M, own / 2)
 
     def _left(self, place: Place, found: Segment) -> int:
         """How many segments between its junctions may be this road or a twin of it."""

@@ -9,7 +9,7 @@ import os
 import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Final, Self
@@ -133,10 +133,19 @@ class Authority:
             authority = cls(folder, clock, unsaved_key=pem)
             authority._begin(pem, replaces)
         except BaseException:
-            for file in _MADE:
-                (folder / file).unlink(missing_ok=True)
+            is_whole = (folder / SIGNING_KEY_FILE).exists()
+            if not (is_whole and replaces is not None and replaces._may_lean_on(name)):
+                for file in _MADE:
+                    (folder / file).unlink(missing_ok=True)
             raise
         return authority
+
+    def _may_lean_on(self, successor: str) -> bool:
+        """Once its ledger names a successor, it revokes nothing without that one."""
+        named = True
+        with suppress(OSError, CertificateError), self._open() as ledger:
+            named = ledger.successor is not None and ledger.successor[0] == successor
+        return named
 
     def _begin(self, key: bytes, replaces: "Authority | None") -> None:
         """The key is saved after the revocations, so that a half-made folder can sign nothing."""

@@ -157,7 +157,8 @@ class ControlFiles:
             self.change(self.wishes)
         elif not all(map(is_original, self._copies)):
             # Trips since the backup may be missing. The serial stays, as no control was given.
-            self.wishes = replace(self.wishes, gap_at=self._next_serial())
+            if not any(map(is_original, self._copies)):  # a crash can spoil only one's note
+                self.wishes = replace(self.wishes, gap_at=self._next_serial())
             self._save()
         elif self._stamp and not (is_original(self._stamp) and stamp == _Stamp.of(self.wishes)):
             self._keep_stamp()
