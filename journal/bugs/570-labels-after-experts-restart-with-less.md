@@ -5,7 +5,9 @@
 **Found by:** the independent test of the latest fixes
 
 **How it showed.** Four phones restarted with lower confidence beside one box. With every node up, 8 of 40 roads were still
-`expert_lost` 287 s later, where 130 s is promised. In 0.5.0, 28 were. In the simulator, with three or four experts that fall from
+`expert_lost` when the run ended 446 s later, where 130 s is promised. Each had the third phone's earlier offer as its
+`best_confidence`. None was labelled if the phones first joined after their restart. In 0.5.0, 28 were labelled after 287 s.
+In the simulator, with three or four experts that fall from
 0.8 to 0.6, labels end after about 446 s. They begin at once, and in 0.5.0 after about 183 s. There are none with two experts,
 or after a fall of under 10%.
 
