@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import CityMap
+from hivewise.routing.hub.keeper.reaching import Reaching
+from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.messages import Ask, AskReply, Query, Routed
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
@@ -67,6 +69,26 @@ def test_an_ask_for_a_volunteer_is_not_passed_to_a_rival_in_its_seat(seed):
     assert asked.visits == ["f0", "f1"]
     bodies = [getattr(message, "body", None) for _, _, message in said]
     assert [body.refusal for body in bodies if isinstance(body, AskReply)] == ["absent"]
+
+
+def test_an_ask_that_is_sent_again_is_still_for_no_rival_once_the_seat_is_lost(seed, monkeypatch):
+    story = with_a_volunteer(seed, "f0", "f1")
+    story.sever(["f0"], ["ann"])
+    story.run(2 * GRACE_S)
+    story.sever(["f1"], ["ann"])
+    send, flags = Reaching.send, []
+
+    def send_and_lose_the_seat(reaching, ask, expert, route):
+        rtt_s = send(reaching, ask, expert, route)
+        if ask.query is not None and route.home >= 0:
+            flags.append(ask.for_home)
+            monkeypatch.setattr(Mesh, "seat_of", lambda m, n: -1 if n == "ann" else seat_of(m, n))
+        return rtt_s
+
+    seat_of = Mesh.seat_of
+    monkeypatch.setattr(Reaching, "send", send_and_lose_the_seat)
+    story.ask("f0", ROAD)
+    assert len(flags) > 1 and all(flags)
 
 
 def test_volunteers_that_reach_only_the_box_are_asked_by_it(seed):

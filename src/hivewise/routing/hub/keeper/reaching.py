@@ -26,13 +26,15 @@ _SEEN_S: Final = 3600.0
 
 
 class Route:
-    __slots__ = ("home", "link")
+    __slots__ = ("for_home", "home", "link")
 
-    def __init__(self, link: Neighbour | None, home: int) -> None:
+    def __init__(self, link: Neighbour | None, home: int, is_expert: bool = False) -> None:
         self.link = link
         """To the expert, its home, or a hub that has a link to that. None is by any way."""
         self.home = home
         """-1 if there is none between."""
+        self.for_home = is_expert and home < FIRST_LISTED
+        """As in `Ask`. It was so when the hops were counted, whoever has that seat by now."""
 
 
 class Radios:
@@ -98,8 +100,10 @@ class Reaching:
         link = self.link_to(expert)
         if link is not None and not tried >> self.own_seat & 1:
             return Route(link, -1)
-        homes = self.homes(expert, tried)
-        return Route(self._mesh.link_to(homes[0]), homes[0]) if homes else None
+        if not (homes := self.homes(expert, tried)):
+            return None
+        home = homes[0]
+        return Route(self._mesh.link_to(home), home, self._mesh.seat_of(expert.name) == home)
 
     def take_along(self, expert: Expert, call: Call, tried: int, first: bool) -> Route | None:
         """A way that the query may go, which is then counted among its hops."""
@@ -121,7 +125,7 @@ class Reaching:
                     continue
                 between = [*dict.fromkeys([link.seat, home])][: -1 if is_expert else None]
                 if len(between) + first <= call.hops_left and self._unvisited(between, call):
-                    route = Route(link, home)
+                    route = Route(link, home, is_expert)
                     break
         if route is None and first:
             self._want_another_way(expert, call)
@@ -180,7 +184,7 @@ class Reaching:
         link = route.link
         if route.home >= 0:
             ask.keeper, ask.expert, ask.alias_key = self.own_seat, expert.name, expert.alias_key
-            ask.for_home = FIRST_LISTED > route.home == self._mesh.seat_of(expert.name)
+            ask.for_home = route.for_home
         if link is None:
             self._paths.send(route.home, ask)
             return 1.5 * _BEYOND_RTT_S
