@@ -1,6 +1,6 @@
 # 493. A listed relay that had stopped relaying kept its old calendar vote
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the calendar and routing fixes
 
@@ -15,3 +15,4 @@
 **What failed.** Nothing.
 
 **Test.** `tests/routing/test_volunteers_calendars.py::test_listed_relays_that_come_back_as_leaves_have_no_vote`.
+Its case with no greeting is expected to fail.

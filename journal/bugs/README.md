@@ -384,9 +384,16 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [486](486-no-nearby-after-the-last-expert.md) | Refusals lacked `nearby` for minutes after a context's last expert left | fixed |
 | [487](487-a-holiday-learned-during-a-trip.md) | A phone that lacked a holiday got the weekday's trip as it joined | fixed |
 | [488](488-an-idle-phone-misses-a-new-holiday.md) | After a new holiday, an idle phone's first question got the weekday's time | fixed |
+| [490](490-a-trip-beside-a-holiday.md) | A first trip on the day beside a newly learned holiday lost its answers | fixed |
+| [491](491-two-woken-volunteers.md) | Two woken volunteers spread an older calendar | fixed |
+| [492](492-a-break-dated-late.md) | A break was dated from an idle phone's next question | fixed |
+| [493](493-a-former-relay-s-vote.md) | A listed relay that had stopped relaying kept its old calendar vote | partly fixed |
+| [494](494-a-lone-relay-s-restart.md) | A lone listed relay did not count its saved votes after a restart | fixed |
 | [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | open |
 | [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | partly fixed |
 | [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | open |
+| [503](503-old-riders-put-new-ones-out.md) | Riders of half a year ago put this week's out of the consensus | fixed |
+| [504](504-disputes-at-a-long-light.md) | Honest riders at a long light were disputed twice as often as in 0.5.0 | fixed |
 | [515](515-erase-by-an-id-of-two-roads.md) | Erasing a closed road by its old id also erased the road that has the id now | partly fixed |
 | [516](516-usual-spread-lost-while-not-sharing.md) | A restore, or any pause in sharing, threw away the usual spread | fixed |
 | [517](517-waiting-erase-after-a-second-start.md) | A backup's waiting erase took a newer store's later trips, if the node had run in between | fixed |
@@ -409,4 +416,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | partly fixed |
 | [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | open |
 | [567](567-three-roads-between-two-junctions.md) | Beside a third road, an unchanged service road still got the main road's trips | fixed |
+| [568](568-a-resend-reached-a-rival.md) | A query went past its hop limit when a volunteer's seat changed hands | fixed |
 | [570](570-labels-after-experts-restart-with-less.md) | After three experts restart with less confidence, labels last for over seven minutes | open |

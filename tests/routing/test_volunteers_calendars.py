@@ -133,7 +133,13 @@ def test_two_volunteers_that_wake_together_spread_no_older_word():
     assert last_heard_the_box(50, LATER).hears(ann) == (LATER,)
 
 
-def test_listed_relays_that_come_back_as_leaves_have_no_vote():
+ELSEWHERE = pytest.param(
+    False, marks=pytest.mark.xfail(strict=True, reason="known issue 493: they seem to be away")
+)
+
+
+@pytest.mark.parametrize("at_this_hub", [True, ELSEWHERE])
+def test_listed_relays_that_come_back_as_leaves_have_no_vote(at_this_hub):
     free_monday = Dating("UTC", (5, 6), (739_985,))
     ann, others = Hub("ann", free_monday), [Hub("bob", PLAIN), Hub("cat", PLAIN)]
     dates = ann.calendars._dates
@@ -143,4 +149,6 @@ def test_listed_relays_that_come_back_as_leaves_have_no_vote():
     for other in others:
         ann.loses(other)
         other.member = None
-    assert ann.hears(*others) == ()
+    their_hub = Hub("dan", free_monday)
+    their_hub.hears(*others)
+    assert ann.hears(*(others if at_this_hub else [their_hub])) == ()
