@@ -33,7 +33,7 @@ from hivewise.files.table import FileError
 from hivewise.model.aliases import alias
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context, describe_slot, split
+from hivewise.model.context import Context, describe_slot, slot_distance, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
 from hivewise.node.config import Config, join_address, path_text
@@ -79,6 +79,7 @@ class Device:
         )
         self._store = archive.store
         self.desk.withheld = self._withheld_answer
+        self.desk.own_nearby = self._own_nearby
         self._hooks = hooks
         self._changing = asyncio.Lock()
         self._moving = asyncio.Lock()
@@ -225,6 +226,17 @@ class Device:
         if known == context:
             return routing.Outcome([], answer)
         return routing.Outcome([], nearby=(split(known)[1], answer))
+
+    def _own_nearby(self, context: Context) -> tuple[int, routing.Answer] | None:
+        """No keeper sends a query back to its asker, though that may be the road's only expert."""
+        segment, slot = split(context)
+        own, misleads = self._store.published_model(segment), self.desk.calendars.misleads
+        others = [other for other in own.estimates if other != context and not misleads(other)]
+        if not others or self._store.city is not self.city:
+            return None
+        near = min(others, key=lambda other: slot_distance(slot, split(other)[1]))
+        name = self.peering.credentials.name
+        return split(near)[1], routing.Answer(name, own.version_of(near), own.estimates[near])
 
     async def shared_json(self) -> msgspec.Raw:
         """A list of `Shared`. A fog box's is so long that it is written off the event loop."""

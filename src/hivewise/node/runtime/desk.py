@@ -25,6 +25,7 @@ from hivewise.node.runtime.withheld import better_of
 from hivewise.node.runtime.workload import Workload
 from hivewise.routing.interface import (
     MAX_DEADLINE_S,
+    Answer,
     Observer,
     Outcome,
     Router,
@@ -52,6 +53,8 @@ class _Asked:
         self.began = began
         self.own: Outcome | None = None
         """From trips that are withheld from everyone but the rider who asks."""
+        self.riders_context: Context | None = None
+        """What was asked, if the rider's own knowledge may be added to the outcome."""
         self.date: dt.date | None = None
         """None for today."""
         self._desk, self._calendar = desk, desk.calendars.calendar
@@ -66,6 +69,9 @@ class _Asked:
                 outcome = self._desk.for_its_date(outcome, self.date, self._calendar, self._zone)
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
+            elif outcome.reason == "unknown" and self.riders_context is not None:
+                nearby = outcome.nearby or self._desk.own_nearby(self.riders_context)
+                outcome = better_of(outcome, Outcome([], nearby=nearby))
             reply = reply_to(self._query_id, outcome)
             if not self._desk.admitted():
                 _shut_out(reply)
@@ -96,6 +102,7 @@ class Desk:
         self.router: Router | None = None
         """None while the node is not in the network, or is leaving it."""
         self.withheld: Callable[[Context], Outcome | None] = lambda context: None
+        self.own_nearby: Callable[[Context], tuple[int, Answer] | None] = lambda context: None
         self.admitted: Callable[[], bool] = lambda: True
         """Whether this device's own certificate is in order."""
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
@@ -183,7 +190,7 @@ class Desk:
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
         asked.date = date
         if by_rider and hop_limit and router is not None and not self.calendars.misleads(context):
-            asked.own = self.withheld(context)
+            asked.own, asked.riders_context = self.withheld(context), context
         refusal: RoutingReason
         if router is None:
             refusal = "unavailable"

@@ -288,6 +288,14 @@ class Store:
                 return Snapshot(model.version, {near: estimate}, model.secret)
         return None
 
+    def published_model(self, segment: int) -> Snapshot:
+        """Of one road. Any thread may call this."""
+        model = self._stored.model
+        slots = range(SLOTS if self._may_use(segment) and not self.wishes.lost else 0)
+        contexts = [context_of(segment, slot) for slot in slots]
+        known = {c: estimate for c in contexts if (estimate := model.estimates.get(c))}
+        return Snapshot(model.version, known, model.secret)
+
     def _may_use(self, segment: int) -> bool:
         doomed = self._to_erase
         return doomed is not None and segment not in doomed and segment in self.city.segments
