@@ -389,6 +389,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [492](492-a-break-dated-late.md) | A break was dated from an idle phone's next question | fixed |
 | [493](493-a-former-relay-s-vote.md) | A listed relay that had stopped relaying kept its old calendar vote | partly fixed |
 | [494](494-a-lone-relay-s-restart.md) | A lone listed relay did not count its saved votes after a restart | fixed |
+| [495](495-no-stand-in-of-one-s-own.md) | A device's own published knowledge was never its own `nearby` | partly fixed |
 | [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | open |
 | [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | partly fixed |
 | [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | open |

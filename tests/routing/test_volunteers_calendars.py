@@ -144,7 +144,8 @@ def test_listed_relays_that_come_back_as_leaves_have_no_vote(at_this_hub):
     ann, others = Hub("ann", free_monday), [Hub("bob", PLAIN), Hub("cat", PLAIN)]
     dates = ann.calendars._dates
     dates.note, dates.forget = dates.boxes.__setitem__, dates.boxes.pop
-    ann.list.seat_of = dict.fromkeys(["ann", "bob", "cat"])
+    others += [] if at_this_hub else [Hub("eve", PLAIN)]  # to outnumber the second hub too
+    ann.list.seat_of = dict.fromkeys(["ann", *[other.name for other in others]])
     assert ann.hears(*others) == (PLAIN,)
     for other in others:
         ann.loses(other)
