@@ -9,10 +9,12 @@ the refusal advised, it took the other road's 12 trips too. 0.5.0 takes both in 
 
 **Cause.** Any area was taken to settle which road was meant. But a circle round a road reaches its neighbour's end.
 
-**Fix.** Of two roads with the id, the erase takes those whose middles its area holds. If it only reaches both, it is refused.
+**Fix.** Where a change of map may have given an id to two roads, the erase takes those whose middles its area holds.
+If it holds none of them, it is refused.
 
-**Cost.** None.
+**Cost.** After such a change, an erase by id whose area only reaches that road's end may be refused, though the id has one road.
+0.5.0 carried it out. If the store is away then, that road is spared.
 
-**What failed.** Nothing.
+**What failed.** Sparing the neighbour only while the other road had trips. The next test repeated the erase, or killed the node just after it, and lost them.
 
-**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`.
+**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`, and the two after it.

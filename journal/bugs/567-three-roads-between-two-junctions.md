@@ -10,7 +10,7 @@
 
 **Fix.** The roads between two junctions count as having moved together only if all of them fit so.
 
-**Cost.** By the code, if two of three such roads move, one into the other's very place and length, the first one's trips are set aside.
+**Cost.** If one of three such roads moves into another's very place and length, and the third does not move just so, a road's trips are set aside (569).
 
 **What failed.** Nothing.
 

@@ -418,4 +418,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | open |
 | [567](567-three-roads-between-two-junctions.md) | Beside a third road, an unchanged service road still got the main road's trips | fixed |
 | [568](568-a-resend-reached-a-rival.md) | A query went past its hop limit when a volunteer's seat changed hands | fixed |
+| [569](569-three-roads-move-by-their-spacing.md) | Three like roads that move by their spacing lose or pool trips | open |
 | [570](570-labels-after-experts-restart-with-less.md) | After three experts restart with less confidence, labels last for over seven minutes | open |

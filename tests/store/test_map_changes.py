@@ -377,10 +377,31 @@ def test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id(
     drive(store, 3, 3)
     still_open = edited(city, without=[2]).segments.values()
     store = load(store, CityMap(replace(r, segment=n) for n, r in enumerate(still_open, 1)))
-    with pytest.raises(ValueError, match="two roads"):
+    with pytest.raises(ValueError, match="nothing was erased"):
         erase(store, segments=[2], area=Area(2500, 0, 490))
     assert erase(store, segments=[2], area=area) == Erased(erased)
     assert times(store) == ({1: 1, 2: 3} if erased == 3 else {1: 1})
+
+
+@pytest.mark.parametrize("driven_before", [False, True])
+@pytest.mark.parametrize("meant_at", [2000, 3000])
+def test_such_an_erase_spares_the_other_road_when_it_is_repeated(
+    store, city, load, meant_at, driven_before
+):
+    if driven_before:
+        drive(store, 3, 3)
+    still_open = edited(city, without=[2]).segments.values()
+    store = load(store, CityMap(replace(r, segment=n) for n, r in enumerate(still_open, 1)))
+    if not driven_before:
+        drive(store, 2, 3)
+    assert erase(store, segments=[2], area=Area(meant_at, 0, 990)) == Erased(3)
+    with pytest.raises(ValueError, match="middle"):
+        erase(store, segments=[2], area=Area(meant_at, 0, 990))
+    assert store.count == 6
+
+
+def test_before_any_new_ids_an_area_need_only_reach_a_named_road(store):
+    assert erase(store, segments=[2], area=Area(3000, 0, 990)) == Erased(3)
 
 
 def test_an_erase_takes_a_rebuilt_roads_old_and_new_trips(store, city, load):

@@ -106,3 +106,17 @@ def test_a_service_road_that_takes_the_main_road_s_id_is_told_beside_a_third_roa
     other = OtherMaps(CityMap([*TOWN, *roads])).with_landmarks(OtherMaps(old).landmarks())
     assert other.find(describe(old, 100)) != 100
     assert other.find(describe(old, 101)) == 100
+
+
+@pytest.mark.xfail(strict=True, reason="known issue 569: a shift of ids gives nearly this map")
+@pytest.mark.parametrize("last_m", [300, 297])
+def test_three_like_roads_may_move_by_their_spacing(start, last_m):
+    roads = [replace(MAIN, segment=100 + n, y=6 * n) for n in range(3)]
+    store = start(city=CityMap([*TOWN, *roads]))
+    store.add(
+        [[Observation(r.segment, MORNING, "rain", 40 + r.y + n) for r in roads for n in range(3)]]
+    )
+    before = {context: one.seconds for context, one in shown(store).items()}
+    moved = [replace(r, y=r.y - 6) for r in (*roads[:2], replace(roads[2], length_m=last_m))]
+    after = shown(start(city=CityMap([*TOWN, *moved])))
+    assert {context: one.seconds for context, one in after.items()} == before

@@ -122,7 +122,9 @@ def _followed(erasure: Pinned, city: CityMap, roads: Roads) -> Pinned | None:
     return replace(erasure, map_digest=city.digest, roads_digest=_roads_digest(erasure, city))
 
 
-def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
+def pinned(
+    erasure: Pinned, city: CityMap | None, roads: Roads, *, by_middles: bool = True
+) -> Pinned:
     """`city` is the map that `roads` are on, if that is still at hand.
 
     On its own map its list grows, as this copy of the store may have roads that the last lacked.
@@ -144,7 +146,7 @@ def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
         keys = {
             k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
         }
-        if city and erasure.segments is not None:
+        if by_middles and city and erasure.segments is not None:
             lying = {k: city.segments[now] for k in keys if (now := roads.now(k)) in on_map}
             lying = {k: places[k].road for k in keys if k in places} | lying
             keys -= _neighbours(area, lying, city, roads)
@@ -157,19 +159,21 @@ def pinned(erasure: Pinned, city: CityMap | None, roads: Roads) -> Pinned:
 def _neighbours(
     area: Area, lying: dict[RoadKey, Segment], city: CityMap, roads: Roads
 ) -> set[RoadKey]:
-    """Those that an area only reaches, while it holds the middle of another road with their id."""
+    """Those that an area only reaches, and whose id may be meant for another road.
+
+    That one may have been erased already, and then nothing tells of it.
+    """
     held: dict[int, list[Segment]] = {}
     reached = {}
     for key, road in lying.items():
         if _holds(area, road, city):
             held.setdefault(_id_of(key, roads), []).append(road)
-        else:
+        elif key in roads.moved or key[1]:
             reached[key] = road
     return {
         key
         for key, road in reached.items()
-        if (meant := held.get(_id_of(key, roads)))
-        and not any(_overlap(road, other, city) for other in meant)
+        if not any(_overlap(road, other, city) for other in held.get(_id_of(key, roads), ()))
     }
 
 
@@ -237,6 +241,9 @@ def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
     """Raises ValueError if an id would take a lost road's trips, and those of another road too."""
     if erasure.segments is None or erasure.ids is not None:
         return
+    if erasure.area is not None:
+        _check_middles(erasure, city, table)
+        return
     roads, named = table.roads, set(erasure.segments)
     ids = sorted({sent for (sent, _), now in roads.moved.items() if now is None and sent in named})
     if not ids:
@@ -246,7 +253,6 @@ def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
     driven = {roads.now(key) for key in keys}
     taken_over = {roads.now(key) for key in keys if key in roads.moved}
     lost = [key for key in keys if roads.now(key) is None and key[0] in driven]
-    lost = [key for key in lost if not _is_round_both(erasure.area, rows.get(key), key[0], city)]
     unclear = {k[0] for k in lost if k[0] in taken_over or not _is_rebuilt(rows.get(k), k[0], city)}
     if unclear:
         raise ValueError(
@@ -256,10 +262,17 @@ def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
         )
 
 
-def _is_round_both(area: Area | None, row: Described | None, segment: int, city: CityMap) -> bool:
-    if area is None or row is None or (road := city.segments.get(segment)) is None:
-        return area is not None
-    return _holds(area, road, city) and _holds(area, row.lies_at.road, city)
+def _check_middles(erasure: Pinned, city: CityMap, table: TripTable) -> None:
+    def ids_taken(*, by_middles: bool) -> set[int]:
+        found = matching(pinned(erasure, city, table.roads, by_middles=by_middles), table)
+        return {_id_of(trip.road, table.roads) for trips in found for trip in trips}
+
+    if spared := ids_taken(by_middles=False) - ids_taken(by_middles=True):
+        raise ValueError(
+            "nothing was erased. The map has changed, so an id may mean another road, and the area"
+            f" holds the middle of no road with trips under: {', '.join(map(str, sorted(spared)))}."
+            " Leave out those ids, or the area if you mean the roads that it only reaches"
+        )
 
 
 def _is_rebuilt(row: Described | None, segment: int, city: CityMap) -> bool:

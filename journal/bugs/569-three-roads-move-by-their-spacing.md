@@ -1,0 +1,19 @@
+# 569. Three like roads that move by their spacing lose or pool trips
+
+**Status:** open
+
+**Found by:** the independent test of the last fixes to the store
+
+**How it showed.** Three roads of 300 m joined the same junctions, 6 m apart. A new map kept their ids and moved all by 6 m. Two roads' trips
+were pooled, with no warning. If the third was also 3 m shorter, the second's were set aside, with a warning. 0.5.0 passes both.
+
+**Cause.** Two of the new segments are exact copies of their neighbours on the old map, as if one road had closed, one had opened and the ids had
+shifted. By the code, a copy counts for more than an id. The case with a new length came with the fix of 567.
+
+**Fix.** None.
+
+**Cost.** None.
+
+**What failed.** Nothing was tried. To believe the ids here is to bring back 565 and 567, which gave another road's time on likelier maps.
+
+**Test.** `tests/store/test_service_roads.py::test_three_like_roads_may_move_by_their_spacing` is expected to fail.
