@@ -1,0 +1,22 @@
+# 590. An agent that is back from a pause pools a phone that was wiped meanwhile
+
+**Status:** open
+
+**Found by:** the random schedules
+
+**How it showed.** Schedule 941024 has one `outdated_consensus`. The hub p3 was paused for 153 s. 16 s after that, it pooled the opinion of p17, which had
+been wiped 65 s before. The reply was labelled `catching_up`. In stories the opinion lasted for up to 38 s after the pause.
+
+**Cause.** p3 was p17's agent. In the pause p17 went to p8, and both were wiped, so nobody reported the loss. Word of a restart is repeated for 41 s, and p3 missed it.
+An agent does not count its own pause as a phone's silence, so p3 went on reporting the old run, to itself too. `Mesh.would_tell` doubts a hub's own reports
+for only 10 s after a break. p3 gave the phone up after 13 s, but its table had just copied a later version from another keeper, and so ignored the loss.
+
+The fix of [398](398-opinions-that-could-not-be-demanded.md) is not the cause. Without it the schedule passes, but the stories fail alike.
+
+**Fix.** None.
+
+**Cost.** None.
+
+**What failed.** Nothing.
+
+**Test.** `tests/known/test_old_opinions.py::test_an_agent_that_was_paused_pools_no_opinion_of_a_wiped_phone`, expected to fail.
