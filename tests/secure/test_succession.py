@@ -272,3 +272,37 @@ def test_a_successor_stays_if_the_old_ledger_names_it_before_a_failure(authority
         Authority.create(folder, replaces=authority)
     with authority._open() as old:
         assert old.successor[0] == Authority(folder).identity.name
+
+
+def test_a_successor_that_the_old_ledger_does_not_name_signs_nothing(authority, monkeypatch):
+    van, restamp = Device(authority, "van", role="phone"), Ledger.restamp
+
+    def refuse(*_, **__):
+        raise OSError("the disk has failed")
+
+    def fail_from_the_commit_on(ledger):
+        if ledger.successor:
+            failed.setattr("hivewise.pki.authority.open_ledger", refuse)
+            refuse()
+        return restamp(ledger)
+
+    with monkeypatch.context() as failed, pytest.raises(OSError, match="failed"):
+        failed.setattr(Ledger, "restamp", fail_from_the_commit_on)
+        replace(authority)
+    authority.revoke("van")
+    with pytest.raises(CertificateError, match="no usable authority"):
+        Authority(authority.folder.with_name("next"))
+    with pytest.raises(CertificateError, match="revoked"):
+        replace(authority).enrol(van.request)
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_a_named_successor_that_was_cut_short_is_finished(authority, again):
+    van = Device(authority, "van", role="phone")
+    made = replace(authority)
+    (made.folder / "authority.key").rename(made.folder / "authority.key.waiting")
+    if again:
+        assert replace(authority).certificate == made.certificate
+    authority.revoke("van")
+    with pytest.raises(CertificateError, match="revoked"):
+        Authority(made.folder).enrol(van.request)

@@ -1,5 +1,6 @@
 """The rider decides what stays on the disk and what is shared, whatever happens to the disk."""
 
+import os
 import shutil
 import sqlite3
 import struct
@@ -468,3 +469,23 @@ def test_a_crash_before_a_controls_file_s_note_makes_no_erase_keep_its_filter(st
     (folder / "controls.2.original").unlink()
     assert erase(start(folder), segments=[1]).erased == 3
     assert not list(folder.glob("erasure.*"))
+
+
+@pytest.mark.parametrize("lost", [None, "controls.1", "controls.2"])
+def test_an_erase_outlasts_a_restore_that_skips_unchanged_files(start, stop, data, tmp_path, lost):
+    add(start(stamp=(stamp := tmp_path / "stamp")), 55, 60, 65, segment=2)
+    stop()
+    backup = shutil.copytree(data, tmp_path / "backup")
+    add(start(stamp=stamp), 55, 60, 65)
+    stop()
+    later = (data / FILE_NAME).read_bytes()
+    for path in backup.iterdir():
+        if path.name == lost or path.read_bytes() != (data / path.name).read_bytes():
+            os.utime(shutil.copy(path, data), (time.time() - 60,) * 2)
+    gap_at = start(stamp=stamp).wishes.gap_at
+    store = start(stamp=stamp)
+    assert store.wishes.gap_at == gap_at, "one restore is seen once"
+    erase(store, segments=[1])
+    stop()
+    replace_store(data, later)
+    assert ROAD not in shown(start(stamp=stamp))

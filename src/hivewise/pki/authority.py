@@ -22,7 +22,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.pki.bulletin import Bulletin, Signer
-from hivewise.pki.disk import make_folder, write_new
+from hivewise.pki.disk import make_folder, sync_folder, write_new
 from hivewise.pki.hublist import HubList
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
@@ -58,7 +58,8 @@ MAX_DAYS: Final = 100 * 365
 SIGNING_KEY_FILE: Final = "authority.key"
 HANDED_OVER: Final = (CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
 
-_MADE: Final = (SIGNING_KEY_FILE, REVOKED_FILE, LEDGER_FILE, AUTHORITY_FILE)
+_WAITING_KEY_FILE: Final = "authority.key.waiting"
+_MADE: Final = (SIGNING_KEY_FILE, REVOKED_FILE, LEDGER_FILE, AUTHORITY_FILE, _WAITING_KEY_FILE)
 _PEM: Final = serialization.Encoding.PEM
 
 
@@ -112,6 +113,8 @@ class Authority:
     ) -> Self:
         """One that `replaces` another starts from its list of hubs, so that no box changes seat.
         Whatever that one has revoked, or revokes from now on, is revoked here too."""
+        if replaces is not None and _key_waits(folder) and replaces._finish_or_remove(folder):
+            return cls(folder, clock)
         refuse_existing(folder, *_MADE)
         if replaces is not None:
             with replaces._open() as old:
@@ -132,30 +135,38 @@ class Authority:
             create_ledger(folder)
             authority = cls(folder, clock, unsaved_key=pem)
             authority._begin(pem, replaces)
+            _release_key(folder)
         except BaseException:
-            is_whole = (folder / SIGNING_KEY_FILE).exists()
-            if not (is_whole and replaces is not None and replaces._may_lean_on(name)):
-                for file in _MADE:
-                    (folder / file).unlink(missing_ok=True)
+            if replaces is not None and (
+                _key_waits(folder) or (folder / SIGNING_KEY_FILE).exists()
+            ):
+                with suppress(OSError, CertificateError):  # or else the next attempt does it
+                    replaces._finish_or_remove(folder)
+            else:
+                _remove(folder)
             raise
         return authority
 
-    def _may_lean_on(self, successor: str) -> bool:
-        """Once its ledger names a successor, it revokes nothing without that one."""
-        named = True
-        with suppress(OSError, CertificateError), self._open() as ledger:
-            named = ledger.successor is not None and ledger.successor[0] == successor
-        return named
+    def _finish_or_remove(self, successor: Path) -> bool:
+        """Whether it was finished. A ledger that names a successor revokes nothing without it."""
+        with self._open() as ledger:
+            ledger.refuse_if_restored("hand its list of hubs on")
+            is_named = ledger.successor is not None and _holds(successor, ledger.successor[0])
+            if is_named:
+                _release_key(successor)
+            else:
+                _remove(successor)
+        return is_named
 
     def _begin(self, key: bytes, replaces: "Authority | None") -> None:
-        """The key is saved after the revocations, so that a half-made folder can sign nothing."""
+        """The key waits until the old ledger names this one, so a half-made one signs nothing."""
         with nullcontext() if replaces is None else replaces._open() as replaced:
             with self._open(new=True) as ledger:
                 if replaced is not None:
                     ledger.inherit(Seating(replaced).to_hand_on())
                     ledger.bar(replaced.marks())
                     replaced.carry(ledger)
-            write_new(self.folder / SIGNING_KEY_FILE, key, secret=True)
+            write_new(self.folder / _WAITING_KEY_FILE, key, secret=True)
             if replaces is not None and replaced is not None:
                 way = os.path.relpath(self.folder.resolve(), replaces.folder.resolve())
                 replaced.successor = self.identity.name, way
@@ -403,6 +414,7 @@ class Authority:
         """None too if it is no longer where it was made."""
         if (found := ledger.successor) is None or not _holds(self.folder / found[1], found[0]):
             return None
+        _release_key(self.folder / found[1])  # its creation may have been cut short
         return Authority(self.folder / found[1], self._clock)
 
     def _open_successor(self, ledger: Ledger) -> AbstractContextManager[Ledger | None]:
@@ -420,6 +432,22 @@ class Authority:
                 "Either way, go on here with --no-successor"
             )
         return successor._open()
+
+
+def _key_waits(folder: Path) -> bool:
+    return (folder / _WAITING_KEY_FILE).exists() and not os.path.lexists(folder / SIGNING_KEY_FILE)
+
+
+def _release_key(folder: Path) -> None:
+    if _key_waits(folder):
+        with suppress(FileNotFoundError):  # another process was first
+            (folder / _WAITING_KEY_FILE).rename(folder / SIGNING_KEY_FILE)
+        sync_folder(folder)
+
+
+def _remove(folder: Path) -> None:
+    for file in _MADE:
+        (folder / file).unlink(missing_ok=True)
 
 
 def _holds(folder: Path, name: str) -> bool:

@@ -108,11 +108,18 @@ class ControlFiles:
         """In force, whether or not they are saved."""
         self.unsaved: StoreError | None = None
 
-    def load(self, in_store: Wishes | None = None, version: int = 0, added_under: int = 0) -> None:
+    def load(
+        self,
+        in_store: Wishes | None = None,
+        version: int = 0,
+        added_under: int = 0,
+        went_back: bool = False,
+    ) -> None:
         """`in_store` is the store's own copy, which is of use if the store came without these.
 
         `version` is its model's, which is the time of that model's last change.
         `added_under` is the serial of its copy when it last took trips.
+        `went_back` tells of a restore that may have skipped these files, as they had not changed.
         """
         found = [_read(path, Wishes) for path in self._copies]
         own = max(filter(None, found), key=lambda wishes: wishes.serial, default=None)
@@ -154,10 +161,10 @@ class ControlFiles:
         if is_outdated or is_foreign or (stamp is not None and not is_same):
             self.note_gap()
         elif found != [self.wishes] * 2:
-            self.change(self.wishes)
-        elif not all(map(is_original, self._copies)):
+            self.change(replace(wishes, gap_at=self._next_serial()) if went_back else wishes)
+        elif went_back or not all(map(is_original, self._copies)):
             # Trips since the backup may be missing. The serial stays, as no control was given.
-            if not any(map(is_original, self._copies)):  # a crash can spoil only one's note
+            if went_back or not self._may_have_crashed():
                 self.wishes = replace(self.wishes, gap_at=self._next_serial())
             self._save()
         elif self._stamp and not (is_original(self._stamp) and stamp == _Stamp.of(self.wishes)):
@@ -300,6 +307,11 @@ class ControlFiles:
             and os.access(self._stamp, os.W_OK)
         )
         return wishes.serial < stamp.serial or (are_copies and not vouches)
+
+    def _may_have_crashed(self) -> bool:
+        """A crash spoils the note of only one copy, whose last change was then a write."""
+        doubted = [path for path in self._copies if not is_original(path)]
+        return len(doubted) == 1 and is_as_written(doubted[0])
 
     def _is_redated_copy(self, version: int) -> bool:
         """Of a folder with no notes. Its lock would be older than its model, but for a restore."""

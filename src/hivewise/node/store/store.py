@@ -99,9 +99,9 @@ class Store:
     def _read_file(self, city: CityMap, today: date, calendar: Calendar) -> None:
         state = on_disk = load_state(self._database)
         if state is not None and not self.unsaved:
-            self._controls.load(state.wishes, state.version, state.added_under)
+            self._controls.load(state.wishes, state.version, state.added_under, self._tally.is_copy)
         elif not self.unsaved:
-            self._controls.load()
+            self._controls.load(went_back=self._tally.is_copy)
         if state is not None and (rows := count_trips(self._database)) != state.count:
             state = self._recounted(state, rows)
         if state is not None:

@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+from hivewise.node.originals import is_as_written
 from hivewise.node.store.database import sealed, unsealed
 from hivewise.pki.disk import sync_folder
 
@@ -30,6 +31,8 @@ def new_line() -> int:
 class Tally:
     def __init__(self, folder: Path) -> None:
         self.path = folder / "acknowledged"
+        self.is_copy = os.path.exists(self.path) and not is_as_written(self.path)
+        """It then went back with the store, and cannot tell whether trips are gone."""
         self._total, self._missing, self._noticed_at = 0, 0, 0.0
         self._emptied: int | None = None
         self._line = self._base = 0
@@ -56,7 +59,7 @@ class Tally:
         `total` counts erased trips too, so it falls only by a loss, or when `emptied` rises.
         Returns whether there was a loss. Writing it needs no room.
         """
-        if (emptied, total, line) == (self._emptied, self._total, self._line):
+        if (emptied, total, line) == (self._emptied, self._total, self._line) and not self.is_copy:
             return False
         gone = self._total - self._base if self._line not in (0, line) else 0
         if self._emptied not in (None, emptied):
@@ -76,6 +79,7 @@ class Tally:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
+            self.is_copy = False
             if is_new:
                 sync_folder(self.path.parent)
         return is_loss
