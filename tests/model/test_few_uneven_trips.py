@@ -77,3 +77,12 @@ def test_an_unsure_rider_who_also_met_green_at_a_long_light_causes_no_dispute():
 
 def test_two_unsure_riders_who_agree_and_are_both_left_out_cause_a_dispute():
     assert weigh([rider(seconds) for seconds in (20, 21, 110, 115)])[2]
+
+
+@pytest.mark.parametrize("periods", [5, 8, 16])
+def test_an_old_rider_of_more_trips_bears_a_new_one_out_against_two_vans(periods):
+    old = rider(40, 0.15)
+    entropy = log(exp(2 * old.entropy) + 2 * pi * e * DRIFT**2 * periods) / 2
+    old = replace(old, entropy=entropy, count=6)
+    pooled, _, disputed = weigh([rider(40, 0.1), old, rider(160, 0.9), rider(170, 0.9)])
+    assert pooled.seconds < 60 and pooled.experts == 4 and not disputed

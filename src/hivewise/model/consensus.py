@@ -199,7 +199,9 @@ def _met_only_green(one: _Opinion, opinions: list[_Opinion]) -> bool:
 
 def _gives_way(one: _Opinion, opinions: list[_Opinion]) -> bool:
     """Whether it met only green, by the word of those not much older: the road may have changed."""
-    return _met_only_green(one, [o for o in opinions if o.idle - one.idle < _MUCH_OLDER])
+    recent = [other for other in opinions if other.idle - one.idle < _MUCH_OLDER]
+    # An older expert puts nobody out, but may still bear it out.
+    return _met_only_green(one, opinions) and _met_only_green(one, recent)
 
 
 def _is_overruled(one: _Opinion, opinions: list[_Opinion], consensus: Consensus) -> bool:
