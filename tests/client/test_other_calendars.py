@@ -444,3 +444,25 @@ async def test_a_listed_relay_counts_the_votes_though_no_hub_greets_it(town, mon
     monkeypatch.setattr(other_calendars.OtherCalendars, "_vote", counted)
     async with serve(load_config(config)):
         assert counts
+
+
+@pytest.mark.source
+async def test_a_second_plan_asks_again_for_what_the_old_calendar_lost(town, monkeypatch):
+    async def learn_and_ask(desk, *args):
+        if not desk.calendars.others:
+            desk.calendars.follow((replace(desk.calendars.own, holidays=(TUESDAY.toordinal(),)),))
+        return await ask_all(desk, *args)
+
+    async def known():
+        return (await rider.ask(1, "00:30", "rain", date=MONDAY, deadline_ms=2000)).reason is None
+
+    box, join = await boxes(town, 1)
+    await box.observe(rush(MONDAY, 0))
+    _, rider = await town.start("rider", **join)
+    await eventually(known)
+    ask_all = planning._ask_all
+    monkeypatch.setattr(planning, "_ask_all", learn_and_ask)
+    trip = await rider.trip(
+        [1] * 12, "00:30", "rain", date=TUESDAY, also_at=["23:59"], deadline_ms=5000
+    )
+    assert trip.also[0].legs[-1].reply.node == "box", "that leg is on Wednesday"

@@ -66,7 +66,9 @@ async def _plan(
         if same_date and _agree_on(trip, calendar, desk.calendars.calendar):
             return await _written(trip, off_map, job)
     # It has since learned the city's settings, by which the trip is on another kind of day.
-    return await _plan(desk, route, arrived, by_rider, heard if same_date else {})
+    # Replies dated on that day became `no_route`, but the day before or after may need them.
+    kept = {context: reply for context, reply in heard.items() if reply.reason != "no_route"}
+    return await _plan(desk, route, arrived, by_rider, kept if same_date else {})
 
 
 def _agree_on(trip: Trip, one: Calendar, other: Calendar) -> bool:
