@@ -1,7 +1,13 @@
 """A device's published knowledge stands in for other hours and weather, for its own rider too."""
 
+import pytest
+
+from hivewise.model.context import slot_of
+from hivewise.routing.interface import Answer, Outcome
+from hivewise.routing.peer import Peer
 from tests.client.town import answered, eventually, trips
 from tests.known.issues import known_issue, should
+from tests.model.test_consensus import expert
 
 
 async def rider_who_knows_clear_weather(town):
@@ -33,3 +39,23 @@ async def test_another_app_on_that_device_gets_it_too(town):
     node, _ = await rider_who_knows_clear_weather(town)
     app = await town.client(node.api, (town.folder / "rider/data/ask-token").read_text().strip())
     should((await unknown(app)).nearby, "it got no stand-in")
+
+
+def refuse_with(monkeypatch, refusal):
+    monkeypatch.setattr(Peer, "ask", lambda *args: args[-2](refusal))
+
+
+@pytest.mark.source
+@pytest.mark.parametrize("reason", ["unknown", "catching_up", "expert_lost"])
+async def test_the_nearer_of_its_own_and_the_network_s_stands_in(town, monkeypatch, reason):
+    _, rider = await rider_who_knows_clear_weather(town)
+    other = Answer("other", 1, expert(40.0, 3))
+    for found, expected in [
+        (None, ("rider", False)),
+        ((slot_of("weekend", 2, "clear"), other), ("rider", False)),
+        ((slot_of("weekday", 8, "clear"), other), ("other", True)),
+        ((slot_of("weekday", 9, "rain"), other), ("other", True)),
+    ]:
+        refuse_with(monkeypatch, Outcome([], None, reason, nearby=found, nearby_disputed=True))
+        reply = await rider.ask(1, "08:10", "rain", deadline_ms=2000)
+        assert (reply.reason, reply.nearby.node, reply.nearby.disputed) == (reason, *expected)

@@ -10,13 +10,15 @@ from random import Random
 from typing import Final
 from zoneinfo import ZoneInfo
 
+from msgspec.structs import replace
+
 from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_of, split
+from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_distance, slot_of, split
 from hivewise.node.config import Config
 from hivewise.node.http.deadline import Deadline, question_margin_s
 from hivewise.node.runtime.calendars import Calendars
@@ -36,6 +38,7 @@ WAIT_BUCKETS_S: Final = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 1.0]
 MAX_PENDING: Final = 20_000
 _NO_TIME_S: Final = 0.0005
 _ID_BITS: Final = 53  # what JavaScript keeps exact
+_WITH_NEARBY: Final = ("unknown", "catching_up", "expert_lost")  # as keepers give it
 
 _SLOTS: Final = {
     days: {w: bytes([slot_of(days, hour, w) for hour in range(24)]) for w in WEATHERS}
@@ -64,19 +67,28 @@ class _Asked:
     def __call__(self, outcome: Outcome) -> None:
         done, self._done = self._done, None
         if done is not None:
+            if outcome.answer is None and self.own is None and self.riders_context is not None:
+                outcome = self._with_own_nearby(outcome, self.riders_context)
             calendars = self._desk.calendars
             if calendars.others or calendars.calendar is not self._calendar:
                 outcome = self._desk.for_its_date(outcome, self.date, self._calendar, self._zone)
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
-            elif outcome.reason == "unknown" and self.riders_context is not None:
-                nearby = outcome.nearby or self._desk.own_nearby(self.riders_context)
-                outcome = better_of(outcome, Outcome([], nearby=nearby))
             reply = reply_to(self._query_id, outcome)
             if not self._desk.admitted():
                 _shut_out(reply)
             self._desk.ended(self.began, reply)
             done(reply)
+
+    def _with_own_nearby(self, refusal: Outcome, context: Context) -> Outcome:
+        """The nearer of the two stand-ins. The network's wins a tie."""
+        own = self._desk.own_nearby(context) if refusal.reason in _WITH_NEARBY else None
+        if own is None:
+            return refusal
+        slot, found = split(context)[1], refusal.nearby
+        if found is not None and slot_distance(slot, found[0]) <= slot_distance(slot, own[0]):
+            return refusal
+        return replace(refusal, nearby=own, nearby_disputed=False)
 
 
 def _shut_out(reply: Reply) -> None:
