@@ -14,7 +14,7 @@ from hivewise.node.config import load_config
 from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
 from hivewise.node.runtime.calendars import Calendars
-from hivewise.node.runtime.desk import Desk
+from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.routing import other_calendars
 from hivewise.routing.neighbours import Links
 from hivewise.routing.peer import Peer
@@ -448,20 +448,21 @@ async def test_a_listed_relay_counts_the_votes_though_no_hub_greets_it(town, mon
 
 @pytest.mark.source
 async def test_a_second_plan_asks_again_for_what_the_old_calendar_lost(town, monkeypatch):
-    async def learn_and_ask(desk, *args):
-        if not desk.calendars.others:
-            desk.calendars.follow((replace(desk.calendars.own, holidays=(TUESDAY.toordinal(),)),))
-        return await ask_all(desk, *args)
+    def ask_and_learn(batch, *args):
+        send(batch, *args)
+        if not (calendars := batch._desk.calendars).others:
+            calendars.follow((replace(calendars.own, holidays=(TUESDAY.toordinal(),)),))
 
     async def known():
-        return (await rider.ask(1, "00:30", "rain", date=MONDAY, deadline_ms=2000)).reason is None
+        return (await box.ask(1, "00:30", "rain", date=MONDAY, deadline_ms=2000)).reason is None
 
     box, join = await boxes(town, 1)
     await box.observe(rush(MONDAY, 0))
     _, rider = await town.start("rider", **join)
     await eventually(known)
-    ask_all = planning._ask_all
-    monkeypatch.setattr(planning, "_ask_all", learn_and_ask)
+    await answered(rider, 2)
+    send = Batch.ask
+    monkeypatch.setattr(Batch, "ask", ask_and_learn)
     trip = await rider.trip(
         [1] * 12, "00:30", "rain", date=TUESDAY, also_at=["23:59"], deadline_ms=5000
     )

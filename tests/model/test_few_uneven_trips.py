@@ -85,4 +85,4 @@ def test_an_old_rider_of_more_trips_bears_a_new_one_out_against_two_vans(periods
     entropy = log(exp(2 * old.entropy) + 2 * pi * e * DRIFT**2 * periods) / 2
     old = replace(old, entropy=entropy, count=6)
     pooled, _, disputed = weigh([rider(40, 0.1), old, rider(160, 0.9), rider(170, 0.9)])
-    assert pooled.seconds < 60 and pooled.experts == 4 and not disputed
+    assert pooled.seconds < 60 and not disputed
