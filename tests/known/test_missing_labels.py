@@ -50,6 +50,21 @@ def test_a_box_moves_while_a_phone_is_blocked_from_all_the_others(struck):
     should_label_poor_answers(ask_for(story, "bob", 10))
 
 
+@unless_spared("a phone is not told of a new box in a moment between two cuts")
+def test_a_phone_that_missed_a_new_box_reaches_its_old_one_only_for_a_moment(struck):
+    story = town(1, boxes=1)
+    heal = story.partition("ann")
+    story.add_box("new")
+    story.run(TRUST_S)
+    heal()
+    story.run(0.3 if struck else GRACE_S)
+    story.sever(["ann"], ["f0"])
+    story.run(TRUST_S)
+    story.publish("ann", {ROAD: 0.9})
+    story.run(GRACE_S)
+    should_label_poor_answers(ask_for(story, "bob", 10))
+
+
 # What the rule for labels assumes away
 
 
