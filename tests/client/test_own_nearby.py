@@ -1,11 +1,16 @@
 """A device's published knowledge stands in for other hours and weather, for its own rider too."""
 
+import sys
+from contextlib import closing
+
 import pytest
 
-from hivewise.model.context import slot_of
+from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import SLOTS, slot_of
+from hivewise.node.store.store import Store
 from hivewise.routing.interface import Answer, Outcome
 from hivewise.routing.peer import Peer
-from tests.client.town import answered, eventually, trips
+from tests.client.town import MONDAY, answered, eventually, trips
 from tests.known.issues import known_issue, should
 from tests.model.test_consensus import expert
 
@@ -59,3 +64,15 @@ async def test_the_nearer_of_its_own_and_the_network_s_stands_in(town, monkeypat
         refuse_with(monkeypatch, Outcome([], None, reason, nearby=found, nearby_disputed=True))
         reply = await rider.ask(1, "08:10", "rain", deadline_ms=2000)
         assert (reply.reason, reply.nearby.node, reply.nearby.disputed) == (reason, *expected)
+
+
+@pytest.mark.source
+def test_an_unknown_road_costs_no_call_for_each_of_its_slots(tmp_path):
+    calls, city = [], CityMap([Segment(1, 1, 2, 0.0, 0.0, 100.0, 9.0)])
+    with closing(Store(tmp_path, city, MONDAY)) as store:
+        sys.setprofile(lambda *event: calls.append(event))
+        try:
+            found = store.published_model(1)
+        finally:
+            sys.setprofile(None)
+    assert not found.estimates and len(calls) < SLOTS

@@ -291,8 +291,10 @@ class Store:
     def published_model(self, segment: int) -> Snapshot:
         """Of one road. Any thread may call this."""
         model = self._stored.model
-        slots = range(SLOTS if self._may_use(segment) and not self.wishes.lost else 0)
-        contexts = [context_of(segment, slot) for slot in slots]
+        slots = SLOTS if self._may_use(segment) and not self.wishes.lost else 0
+        first = context_of(segment, 0)
+        # This runs for each refused leg of a trip, so the search is left to built-ins.
+        contexts = filter(model.estimates.__contains__, range(first, first + slots))
         known = {c: estimate for c in contexts if (estimate := model.estimates.get(c))}
         return Snapshot(model.version, known, model.secret)
 
