@@ -11,7 +11,8 @@ With a deadline of 100 ms, 10 of 15 such trips were accepted and then given up.
 
 **Fix.** One built-in filter goes over the range of the road's contexts.
 
-**Cost.** That one pass remains.
+**Cost.** That one pass remains: 300 unknown legs take 86 ms, against 69 ms with the ask-token.
+With a deadline of 100 ms none of 15 is given up. The median reply then comes within 15 ms with either token, so most seem to be refused at once.
 
 **What failed.** Nothing.
 
