@@ -1,6 +1,6 @@
 # 590. An agent that is back from a pause pools a phone that was wiped meanwhile
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the random schedules
 
@@ -13,10 +13,11 @@ for only 10 s after a break. p3 gave the phone up after 13 s, but its table had 
 
 The fix of [398](398-opinions-that-could-not-be-demanded.md) is not the cause. Without it the schedule passes, but the stories fail alike.
 
-**Fix.** None.
+**Fix.** A hub keeps an opinion from before its break on its own word only if it has heard that phone in the last 41 s, its pause included.
+Left open: packets that waited through the pause count as hearing the phone, and the rule does not reach the hub's deputies.
 
-**Cost.** None.
+**Cost.** A phone that it has not heard is asked again.
 
 **What failed.** Nothing.
 
-**Test.** `tests/known/test_old_opinions.py::test_an_agent_that_was_paused_pools_no_opinion_of_a_wiped_phone`, expected to fail.
+**Test.** `tests/sim/test_paused_agents.py`.

@@ -515,6 +515,9 @@ class Consulting:
         if holding.asked_at < holding.changed_at:
             return False
         watched = self._mesh.would_tell(holding.agent, holding.told_at, holding.asked_at)
+        if holding.agent == self._mesh.seat and holding.asked_at < self._mesh.trust.lost_track_at:
+            # This hub has been away since, and may have missed word that the phone has restarted.
+            watched = watched and self._reaching.has_heard(holding.expert)
         return watched or at < holding.asked_at + OPINION_S
 
     # The reply

@@ -4,7 +4,7 @@ from functools import partial
 from math import inf
 from typing import Final
 
-from hivewise.links.link import PAGING_S
+from hivewise.links.link import DEAD_S, PAGING_S
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call
 from hivewise.routing.hub.keeper.offers import Expert
@@ -14,7 +14,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Ask, AskReply, Routed
 from hivewise.routing.neighbour import Neighbour, public_name
 from hivewise.routing.next_hop import HOP
-from hivewise.routing.params import PROBE_S
+from hivewise.routing.params import KEEP_ALIVE_S, PROBE_S
 from hivewise.routing.ring import FIRST_LISTED
 
 _BEYOND_RTT_S: Final = 0.06
@@ -78,6 +78,13 @@ class Reaching:
         # A phone that left while this hub was paused or cut off could not say so.
         left = self._name not in expert.homes and self._agenda.now > link.heard_at + PROBE_S
         return link if (link.usable and not left) or not self.homes(expert) else None
+
+    def has_heard(self, expert: Expert) -> bool:
+        """Within the silence that an agent allows, counting the time that this hub was paused."""
+        link = self._links.get(expert.name)
+        if link is None or link.alias_key != expert.alias_key:
+            return False
+        return self._agenda.now < link.heard_at + KEEP_ALIVE_S + DEAD_S
 
     def homes(self, expert: Expert, tried: int = 0) -> list[int]:
         """Neighbours first, the best of them first."""
