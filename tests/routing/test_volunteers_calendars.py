@@ -153,3 +153,29 @@ def test_listed_relays_that_come_back_as_leaves_have_no_vote(at_this_hub):
     their_hub = Hub("dan", free_monday)
     their_hub.hears(*others)
     assert ann.hears(*(others if at_this_hub else [their_hub])) == ()
+
+
+@pytest.mark.xfail(strict=True, reason="known issue 596: a leaf renews no saved votes")
+def test_a_relay_counts_the_votes_that_it_heard_as_a_leaf():
+    ann, others = Hub("ann", PLAIN), [Hub("bob", PLAIN), Hub("cat", PLAIN)]
+    dates = ann.calendars._dates
+    dates.note = dates.boxes.__setitem__
+    ann.list.seat_of = dict.fromkeys(["ann", "bob", "cat"])
+    ann.hears(*others)
+    for other in others:
+        other.hello.dating = HOLIDAY
+        ann.calendars.heard(other, is_hub=False)
+    for other in others:
+        other.open = False
+        ann.calendars.heard(other, is_hub=False)
+    ann.calendars.recount(is_hub=True)
+    assert ann.calendars.leading == (HOLIDAY,)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue 595: the two words seem of one age")
+def test_a_word_that_stood_by_way_of_another_volunteer_replaces_an_older_one():
+    between, ann = last_heard_the_box(5, LATER, now=5.0, noticed=False), Hub("ann", PLAIN, 5.0)
+    ann.hears(between)
+    ann.agenda.now, between.heard_at = 100.0, 45.0
+    ann.loses(between)
+    assert last_heard_the_box(0, HOLIDAY).hears(ann) == (LATER,)
