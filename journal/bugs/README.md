@@ -423,6 +423,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [575](575-older-rider-bore-nobody-out.md) | An older rider no longer bore a new one out against two vans | fixed |
 | [576](576-second-plan-kept-refusals.md) | A trip that was planned again kept refusals that the old calendar had caused | fixed |
 | [577](577-own-stand-in-lost-to-a-poorer-one.md) | A rider's own stand-in lost to a poorer one, and was missing after a box's restart | fixed |
+| [578](578-own-stand-in-slowed-trips.md) | The search for a device's own stand-in made trips over unknown roads run out of time | fixed |
 | [580](580-a-restore-by-rsync-went-unseen.md) | A restore by rsync went unseen, and an erased road came back on offer | fixed |
 | [581](581-an-unnamed-successor-signed-revoked-keys.md) | A failed `ca create --replaces` left a successor that missed later revocations | fixed |
 | [582](582-a-restore-by-checksum-goes-unseen.md) | A restore that skips equal files and keeps no times goes unseen | open |
@@ -430,3 +431,5 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [586](586-the-checker-stops-at-a-road-of-another-map.md) | The checker stops at a road that only another map has | open |
 | [590](590-paused-agent-pools-a-wiped-phone.md) | An agent that is back from a pause pools a phone that was wiped meanwhile | fixed |
 | [591](591-checker-counts-from-a-hub-out-of-reach.md) | The checker takes a phone with no hub in reach to have told one | open |
+| [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | open |
+| [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | open |
