@@ -16,5 +16,6 @@ If it holds none of them, it is refused.
 0.5.0 carried it out. If the store is away then, that road is spared.
 
 **What failed.** Sparing the neighbour only while the other road had trips. The next test repeated the erase, or killed the node just after it, and lost them.
+The second rule took a parallel street for the closed road rebuilt, and judged a road's trips under its old and new ids apart. A further test found both.
 
-**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`, and the two after it.
+**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`, and the four after it.

@@ -11,7 +11,7 @@ On 21 of 120 roads the consensus was over 80 s with no label, against none in 0.
 
 **Fix.** An expert is left out that way only if that holds both among all experts and among the recent ones.
 
-**Cost.** None measured.
+**Cost.** A new light is missed more often (579).
 
 **What failed.** Nothing.
 

@@ -424,6 +424,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [576](576-second-plan-kept-refusals.md) | A trip that was planned again kept refusals that the old calendar had caused | fixed |
 | [577](577-own-stand-in-lost-to-a-poorer-one.md) | A rider's own stand-in lost to a poorer one, and was missing after a box's restart | fixed |
 | [578](578-own-stand-in-slowed-trips.md) | The search for a device's own stand-in made trips over unknown roads run out of time | fixed |
+| [579](579-a-rider-from-before-a-new-light.md) | A rider from before a new light bears out one who met only green | open |
 | [580](580-a-restore-by-rsync-went-unseen.md) | A restore by rsync went unseen, and an erased road came back on offer | fixed |
 | [581](581-an-unnamed-successor-signed-revoked-keys.md) | A failed `ca create --replaces` left a successor that missed later revocations | fixed |
 | [582](582-a-restore-by-checksum-goes-unseen.md) | A restore that skips equal files and keeps no times goes unseen | open |

@@ -400,6 +400,25 @@ def test_such_an_erase_spares_the_other_road_when_it_is_repeated(
     assert store.count == 6
 
 
+def test_such_an_erase_spares_a_parallel_street_that_took_the_id(store, city, load):
+    beside = replace(city.segments[2], segment=77, from_node=770, to_node=771, y=40.0)
+    store = load(store, CityMap([*city.segments.values(), beside]))
+    drive(store, 77, 3)
+    store = load(store, edited(city, replace(beside, segment=2)))
+    assert erase(store, segments=[2], area=Area(2000, 0, 10)) == Erased(3)
+    assert times(store) == {1: 1, 2: 3}
+
+
+def test_such_an_erase_never_takes_only_a_road_s_later_trips(store, city, load):
+    roads = city.segments.values()
+    store = load(store, CityMap(replace(r, segment=r.segment + 100) for r in roads))
+    drive(store, 102, 2)
+    before = store.count
+    with pytest.raises(ValueError, match="middle"):
+        erase(store, segments=[102], area=Area(2040, 0, 10))
+    assert store.count == before
+
+
 def test_before_any_new_ids_an_area_need_only_reach_a_named_road(store):
     assert erase(store, segments=[2], area=Area(3000, 0, 990)) == Erased(3)
 

@@ -163,18 +163,18 @@ def _neighbours(
 
     That one may have been erased already, and then nothing tells of it.
     """
-    held: dict[int, list[Segment]] = {}
-    reached = {}
+    by_id: dict[int, dict[RoadKey, Segment]] = {}
     for key, road in lying.items():
-        if _holds(area, road, city):
-            held.setdefault(_id_of(key, roads), []).append(road)
-        elif key in roads.moved or key[1]:
-            reached[key] = road
-    return {
-        key
-        for key, road in reached.items()
-        if not any(_overlap(road, other, city) for other in held.get(_id_of(key, roads), ()))
-    }
+        by_id.setdefault(_id_of(key, roads), {})[key] = road
+    spared: set[RoadKey] = set()
+    for named in by_id.values():
+        if not any(key in roads.moved or key[1] for key in named):
+            continue
+        meant = {key for key, road in named.items() if _holds(area, road, city)}
+        if all(roads.moved.get(key) is None for key in named):  # so one may be another, rebuilt
+            meant |= {k for k in named for m in meant if _overlap(named[k], named[m], city)}
+        spared |= named.keys() - meant
+    return spared
 
 
 def _holds(area: Area, road: Segment, city: CityMap) -> bool:
