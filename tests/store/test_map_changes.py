@@ -377,7 +377,7 @@ def test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id(
     drive(store, 3, 3)
     still_open = edited(city, without=[2]).segments.values()
     store = load(store, CityMap(replace(r, segment=n) for n, r in enumerate(still_open, 1)))
-    with pytest.raises(ValueError, match="nothing was erased"):
+    with pytest.raises(ValueError, match="holds the middle of no road"):
         erase(store, segments=[2], area=Area(2500, 0, 490))
     assert erase(store, segments=[2], area=area) == Erased(erased)
     assert times(store) == ({1: 1, 2: 3} if erased == 3 else {1: 1})
