@@ -93,5 +93,5 @@ def test_a_rider_from_before_a_new_light_bears_out_nobody_who_met_green():
     old = commuted([38, 39, 40, 40, 41, 42, 43])
     old = replace(old, entropy=log(exp(2 * old.entropy) + 2 * pi * e * DRIFT**2 * 10) / 2)
     green, red = commuted([38, 40, 41, 43]), commuted([40, 105, 130, 200])
-    pooled, _, disputed = weigh([green, old, red, red])
+    pooled, _, disputed = weigh([old, green, red, commuted([41, 110, 170, 250])])
     assert pooled.seconds > 60 or disputed
