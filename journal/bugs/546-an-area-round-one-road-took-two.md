@@ -13,9 +13,11 @@ the refusal advised, it took the other road's 12 trips too. 0.5.0 takes both in 
 If it holds none of them, it is refused.
 
 **Cost.** After such a change, an erase by id whose area only reaches that road's end may be refused, though the id has one road.
-0.5.0 carried it out. If the store is away then, that road is spared.
+0.5.0 carried it out. If the store is away then, that road is spared. So are the set-aside trips of a road that was rebuilt with
+new junction ids at both ends, unless the area holds its former middle.
 
 **What failed.** Sparing the neighbour only while the other road had trips. The next test repeated the erase, or killed the node just after it, and lost them.
 The second rule took a parallel street for the closed road rebuilt, and judged a road's trips under its old and new ids apart. A further test found both.
+The third told a rebuilt road by whether any trips had moved to its id, which an erase or a rollback changes. It is now told by its junctions.
 
-**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`, and the four after it.
+**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`, and the seven after it.

@@ -419,6 +419,28 @@ def test_such_an_erase_never_takes_only_a_road_s_later_trips(store, city, load):
     assert store.count == before
 
 
+def test_such_an_erase_spares_a_parallel_street_that_was_first_driven_later(store, city, load):
+    beside = replace(city.segments[2], from_node=770, to_node=771, y=40.0, length_m=300.0)
+    store = load(store, edited(city, beside))
+    drive(store, 2, 3)
+    assert erase(store, segments=[2], area=Area(2000, 0, 10)) == Erased(3)
+
+
+def test_such_an_erase_takes_all_of_a_rebuilt_road_though_it_had_another_id(store, city, load):
+    rebuilt = edited(city, replace(city.segments[2], x=2060.0, length_m=400.0))
+    other_ids = CityMap(replace(r, segment=r.segment + 100) for r in rebuilt.segments.values())
+    for then, segment in (rebuilt, 2), (other_ids, 102):
+        drive(store := load(store, then), segment, 3 + segment // 100)
+    assert erase(load(store, rebuilt), segments=[2], area=Area(2060, 0, 10)) == Erased(9)
+
+
+def test_such_an_erase_need_only_reach_the_road_if_it_names_its_trips(store, city, load):
+    store.add([[replace(trip(70, segment=2), id="mine")]])
+    roads = city.segments.values()
+    store = load(store, CityMap(replace(r, segment=r.segment + 100) for r in roads))
+    assert erase(store, ids=["mine"], segments=[102], area=Area(2040, 0, 10)) == Erased(1)
+
+
 def test_before_any_new_ids_an_area_need_only_reach_a_named_road(store):
     assert erase(store, segments=[2], area=Area(3000, 0, 990)) == Erased(3)
 

@@ -146,7 +146,7 @@ def pinned(
         keys = {
             k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
         }
-        if by_middles and city and erasure.segments is not None:
+        if by_middles and city and erasure.segments is not None and erasure.ids is None:
             lying = {k: city.segments[now] for k in keys if (now := roads.now(k)) in on_map}
             lying = {k: places[k].road for k in keys if k in places} | lying
             keys -= _neighbours(area, lying, city, roads)
@@ -171,8 +171,7 @@ def _neighbours(
         if not any(key in roads.moved or key[1] for key in named):
             continue
         meant = {key for key, road in named.items() if _holds(area, road, city)}
-        if all(roads.moved.get(key) is None for key in named):  # so one may be another, rebuilt
-            meant |= {k for k in named for m in meant if _overlap(named[k], named[m], city)}
+        meant |= {k for k in named for m in meant if _is_one_road(named[k], named[m], city)}
         spared |= named.keys() - meant
     return spared
 
@@ -180,6 +179,12 @@ def _neighbours(
 def _holds(area: Area, road: Segment, city: CityMap) -> bool:
     """Its middle, that is. A circle round one road reaches the end of the next."""
     return city.distance_m(road, *area.centre()) <= area.radius_m
+
+
+def _is_one_road(road: Segment, other: Segment, city: CityMap) -> bool:
+    """Before and after it was rebuilt. A street beside it has other junctions at both ends."""
+    shares_an_end = road.from_node == other.from_node or road.to_node == other.to_node
+    return shares_an_end and _overlap(road, other, city)
 
 
 def _overlap(road: Segment, other: Segment, city: CityMap) -> bool:
