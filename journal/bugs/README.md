@@ -432,5 +432,6 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [586](586-the-checker-stops-at-a-road-of-another-map.md) | The checker stops at a road that only another map has | open |
 | [590](590-paused-agent-pools-a-wiped-phone.md) | An agent that is back from a pause pools a phone that was wiped meanwhile | fixed |
 | [591](591-checker-counts-from-a-hub-out-of-reach.md) | The checker takes a phone with no hub in reach to have told one | open |
+| [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | fixed |
 | [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | open |
 | [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | open |

@@ -34,6 +34,19 @@ def test_an_opinion_must_leave_the_consensus(run, new, stops):
     assert faults(report) == {"outdated_consensus": 1} and not report["unchecked"]
 
 
+@pytest.mark.parametrize("has_twin", [True, False])
+def test_an_opinion_from_far_down_is_not_taken_for_an_old_one(run, monkeypatch, has_twin):
+    monkeypatch.setattr("hivewise.lab.check.panels._TRIED", 2)
+    best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.offer("d", 0.75, seconds=50)
+    run.offer("fog2", 0.699, seconds=52)
+    low = run.offer("e", 0.698, seconds=64 if has_twin else 54)
+    assert (pooled(best, low) == pooled(best, old)) == has_twin
+    change(run, "c", confidence=0)
+    run.ask(40, best, consensus=pooled(best, old))
+    assert faults(run.check()) == ({} if has_twin else {"outdated_consensus": 1})
+
+
 def test_a_dispute_must_end_with_the_opinion_behind_it(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=600)
     change(run, "c")

@@ -213,7 +213,8 @@ class News:
                 unknown += len(its)
                 continue
             for one in its:  # some of their askers may have been cut off from the news
-                if not self._gives(reply, rows[~self._is_overdue(np.full(len(rows), one), rows)]):
+                in_time = rows[~self._is_overdue(np.full(len(rows), one), rows)]
+                if not self._gives(reply, in_time, try_all=True):
                     outdated.append(one)
         if unknown:
             self._run.unchecked.append(
@@ -221,5 +222,5 @@ class News:
             )
         return np.array(outdated, np.int64)
 
-    def _gives(self, reply: Said, rows: Ints) -> bool:
-        return can_give(reply, map(self._offers.estimate, rows.tolist()))
+    def _gives(self, reply: Said, rows: Ints, *, try_all: bool = False) -> bool:
+        return can_give(reply, map(self._offers.estimate, rows.tolist()), try_all=try_all)
