@@ -408,7 +408,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [543](543-a-pause-ended-roadworks.md) | A pause of four days in roadworks dropped their trips | fixed |
 | [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | open |
 | [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
-| [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
+| [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | partly fixed |
 | [547](547-a-waiting-erase-set-the-usual-spread.md) | An erase that waited for room set the usual spread on a device's first day | fixed |
 | [548](548-a-named-successor-was-removed.md) | After a failed `ca create --replaces`, the old authority refused to revoke | fixed |
 | [549](549-a-power-cut-kept-erase-filters.md) | After a power cut in a write of the controls, an erase left its filter on the disk | fixed |
@@ -432,6 +432,6 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [586](586-the-checker-stops-at-a-road-of-another-map.md) | The checker stops at a road that only another map has | open |
 | [590](590-paused-agent-pools-a-wiped-phone.md) | An agent that is back from a pause pools a phone that was wiped meanwhile | fixed |
 | [591](591-checker-counts-from-a-hub-out-of-reach.md) | The checker takes a phone with no hub in reach to have told one | open |
-| [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | fixed |
+| [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | open |
 | [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | open |
 | [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | open |

@@ -34,7 +34,10 @@ def test_an_opinion_must_leave_the_consensus(run, new, stops):
     assert faults(report) == {"outdated_consensus": 1} and not report["unchecked"]
 
 
-@pytest.mark.parametrize("has_twin", [True, False])
+TWIN = pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="known issue 592"))
+
+
+@pytest.mark.parametrize("has_twin", [TWIN, False])
 def test_an_opinion_from_far_down_is_not_taken_for_an_old_one(run, monkeypatch, has_twin):
     monkeypatch.setattr("hivewise.lab.check.panels._TRIED", 2)
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)

@@ -441,6 +441,21 @@ def test_such_an_erase_need_only_reach_the_road_if_it_names_its_trips(store, cit
     assert erase(store, ids=["mine"], segments=[102], area=Area(2040, 0, 10)) == Erased(1)
 
 
+def test_such_an_erase_takes_all_of_a_road_that_grew_at_each_end_in_turn(store, city, load):
+    once = replace(city.segments[2], to_node=771, x=2080.0, length_m=360.0)
+    twice = replace(once, from_node=770, x=2030.0, length_m=460.0)
+    for road, minutes in (once, 3), (twice, 4):
+        drive(store := load(store, edited(city, road)), 2, minutes)
+    assert erase(store, segments=[2], area=Area(2030, 0, 10)) == Erased(9)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue 546: it looks like that road, rebuilt")
+def test_such_an_erase_spares_a_fork_of_the_closed_road(store, city, load):
+    fork = replace(city.segments[2], to_node=771, y=60.0, length_m=300.0)
+    drive(store := load(store, edited(city, fork)), 2, 3)
+    assert erase(store, segments=[2], area=Area(2000, 0, 10)) == Erased(3)
+
+
 def test_before_any_new_ids_an_area_need_only_reach_a_named_road(store):
     assert erase(store, segments=[2], area=Area(3000, 0, 990)) == Erased(3)
 

@@ -213,8 +213,7 @@ class News:
                 unknown += len(its)
                 continue
             for one in its:  # some of their askers may have been cut off from the news
-                in_time = rows[~self._is_overdue(np.full(len(rows), one), rows)]
-                if not self._gives(reply, in_time, try_all=True):
+                if not self._gives(reply, rows[~self._is_overdue(np.full(len(rows), one), rows)]):
                     outdated.append(one)
         if unknown:
             self._run.unchecked.append(
@@ -222,5 +221,5 @@ class News:
             )
         return np.array(outdated, np.int64)
 
-    def _gives(self, reply: Said, rows: Ints, *, try_all: bool = False) -> bool:
-        return can_give(reply, map(self._offers.estimate, rows.tolist()), try_all=try_all)
+    def _gives(self, reply: Said, rows: Ints) -> bool:
+        return can_give(reply, map(self._offers.estimate, rows.tolist()))

@@ -11,7 +11,7 @@ from hivewise.model.estimate import Estimate
 
 OPINIONS: Final = 3
 _TRIED: Final = 24
-"""So many of the most confident offers are tried first. A swamped keeper may pool any."""
+"""Only so many of the most confident offers are tried. A keeper seldom pools any other."""
 
 
 class Said(NamedTuple):
@@ -23,10 +23,10 @@ class Said(NamedTuple):
     """An opinion that must be among those weighed."""
 
 
-def can_give(said: Said, others: Iterable[Estimate], *, try_all: bool = False) -> bool:
+def can_give(said: Said, others: Iterable[Estimate]) -> bool:
     copies = Counter(others)
     ranked = sorted((one for one in copies for _ in range(min(copies[one], OPINIONS))), key=_rank)
-    return _can_give(said, tuple(ranked if try_all else ranked[:_TRIED]))
+    return _can_give(said, tuple(ranked[:_TRIED]))
 
 
 def _rank(one: Estimate) -> tuple[float, ...]:

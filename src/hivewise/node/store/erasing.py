@@ -171,7 +171,8 @@ def _neighbours(
         if not any(key in roads.moved or key[1] for key in named):
             continue
         meant = {key for key, road in named.items() if _holds(area, road, city)}
-        meant |= {k for k in named for m in meant if _is_one_road(named[k], named[m], city)}
+        for _ in named:  # it may have been rebuilt several times
+            meant |= {k for k in named for m in meant if _is_one_road(named[k], named[m], city)}
         spared |= named.keys() - meant
     return spared
 
