@@ -248,6 +248,10 @@ class Roads:
         """A road's id on the present map. None if its trips are set aside."""
         return self.moved.get(key, key[0])
 
+    def counts_for(self, key: RoadKey) -> tuple[int, ...]:
+        """The segments that learn from a road's observations: itself, its successors or none."""
+        return () if (now := self.now(key)) is None else (now,)
+
     def has(self, segment: int) -> bool:
         """Whether the present map has that id."""
         return segment in self._city.segments

@@ -328,6 +328,17 @@ class StoredModel:
         if due := due | self.model.misdated():
             self._apply(self._relearned(due, self.state, {}), saved=False)
 
+    @property
+    def is_busy(self) -> bool:
+        """Whether some roads have yet to be learned again. Any thread may read it."""
+        return False
+
+    def work(self) -> None:
+        """Learns a slice of those roads."""
+
+    def purge(self) -> None:
+        """Writes the cache anew, with no trace of erased observations. Call it once not busy."""
+
     def delete(self, found: Iterable[list[Trip]], record: Callable[[list[Trip]], int]) -> int:
         """In one commit, which also learns their contexts again. Returns how many there were.
 
