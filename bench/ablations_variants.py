@@ -6,6 +6,7 @@ A patch holds for its whole process, so every run needs a fresh one, on the buil
 from dataclasses import dataclass
 from typing import Final
 
+from hivewise.model.context import SLOT_BITS, SLOT_MASK
 from hivewise.routing import next_hop, ring
 from hivewise.routing.calls import thousandths
 from hivewise.routing.hub import relay
@@ -42,7 +43,7 @@ def _random_homes(self, weights, advise, budget, phone):
 def _publish_in_silence(self, contexts):
     """Its answers change, and its leases end, but its offers stay those that it started with."""
     summary, zone_of = self.summary, self._host.city.zone_of
-    for zone in {zone_of.get(context >> 8) for context in contexts} & summary.stamps.keys():
+    for zone in {zone_of.get(context >> SLOT_BITS) for context in contexts} & summary.stamps.keys():
         summary.stamps[zone] += 1
 
 
@@ -97,7 +98,10 @@ _ASKED_AT: Final = {}
 
 def _hold_one(self, fetch, reply):
     _hold(self, fetch, reply)
-    for context in (fetch.context, *[segment << 8 | slot for segment, slot, *_ in reply.beside]):
+    for context in (
+        fetch.context,
+        *[segment << SLOT_BITS | slot for segment, slot, *_ in reply.beside],
+    ):
         _ASKED_AT[fetch.holding, context] = fetch.sent_at, self._agenda.now
 
 
@@ -125,7 +129,7 @@ def _send_reserving(self, way):
 def _transmit_hedging(self, way):
     _transmit(self, way)
     if self.tries == 2 and self.spare is not None:  # with no hops, or it might reach the first
-        segment, slot = self.context >> 8, self.context & 255
+        segment, slot = self.context >> SLOT_BITS, self.context & SLOT_MASK
         self.spare.cast(Query(self.id, segment, slot, 100, 0, salt=self.salt))
 
 

@@ -32,7 +32,7 @@ from hivewise.files.maps import COLUMNS, read_map
 from hivewise.links.agenda import Agenda
 from hivewise.links.secure import SecureWire
 from hivewise.model.aliases import alias
-from hivewise.model.context import context_of
+from hivewise.model.context import SLOT_BITS, context_of
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Snapshot
 from hivewise.node.config import Config, split_address, write_config
@@ -135,7 +135,7 @@ class Crowd(Hooks):
         name = next((name for name, estimate in known.items() if estimate == answer.estimate), None)
         if (
             name is not None
-            and answer.node == alias(self.keys[name], self.city.zone_of[context >> 8])
+            and answer.node == alias(self.keys[name], self.city.zone_of[context >> SLOT_BITS])
             and answer.estimate.confidence > 0.9 * max(e.confidence for e in known.values())
         ):
             self.waits_s.append(wait_s)

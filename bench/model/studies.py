@@ -15,7 +15,14 @@ import numpy as np
 from hivewise.lab.world import World, read_world
 from hivewise.lab.world.generate import generate, make_city
 from hivewise.lab.world.generate.traffic import DAY_SIGMA, TRIP_SIGMA
-from hivewise.model.context import WEATHERS, Context, context_of, describe_slot
+from hivewise.model.context import (
+    SLOT_BITS,
+    SLOT_MASK,
+    WEATHERS,
+    Context,
+    context_of,
+    describe_slot,
+)
 from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Sample
 from hivewise.model.publishing import Model
@@ -155,7 +162,7 @@ def dealt(samples: list[Sample], share: float, seed: int = 1, drivers: int = 8) 
         if day > last:
             held_out[context].append(seconds)
         elif random.random() < share:
-            devices[random.choices(of[context >> 8], weights)[0]].append(sample)
+            devices[random.choices(of[context >> SLOT_BITS], weights)[0]].append(sample)
     name = f"real, {share:.0%} dealt to {drivers} a road"
     return Study(name, date.fromordinal(last), devices, held_out)
 
@@ -181,10 +188,10 @@ def scenario(name: str, devices: int = 1000, seed: int = 1, segments: int | None
     city = make_city(name, devices, seed, segments=segments)
     rng, index = np.random.default_rng(seed), {s: n for n, s in enumerate(city.roads.ids.tolist())}
     for context in study.held_out:
-        _, hour, weather = describe_slot(context & 255)
+        _, hour, weather = describe_slot(context & SLOT_MASK)
         study.held_out[context] = city.traffic.draw_s(
             rng,
-            road=np.full(DRAWS, index[context >> 8]),
+            road=np.full(DRAWS, index[context >> SLOT_BITS]),
             device=rng.choice(city.phones, DRAWS),
             minute=hour * 60 + rng.uniform(0, 60, DRAWS),
             weather=np.full(DRAWS, WEATHERS.index(weather)),

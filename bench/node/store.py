@@ -18,6 +18,7 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import SLOT_BITS
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
 from hivewise.node.store import trip_table
@@ -65,7 +66,7 @@ def measure_models(models: int = 300, contexts: int = 300, each: int = 8) -> Non
 
     def build() -> Model:
         samples = [
-            (context << 8, day - random.randrange(28), random.lognormvariate(4, 0.2))
+            (context << SLOT_BITS, day - random.randrange(28), random.lognormvariate(4, 0.2))
             for context in range(contexts)
             for _ in range(each)
         ]

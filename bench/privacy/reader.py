@@ -31,7 +31,7 @@ from hivewise.lab.sim.story import Story
 from hivewise.model import holdback
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.routing.interface import Outcome
 from hivewise.routing.peer import Peer
 
@@ -54,7 +54,7 @@ class Town:
         riders = linking.commuters(RIDERS, self.random, alike=False)
         self.riders = {f"rider-{n}": rider for n, rider in enumerate(riders)}
         self.legs = {context_for(leg): leg for rider in riders for leg in rider.said}
-        roads = {context >> 8: leg for context, leg in self.legs.items()}
+        roads = {context >> SLOT_BITS: leg for context, leg in self.legs.items()}
         self.city = CityMap(Segment(n, 0, 1, *middle_of(leg), 200, 15) for n, leg in roads.items())
         self.story = story = Story(Peer, seed=seed, city=self.city)
         for n in range(boxes):
@@ -93,7 +93,7 @@ class Town:
         for context, seen in zip(self.legs, self.poll(list(self.legs)), strict=True):
             if (answer := seen.outcome.answer) is not None:
                 rider = self.riders[self.story.resolve(answer.node, context)]
-                piece = Piece(rider, self.city.zone_of[context >> 8], {})
+                piece = Piece(rider, self.city.zone_of[context >> SLOT_BITS], {})
                 pieces.setdefault(answer.node, piece).said[self.legs[context]] = answer.estimate
         return pieces
 
@@ -173,7 +173,7 @@ def drive(
     now = hour_at + town.random.uniform(0, HOUR_S - sum(seconds.values()))
     held = holdback.HoldBack(rider.model.secret)
     for context in contexts[:: -1 if evening else 1]:
-        zone, starts_at, now = town.city.zone_of[context >> 8], now, now + seconds[context]
+        zone, starts_at, now = town.city.zone_of[context >> SLOT_BITS], now, now + seconds[context]
         held.add([holdback.Leg(context, zone, starts_at, now, hour_at)], now, now)
     trip = Trip(now, seconds)
     while (now := held.next_at(now)) < inf:
@@ -205,7 +205,9 @@ def working_days(town: Town, pieces: list[Piece], days: int) -> tuple[Clues, lis
                 trips[id(trip)] = trip
                 trip.steps.append(seen_at)
                 trip.guesses.append((trip.seconds[context], before.seconds, after.seconds))
-                if (n := number.get((id(rider), town.city.zone_of[context >> 8]))) is not None:
+                if (
+                    n := number.get((id(rider), town.city.zone_of[context >> SLOT_BITS]))
+                ) is not None:
                     moments[n].add(seen_at)
         if day in (3, days):
             clues[f"steps over {day} working days"] = together(moments)

@@ -6,6 +6,7 @@ and add it to REPORTED. Only if it cannot, add it to PLAIN.
 
 from hivewise.lab.recorder import SILENT, Recorder
 from hivewise.lab.records import STATEMENT, Tapes
+from hivewise.model.context import SLOT_BITS
 from hivewise.model.estimate import Estimate
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Answer
@@ -13,7 +14,7 @@ from hivewise.routing.packing import pack_slots, rank_of
 from tests.routing.garble import KINDS, fields_within
 
 ANSWER = Answer("ann", 1, Estimate(60.0, 45.0, 80.0, 0.8, 12, 0.05, -1.0))
-HELD = m.pack([(7 << 8 | 32, 800)])
+HELD = m.pack([(7 << SLOT_BITS | 32, 800)])
 RANKS = [(7, pack_slots([32], [rank_of(800, 1)]))]
 REPORT = m.Report("ann", 1, b"", 1, [], True, 1000, [(0, 1, HELD)])
 REPORTED = {

@@ -12,12 +12,13 @@ DOOMED_NODE = """
 import os, signal, sys
 from pathlib import Path
 from hivewise.lab.recorder import Recorder
+from hivewise.model.context import SLOT_BITS
 
 assert not {"numpy", "polars"} & set(sys.modules)
 recorder = Recorder.on_disk(Path(sys.argv[1]), "../phone", lambda: 101.5)
 for query_id in range(10_000):
     recorder.visited(query_id, query_id % 10 != 0)
-recorder.acknowledged([("trip, first", 8812 << 8 | 33)])
+recorder.acknowledged([("trip, first", 8812 << SLOT_BITS | 33)])
 os.kill(os.getpid(), signal.SIGKILL)
 """
 

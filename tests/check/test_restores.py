@@ -4,6 +4,7 @@ import pytest
 
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.records import STATEMENT
+from hivewise.model.context import SLOT_BITS
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Snapshot
 from tests.check.runs import faults
@@ -57,7 +58,7 @@ def test_a_change_with_no_new_trip_is_a_step_if_its_count_rises(run, count, expe
 
 def test_a_real_node_s_records_withdraw_what_it_does_not_load_again(tmp_path):
     estimate = Estimate(60, 50, 70, 0.5, 3, 0.1, 0.1)
-    for contexts in ([1 << 8, 2 << 8], [2 << 8], [2 << 8]):
+    for contexts in ([1 << SLOT_BITS, 2 << SLOT_BITS], [2 << SLOT_BITS], [2 << SLOT_BITS]):
         model = Snapshot(1, dict.fromkeys(contexts, estimate))
         Recorder.on_disk(tmp_path, "ann").published(model, contexts)
     tapes = sorted(tmp_path.rglob("statements"))

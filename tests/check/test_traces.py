@@ -15,6 +15,7 @@ from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Observations, Questions, World
 from hivewise.model import holdback
 from hivewise.model.aliases import alias
+from hivewise.model.context import SLOT_BITS
 from hivewise.model.holdback import HoldBack
 from hivewise.model.publishing import Model, Snapshot
 from hivewise.routing.interface import Answer, Outcome
@@ -192,7 +193,7 @@ def test_one_version_for_a_whole_model_is_caught(play, monkeypatch):
 
 def test_a_version_that_counts_or_tells_the_time_is_caught(play, monkeypatch):
     def clock(model, context):
-        return 1_800_000_000_000_000 + 1000 * model.version + ROUTE.index(context >> 8)
+        return 1_800_000_000_000_000 + 1000 * model.version + ROUTE.index(context >> SLOT_BITS)
 
     monkeypatch.setattr(Snapshot, "version_of", clock)
     assert play() == {"version_not_opaque"}

@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from hivewise.api.lag import BEHIND_S, HALF_LIFE_S, LONGEST_S, NOTICED_S, REPEAT_S, Lag
+from hivewise.model.context import SLOT_BITS
 from hivewise.node.hooks import Hooks
 from hivewise.node.http import connections, deadline
 from hivewise.node.runtime import driver
@@ -88,7 +89,7 @@ async def phone(town, monkeypatch):
     real_ask = Peer.ask
 
     def ask(router, query_id, context, left_s, hop_limit, done, explain):
-        if context >> 8 == 1:
+        if context >> SLOT_BITS == 1:
             given_s.append(left_s)
             real_ask(router, query_id, context, left_s, 0, done, explain)
 

@@ -11,6 +11,7 @@ import pytest
 from hivewise.api import lag
 from hivewise.api.lag import LONGEST_S, Lag
 from hivewise.api.questions import Question
+from hivewise.model.context import SLOT_BITS
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.datagrams import open_socket
 from hivewise.node.runtime.driver import Driver
@@ -31,7 +32,7 @@ async def stuck(box, monkeypatch):
             return getattr(router, name)
 
         def ask(self, query_id, context, left_s, *rest):
-            if context >> 8 == 2:
+            if context >> SLOT_BITS == 2:
                 given.append(left_s)
             else:
                 router.ask(query_id, context, left_s, *rest)

@@ -12,9 +12,10 @@ from bench.rivals.offers import Confidences
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
 from hivewise.lab.sim.story import GivenModel
 from hivewise.links.agenda import Agenda
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.interface import Answer
 
-ROAD = 7 << 8
+ROAD = 7 << SLOT_BITS
 needs_nats = pytest.mark.skipif(bool(missing("nats")), reason=f"needs {missing('nats')}")
 
 

@@ -7,6 +7,7 @@ from typing import get_args
 import msgspec
 from msgspec import inspect
 
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing import messages
 from hivewise.routing.ring import FIRST_LISTED
 
@@ -109,9 +110,9 @@ class Garbler:
     def _bytes(self):
         """Nothing, noise, an alias key, seats, or packed offers of which some are impossible."""
         random, choice = self._random, self._random.choice
-        segments, slots = [*range(0, 256, 37), -1, 2**62], [32, 32, 36, 0, 191, 255]
+        segments, slots = [*range(0, 256, 37), -1, 2**62], [32, 32, 36, 0, 191, 1023]
         offers = [
-            (choice(segments) << 8 | choice(slots), choice([0, 1, 700, 1000, 65535]))
+            (choice(segments) << SLOT_BITS | choice(slots), choice([0, 1, 700, 1000, 65535]))
             for _ in range(choice([1, 2, 13]))
         ]
         key = choice(list(self._story.devices.values())).alias_key

@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.params import GRACE_S, REFRESH_S, REST_S
 from tests.sim.town import agent_of, any_seed, keepers, town, vouched_for
@@ -55,7 +56,7 @@ def test_a_runner_up_that_has_a_link_is_found_within_5_s(seed, fog, how):
 @any_seed
 def test_a_runner_up_is_found_by_a_keeper_that_did_not_set_its_cut_off(seed):
     story = crowded(seed, 12, {OWN: 0.8})
-    zone, home = story.network.city.zone_of[ROAD >> 8], agent_of(story, "runner")
+    zone, home = story.network.city.zone_of[ROAD >> SLOT_BITS], agent_of(story, "runner")
     zones = {hub: story.devices[hub].router.hub.keeper.zones[zone] for hub in keepers(story, ROAD)}
     keeper = next(hub for hub in zones if hub != home and home not in zones[hub].checkers)
     story.kill(*BEST)

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.relay import Serving
 from hivewise.routing.messages import Query, Reply, pack_seats, unpack_seats
 from hivewise.routing.params import CUT_OFF_MEMORY_S, GRACE_S
@@ -18,7 +19,7 @@ from tests.sim.town import agent_of, any_seed, listen, named, road, shares, town
 
 ROAD = Story.context(7)
 ROADS = [Story.context(7 + 37 * n % 248) for n in range(8)]
-LATER = [Story.context(context >> 8, hour=9) for context in ROADS]
+LATER = [Story.context(context >> SLOT_BITS, hour=9) for context in ROADS]
 """For a box to learn. A phone that changes homes is delivered twice, which could hide a loss."""
 
 
@@ -40,7 +41,7 @@ def everyone_asks(story, seconds):
 @any_seed
 def test_a_keeper_pauses_while_an_expert_publishes(seed, fog, pause_s):
     story = cast(seed, fog)
-    hours = [Story.context(ROAD >> 8, hour) for hour in range(9, 13)]
+    hours = [Story.context(ROAD >> SLOT_BITS, hour) for hour in range(9, 13)]
     story.publish("ann", dict.fromkeys(hours, 0.5))
     keeper = story.ask("asker", ROAD).outcome.vouched_by
     story.pause(keeper)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from bench.network.churn import bytes_held
 from hivewise.lab.sim.story import Story
 from hivewise.links.stream import MAX_MESSAGE_BYTES
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing import messages as m
 from hivewise.routing.interface import Observer
 from hivewise.routing.params import UNAIDED_S
@@ -248,7 +249,7 @@ def test_one_message_cannot_start_a_flood_of_dials(message):
 def test_a_phone_s_offers_count_only_in_their_own_zones_and_on_the_map():
     story = town(fog=1, phones=2, relay=False)
     incarnation = story.devices["p1"].router.summary.incarnation
-    offers = m.pack([(road("p0"), 500), (-256, 500)])
+    offers = m.pack([(road("p0"), 500), (-1024, 500)])
     before = bytes_held(story.devices["f0"].router)
     zones = [*story.network.city.zones, *range(10**6, 10**6 + 5000)]
     tell(story, "p1", "f0", m.Summary(incarnation, 99, [], [(zone, 1, offers) for zone in zones]))
@@ -327,7 +328,7 @@ def test_a_phone_s_huge_summary_costs_no_link_between_hubs():
     story = town(fog=2, phones=2, relay=False, links="none")
     home, summary = agent_of(story, "p1"), story.devices["p1"].router.summary
     link = story.devices["f0"].router.links.all["f1"]
-    zone, size = story.network.city.zone_of[road("p1") >> 8], MAX_MESSAGE_BYTES // 2 + 1000
+    zone, size = story.network.city.zone_of[road("p1") >> SLOT_BITS], MAX_MESSAGE_BYTES // 2 + 1000
     half = m.pack([(road("p1"), 800)]) * (size // 12)
     tell(story, "p1", home, m.Summary(summary.incarnation, 98, ["x" * size], [], base=1))
     tell(story, "p1", home, m.Summary(summary.incarnation, 99, ["x" * size], [(zone, 7, half)], 1))

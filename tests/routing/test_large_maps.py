@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import SLOT_BITS
 from hivewise.model.same_road import Place
 from hivewise.routing.hub.home import registration
 from hivewise.routing.messages import pack, unpack
@@ -37,7 +38,7 @@ def test_another_map_is_met_without_a_pass_over_this_one(kind, monkeypatch):
     own.segments, compared, resembles = NotToBeWalked(own.segments), [], Place.resembles
     monkeypatch.setattr(Place, "resembles", lambda *two: compared.append(1) or resembles(*two))
     other = OtherMaps(own).with_landmarks(OtherMaps(theirs).landmarks())
-    other.translated([(0, 1, pack([(5050 << 8, 500)]))], [describe(theirs, 5050)])
+    other.translated([(0, 1, pack([(5050 << SLOT_BITS, 500)]))], [describe(theirs, 5050)])
     assert 0 < len(compared) < len(ROADS)
 
 
@@ -61,7 +62,9 @@ def test_each_part_of_a_summary_is_placed_without_reading_all_the_earlier_ones(m
     city, van, read = CityMap(ROADS), registration.Registration("van", b"", 1), []
     monkeypatch.setattr(registration, "unpack", lambda some: read.append(some) or unpack(some))
     for road in ROADS[::10]:
-        van.place([(city.zone_of[road.segment], 1, pack([(road.segment << 8, 500)]))], city, False)
+        van.place(
+            [(city.zone_of[road.segment], 1, pack([(road.segment << SLOT_BITS, 500)]))], city, False
+        )
     assert max(len(unpack(some)) for some in read) <= 2
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.context import SLOT_MASK
 from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.messages import CatchUp, Deliver, Handover, Query, Report, Routed, pack
 from hivewise.routing.params import OFFER_MEMORY_S, TRUST_S, UNAIDED_S
@@ -41,7 +42,7 @@ def withdrawal():
 def test_a_merged_question_is_never_answered_from_another_hour(withdrawal):
     story, asked = withdrawal
     assert [one.node for one in asked] == [None, None]
-    assert story.ask("keeper", EIGHT).outcome.nearby[0] == NINE & 255
+    assert story.ask("keeper", EIGHT).outcome.nearby[0] == NINE & SLOT_MASK
 
 
 def test_a_context_withdrawn_in_mid_query_is_answered_again_once_offered(withdrawal):

@@ -6,6 +6,7 @@ from itertools import pairwise
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
+from hivewise.model.context import SLOT_BITS, SLOT_MASK
 from hivewise.routing import messages as m
 from hivewise.routing.params import ENOUGH_HUBS, KEEP_ALIVE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
@@ -71,7 +72,7 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
             story.run(0.5)
         if hub not in fake.router.links.all:
             continue  # it is behind a NAT
-        ask = m.Ask(1, road("p1") >> 8, road("p1") & 255, 0, first=True)
+        ask = m.Ask(1, road("p1") >> SLOT_BITS, road("p1") & SLOT_MASK, 0, first=True)
         tell(story, "fake", hub, m.Members([own]), m.Sync(0, b"", [0] * 128), ask)
         tell(story, "fake", hub, m.Recruit(1, b"", [own]), m.Advise([], [], [], 0))
         for body in m.CatchUp([(zone, 10_000, 10_000) for zone in zones]), m.Check(1, []), ask:

@@ -1,6 +1,7 @@
 """The cast of the stories in which a poor answer must be labelled."""
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.peer import Peer
 
 ROADS = [Story.context(7, hour) for hour in range(8, 12)]
@@ -25,7 +26,7 @@ def town(seed, boxes=0, phones=0, riders=(), links="city"):
 
 def hubs(story):
     """The roads' keepers, and the other hubs."""
-    zone = story.network.city.zone_of[ROAD >> 8]
+    zone = story.network.city.zone_of[ROAD >> SLOT_BITS]
     running = {name: d.router.hub for name, d in story.devices.items() if d.state == "running"}
     keepers = [name for name, hub in running.items() if hub and zone in hub.keeper.zones]
     return keepers, [name for name, hub in running.items() if hub and name not in keepers]

@@ -3,11 +3,12 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.params import GRACE_S, LEASE_S
 from tests.sim.town import SPARE, any_seed, named, revoke, town
 
 pytestmark = any_seed
-LATER = Story.context(SPARE >> 8, hour=9)
+LATER = Story.context(SPARE >> SLOT_BITS, hour=9)
 
 
 def riders(seed, **known):

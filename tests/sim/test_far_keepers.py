@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.messages import Deliver
 from hivewise.routing.params import FULL_MESH, GRACE_S, OVERDUE_S
 from hivewise.routing.peer import Peer
@@ -29,7 +30,7 @@ def far_roads(story):
     """One in each zone whose keepers all run, and have no link to the phone's agent."""
     agent = agent_of(story, "ann")
     near = {agent, *story.status(agent).neighbours}
-    for road in {story.network.city.zone_of[road >> 8]: road for road in ROADS}.values():
+    for road in {story.network.city.zone_of[road >> SLOT_BITS]: road for road in ROADS}.values():
         kept_by = keepers(story, road)
         if len(kept_by) == 4 and near.isdisjoint(kept_by) and not know(story, kept_by, road):
             yield road, kept_by

@@ -6,6 +6,7 @@ from statistics import median
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.home.advice import FEWEST_HOMES
 from hivewise.routing.messages import Advise, Hello, Summary, View
 from hivewise.routing.params import (
@@ -240,7 +241,9 @@ def test_among_far_keepers_an_expert_keeps_its_agent_and_adds_the_homes_that_it_
     agent = next(box for box in named(city, "f") if box not in kept_by)
     advise = Advise([], [agent], [], 0, expert=True)
     adviser = city.devices[agent].router.hub.adviser
-    homes, _ = adviser.choose({zone_of[one >> 8]: 900 for one in roads}, advise, HOMES, "cy")
+    homes, _ = adviser.choose(
+        {zone_of[one >> SLOT_BITS]: 900 for one in roads}, advise, HOMES, "cy"
+    )
     assert [home.name in kept_by for home in homes] == [False, True] and homes[0].name == agent
 
 

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.messages import Deliver
 from hivewise.routing.params import GRACE_S, REST_S, UNAIDED_S
 from tests.sim.poor_answers import (
@@ -164,7 +165,7 @@ def test_a_keeper_that_began_in_one_half_misses_no_offer_that_the_other_held_bac
 def outward(story):
     """The boxes, going outward from the roads' zone: its keepers, and then its stand-ins."""
     ring = story.devices["f0"].router.hub.mesh.ring
-    seats = ring.nearest(story.network.city.zone_of[ROAD >> 8])
+    seats = ring.nearest(story.network.city.zone_of[ROAD >> SLOT_BITS])
     return [ring.seating.names[seat] for seat in seats if seat in ring.seating.names]
 
 

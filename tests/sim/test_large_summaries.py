@@ -1,7 +1,7 @@
 """However much one device knows, it all reaches the keepers."""
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.model.context import SLOTS, context_of
+from hivewise.model.context import SLOTS_A_MODE, context_of
 from hivewise.routing.messages import Deliver, encode
 from hivewise.routing.params import GRACE_S
 from hivewise.routing.peer import Peer
@@ -12,7 +12,7 @@ def test_one_expert_s_offers_are_delivered_in_batches_of_a_bounded_size():
     story = Story(Peer, links="none", city=grid_city(12))
     story.boxes(["f0", "f1"])
     story.settle()
-    knows = {context_of(road, slot): 0.5 for road in range(144) for slot in range(SLOTS)}
+    knows = {context_of(road, slot): 0.5 for road in range(144) for slot in range(SLOTS_A_MODE)}
     said = listen(story)
     story.publish("f0", knows)
     story.run_until(lambda: story.status("f1").gauges["contexts_kept"] == len(knows), 5)
@@ -26,7 +26,7 @@ def test_nothing_is_vouched_for_past_offers_that_are_still_on_a_slow_link():
     story.phone("van", relay=False)
     story.settle()
     story.impair("van", delay_s=0.3)
-    knows = {context_of(road, slot): 0.9 for road in range(256) for slot in range(SLOTS)}
+    knows = {context_of(road, slot): 0.9 for road in range(256) for slot in range(SLOTS_A_MODE)}
     story.publish("van", knows)
     story.run(GRACE_S)
     poor = [one for one in story.load(["box"], [last], 2, 3) if one.node == "box"]
@@ -39,7 +39,7 @@ def test_a_batch_that_is_long_on_its_way_is_overtaken_by_no_probe():
     story.settle()
     story.impair("f0", delay_s=0.1)
     story.run(GRACE_S)
-    knows = {context_of(road, slot): 0.5 for road in range(16) for slot in range(SLOTS)}
+    knows = {context_of(road, slot): 0.5 for road in range(16) for slot in range(SLOTS_A_MODE)}
     said = listen(story)
     story.publish("f0", knows)
     story.run(GRACE_S)

@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.keeper.offers import EXPERTS
 from hivewise.routing.params import ACTIVE_S, GRACE_S, REST_S, TRUST_S
 from hivewise.routing.peer import Peer
@@ -140,7 +141,7 @@ def test_a_full_expert_costs_a_phone_no_answer_about_other_roads(seed):
 def test_a_refusal_has_a_nearby_answer_once_the_context_s_last_expert_is_gone(seed, how):
     story, riders = Story(Peer, seed=seed), ["ann", "bob", "cy"]
     story.boxes(["f0", "f1"])
-    story.publish("f1", {Story.context(ROAD >> 8, hour=9): 0.7})
+    story.publish("f1", {Story.context(ROAD >> SLOT_BITS, hour=9): 0.7})
     for name in riders:
         story.phone(name, {ROAD: 0.9}, dialable=False)
     story.settle()

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
-from hivewise.model.context import SLOTS, context_of
+from hivewise.model.context import SLOTS_A_MODE, context_of
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 from hivewise.routing.peer import Peer
 from tests.sim.test_deputies import HOT, city, deputies, rush
@@ -249,7 +249,7 @@ def test_every_offer_of_a_large_summary_arrives_from_another_map(seed):
         Peer, seed=seed, links="none", city=CityMap(replace(r, x=r.x + 10) for r in roads)
     )
     story.fog("f0")
-    knows = {context_of(road, slot): 0.5 for road in range(64) for slot in range(SLOTS)}
+    knows = {context_of(road, slot): 0.5 for road in range(64) for slot in range(SLOTS_A_MODE)}
     story.phone("van", knows, relay=False, city=CityMap(roads))
     story.settle()
     assert story.status("f0").gauges["contexts_kept"] == len(knows)

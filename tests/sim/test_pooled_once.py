@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.messages import Report, pack
 from hivewise.routing.peer import Peer
 from tests.sim.poor_answers import ROAD
@@ -43,7 +44,7 @@ def test_an_ask_of_a_lost_run_does_not_hide_the_opinion_of_the_present_one():
         story.phone(name, {ROAD: confidence}, dialable=False)
     story.settle()
     assert story.load(["f0"], [ROAD], 4, 2)[-1].outcome.consensus.experts == 2
-    offers = [(story.network.city.zone_of[ROAD >> 8], 1, pack([(ROAD, 800)]))]
+    offers = [(story.network.city.zone_of[ROAD >> SLOT_BITS], 1, pack([(ROAD, 800)]))]
     lost_run = Report("bob", 1, b"old key!" * 4, 1, ["f1"], True, 100_000, offers)
     story.network.call(story.devices["f0"], lambda router: router.hub.keeper.take([lost_run]))
     assert story.ask("f0", ROAD, deadline_ms=150).outcome.consensus.experts == 2

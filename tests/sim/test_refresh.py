@@ -1,5 +1,6 @@
 """A refresh sends checksums in place of offers, and still mends a keeper's table."""
 
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.messages import Deliver
 from hivewise.routing.params import OFFER_MEMORY_S, REFRESH_S
 from tests.sim.poor_answers import ROAD, hubs, town
@@ -31,7 +32,7 @@ def test_offers_that_stand_are_remembered_without_being_sent_again(seed):
 
 def test_a_keeper_whose_copy_differs_is_sent_the_offers_again(seed):
     story, keeper = settled_town(seed)
-    held, zone = holding_of(keeper, "low"), story.network.city.zone_of[ROAD >> 8]
+    held, zone = holding_of(keeper, "low"), story.network.city.zone_of[ROAD >> SLOT_BITS]
     offers = held.offers
     keeper.take([held.report(zone, offers[:12], 0.0)])
     assert held.offers != offers

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import SLOT_MASK
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.messages import Ask, AskReply, Query, Routed
@@ -63,7 +64,7 @@ def test_an_ask_for_a_volunteer_is_not_passed_to_a_rival_in_its_seat(seed):
     asked, said = story.ask("f0", Story.context(100), hop_limit=0), listen(story)
     asked.hop_limit = 8
     (query,) = story.asked
-    ask = Ask(1, 7, ROAD & 255, 0, query, keeper=seats[1], expert="eve", for_home=True)
+    ask = Ask(1, 7, ROAD & SLOT_MASK, 0, query, keeper=seats[1], expert="eve", for_home=True)
     tell(story, "f0", "f1", Routed(*seats, 1, ask))
     story.run(1)
     assert asked.visits == ["f0", "f1"]

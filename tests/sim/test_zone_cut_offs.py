@@ -5,6 +5,7 @@ from math import inf
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.hub.home.registration import ZoneCutOffs
 from hivewise.routing.hub.keeper.cut_offs import CutOffTable
 from hivewise.routing.hub.keeper.offers import EXPERTS, OfferTable
@@ -143,7 +144,7 @@ def test_resting_phones_call_in_groups_that_share_a_check(seed):
 
 def test_a_keeper_that_has_just_rejoined_sends_no_cut_off_from_before():
     story = crowd(1, [0.9] * EXPERTS, boxes=4)
-    hub, zone = story.devices["f0"].router.hub, story.network.city.zone_of[ROAD >> 8]
+    hub, zone = story.devices["f0"].router.hub, story.network.city.zone_of[ROAD >> SLOT_BITS]
 
     def cut_off():
         hub.keeper.on_check(hub.mesh.seat, Check(0, [(zone, 0)]))
@@ -183,7 +184,9 @@ class Zone:
 
 
 def heights(cut_offs):
-    ranks = {s << 8 | slot: r for s, slots in cut_offs.ranks.items() for slot, r in slots.items()}
+    ranks = {
+        s << SLOT_BITS | slot: r for s, slots in cut_offs.ranks.items() for slot, r in slots.items()
+    }
     return {context: confidence_of(rank) for context, rank in ranks.items() if rank}
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.peer import Peer
 
 any_seed = pytest.mark.parametrize("seed", range(1, 1 + int(os.environ.get("HIVEWISE_SEEDS", 1))))
@@ -54,7 +55,7 @@ def visit_share(asked, name):
 
 def keepers(story, context):
     """The running hubs that keep a context's zone."""
-    zone = story.network.city.zone_of[context >> 8]
+    zone = story.network.city.zone_of[context >> SLOT_BITS]
     hubs = ((name, d.router.hub) for name, d in story.devices.items() if d.state != "down")
     return [name for name, hub in hubs if hub is not None and zone in hub.keeper.zones]
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hivewise.api.device import Switches
 from hivewise.model.areas import Area
+from hivewise.model.context import SLOT_BITS
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import Receipt, Store, StoreDamaged, StoreUnwritable
 from tests.store.trips import (
@@ -43,7 +44,7 @@ def assert_whole(store):
     assert (store.count, shown(store), wishes.areas) == (13, {}, (Area(3000, 0, 10),))
     assert (wishes.share, wishes.relay, wishes.suspended) == (False, True, True)
     store.switch(Switches(share=True))
-    assert [context >> 8 for context in sorted(shown(store))] == [1, 2, 4]
+    assert [context >> SLOT_BITS for context in sorted(shown(store))] == [1, 2, 4]
 
 
 def test_it_opens_whole_and_takes_no_smaller_step(former, start, tmp_path):

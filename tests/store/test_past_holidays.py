@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.context import SLOT_BITS
 from tests.store.trips import MORNING, TODAY, erase, shown, trip
 
 
@@ -41,7 +42,7 @@ def test_a_trip_that_a_holiday_left_behind_follows_its_road_until_it_is_erased(s
             store.set_map(new)
         else:
             store = start(city=new, calendar=Calendar.of(holidays=holidays))
-        assert shown(store) == {trips[0].context_in(Calendar.of()) + (shift << 8): before}
+        assert shown(store) == {trips[0].context_in(Calendar.of()) + (shift << SLOT_BITS): before}
     erase(store := start(city=new, calendar=Calendar.of(holidays=holidays)), ids=[trips[1].id])
     [after] = shown(store).values()
     assert after.seconds < 63 < before.seconds

@@ -10,7 +10,7 @@ from bench.rivals.central.connection import Connect
 from bench.rivals.offers import in_messages, own_confidences
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
-from hivewise.model.context import Context, context_of, split
+from hivewise.model.context import SLOT_BITS, Context, context_of, split
 from hivewise.node.runtime import reactor
 from hivewise.routing.interface import Answer, Host, Outcome, Status
 
@@ -34,7 +34,7 @@ class Device(Rival):
     def published(self, contexts: Iterable[Context]) -> None:
         by_shard: dict[int, list[Context]] = {}
         for context in contexts:
-            by_shard.setdefault(m.shard_of(context >> 8, self._shards), []).append(context)
+            by_shard.setdefault(m.shard_of(context >> SLOT_BITS, self._shards), []).append(context)
         for shard, there in by_shard.items():
             for offers in in_messages(own_confidences(self.host.model, there)):
                 self._tell(shard, m.Offers(*self._header(0), offers))

@@ -23,7 +23,7 @@ from kademlia.storage import IStorage
 from kademlia.utils import digest
 
 from bench.rivals.offers import Confidences, OfferTable, in_messages
-from hivewise.model.context import Context, context_of, split
+from hivewise.model.context import SLOT_BITS, Context, context_of, split
 
 Holders: TypeAlias = list[tuple[int, str]]
 """Thousandths and the name of a gateway, the most confident first."""
@@ -132,7 +132,7 @@ class KademliaIndex:
         return not self._unwritten
 
     def _replicas_of(self, context: Context) -> list[Node]:
-        segment = context >> 8
+        segment = context >> SLOT_BITS
         if segment not in self._placement:
             key, protocol = Node(_key(context)), self._protocol
             boxes = [protocol.source_node, *protocol.router.find_neighbors(key)]

@@ -3,7 +3,7 @@
 from typing import Literal, TypeAlias
 
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 
 Grain: TypeAlias = Literal["zone", "segment", "context"]
 """A cell is one context, or all contexts of one weather in a segment or a zone."""
@@ -13,8 +13,8 @@ def cell_of(context: Context, grain: Grain, city: CityMap) -> int:
     """Cells have the form of contexts, so that the same messages carry both."""
     if grain == "context":
         return context
-    segment, weather = context >> 8, context & 3
-    return (segment if grain == "segment" else city.zone_of[segment]) << 8 | weather
+    segment, weather = context >> SLOT_BITS, context & 3
+    return (segment if grain == "segment" else city.zone_of[segment]) << SLOT_BITS | weather
 
 
 class Summary:

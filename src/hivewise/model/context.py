@@ -1,37 +1,58 @@
-"""A context is (segment, days, hour, weather), packed into one integer.
+"""A context is (segment, mode, days, hour, weather), packed into one integer.
 
-The low byte is the *slot*: days, hour and weather. The rest is the segment. A segment id may use
-all of 64 bits, so files and messages carry segment and slot apart.
+The low bits are the *slot*: mode, days, hour and weather. The rest is the segment. A segment id may
+use all of 64 bits, so files and messages carry segment and slot apart.
+
+The turn that a rider takes at the road's end is no part of a context. See journal/contexts.md.
 """
 
 from typing import Final, Literal, TypeAlias
 
 Weather: TypeAlias = Literal["clear", "rain", "snow", "fog"]
 Days: TypeAlias = Literal["weekday", "weekend"]
+Mode: TypeAlias = Literal["car", "bus", "bike", "walk"]
 Context: TypeAlias = int
 
 WEATHERS: Final[tuple[Weather, ...]] = ("clear", "rain", "snow", "fog")
 DAYS: Final[tuple[Days, ...]] = ("weekday", "weekend")
-SLOTS: Final = len(DAYS) * 24 * len(WEATHERS)
+MODES: Final[tuple[Mode, ...]] = ("car", "bus", "bike", "walk")
+SLOTS_A_MODE: Final = len(DAYS) * 24 * len(WEATHERS)
+SLOTS: Final = len(MODES) * SLOTS_A_MODE
+SLOT_BITS: Final = 10
+SLOT_MASK: Final = (1 << SLOT_BITS) - 1
 NIGHT_PACE, DAY_PACE, RUSH_PACE = 1.0, 1.2, 1.5
 """Rules of thumb: a typical time in clear weather, as a multiple of the free-flow time."""
 
 
-def slot_of(days: Days, hour: int, weather: Weather) -> int:
-    return (DAYS.index(days) * 24 + hour) * 4 + WEATHERS.index(weather)
+def slot_of(days: Days, hour: int, weather: Weather, mode: Mode = "car") -> int:
+    return ((MODES.index(mode) * 2 + DAYS.index(days)) * 24 + hour) * 4 + WEATHERS.index(weather)
 
 
 def describe_slot(slot: int) -> tuple[Days, int, Weather]:
-    return DAYS[slot // 96], slot // 4 % 24, WEATHERS[slot % 4]
+    return DAYS[slot // 96 % 2], slot // 4 % 24, WEATHERS[slot % 4]
+
+
+def mode_of(slot: int) -> Mode:
+    return MODES[slot // SLOTS_A_MODE]
+
+
+def with_mode(slot: int, mode: Mode) -> int:
+    return MODES.index(mode) * SLOTS_A_MODE + slot % SLOTS_A_MODE
+
+
+def slots_like(slot: int) -> range:
+    """The slots of the same mode, itself among them. No other may stand in for it."""
+    first = slot - slot % SLOTS_A_MODE
+    return range(first, first + SLOTS_A_MODE)
 
 
 def context_of(segment: int, slot: int) -> Context:
-    return segment << 8 | slot
+    return segment << SLOT_BITS | slot
 
 
 def split(context: Context) -> tuple[int, int]:
     """The segment and the slot."""
-    return context >> 8, context & 255
+    return context >> SLOT_BITS, context & SLOT_MASK
 
 
 def usual_pace(slot: int) -> float:

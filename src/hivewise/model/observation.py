@@ -7,7 +7,7 @@ from typing import Final, TypeAlias
 import msgspec
 
 from hivewise.model.calendar import USUAL, Calendar
-from hivewise.model.context import WEATHERS, Context, Weather, context_of
+from hivewise.model.context import MODES, WEATHERS, Context, Mode, Weather, context_of, with_mode
 
 MIN_SECONDS: Final = 0.001
 MAX_SECONDS: Final = 86_400
@@ -35,18 +35,38 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     So a second import of the file adds nothing.
     """
+    mode: Mode | None = None
+    """With none, the device's default. Failing that it is a car, unless it looks like a walk."""
+    source: str | None = None
+    """The log or app that it came from. Ids and equal rows count once in each source."""
+    journey: str | None = None
+    """The same for all the legs of one journey, however many calls bring them."""
+    paused: bool = False
+    """The rider chose to stop on this leg, so it is stored but not counted."""
+    ongoing: bool = False
+    """More legs of its journey will follow, so a phone goes on holding the journey back."""
+    next_segment: int | None = None
+    """The road that the rider turned into. With none, that of the journey's next leg."""
 
     def __post_init__(self) -> None:
         if not -(2**63) <= self.segment < 2**63:
             raise ValueError(f"segment {self.segment} does not fit in 64 bits")
+        if self.next_segment is not None and not -(2**63) <= self.next_segment < 2**63:
+            raise ValueError(f"next_segment {self.next_segment} does not fit in 64 bits")
+        if self.mode is not None and self.mode not in MODES:
+            raise ValueError(f"mode {self.mode!r} is not one of {', '.join(MODES)}")
         if self.weather not in WEATHERS:
             raise ValueError(f"weather {self.weather!r} is not one of {', '.join(WEATHERS)}")
         if not MIN_SECONDS <= self.seconds <= MAX_SECONDS:
             raise ValueError(
                 f"seconds must be from {MIN_SECONDS} to {MAX_SECONDS}, not {self.seconds}"
             )
-        if self.id is not None and not 0 < len(self.id.encode()) <= MAX_ID_BYTES:
-            raise ValueError(f"id must be 1 to {MAX_ID_BYTES} bytes long")
+        if self.id is not None:
+            _check_name("id", self.id)
+        if self.source is not None:
+            _check_name("source", self.source)
+        if self.journey is not None:
+            _check_name("journey", self.journey)
         if not 0 <= self.repeat < 2**31:
             raise ValueError(f"repeat must be from 0 to {2**31 - 1}, not {self.repeat}")
 
@@ -59,10 +79,16 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
         return self.context_in(USUAL)
 
     def context_in(self, calendar: Calendar) -> Context:
-        return context_of(self.segment, calendar.slot_at(self.time, self.weather))
+        slot = calendar.slot_at(self.time, self.weather)
+        return context_of(self.segment, with_mode(slot, self.mode) if self.mode else slot)
 
     def sample(self, calendar: Calendar = USUAL) -> Sample:
         return self.context_in(calendar), self.time.toordinal(), self.seconds
+
+
+def _check_name(field: str, name: str) -> None:
+    if not 0 < len(name.encode()) <= MAX_ID_BYTES:
+        raise ValueError(f"{field} must be 1 to {MAX_ID_BYTES} bytes long")
 
 
 def row_text(segment: int, time: datetime, weather: Weather, seconds: float) -> str:

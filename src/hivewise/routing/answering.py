@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import MAX_DEADLINE_S, NO_QUERY, Answer, Host
 from hivewise.routing.messages import MAX_BESIDE, Ask, AskReply, unpack
@@ -46,7 +46,10 @@ class Answering:
 
     def own(self, context: Context) -> Answer | None:
         host = self._host
-        if context not in self._estimates or (zone := host.city.zone_of.get(context >> 8)) is None:
+        if (
+            context not in self._estimates
+            or (zone := host.city.zone_of.get(context >> SLOT_BITS)) is None
+        ):
             return None
         if self._calendars.withholds(context):
             return None
@@ -92,13 +95,13 @@ class Answering:
             if other.number is None and link is not None and link.other_map is not None:
                 return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")  # landmarks are coming
             return AskReply(ask.nonce, 0, None, [], ask.keeper, "no_road")
-        answer = self.own(segment << 8 | ask.slot)
+        answer = self.own(segment << SLOT_BITS | ask.slot)
         # It cannot tell which of its answers share the keeper's zone, so any change ends the lease.
         return AskReply(ask.nonce, self._summary.stamp, answer, [], ask.keeper)
 
     def reply_to(self, ask: Ask) -> AskReply:
         """For a keeper with this node's map."""
-        context = ask.segment << 8 | ask.slot
+        context = ask.segment << SLOT_BITS | ask.slot
         answer = self.own(context)
         beside = self._beside(context) if ask.first and answer is not None else []
         stamp = self._summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
@@ -106,12 +109,12 @@ class Answering:
 
     def _beside(self, context: Context) -> list[tuple[int, int, int, Estimate]]:
         """They fit in the same packet, and each saves this node a wake-up when it is wanted."""
-        model, slot = self._host.model, context & 255
-        offers = self._summary.offers.get(self._host.city.zone_of[context >> 8], b"")
-        alike = [(abs((c & 255) - slot), c) for c in unpack(offers[:_LOOKED_AT_BYTES])]
+        model, slot = self._host.model, context & SLOT_MASK
+        offers = self._summary.offers.get(self._host.city.zone_of[context >> SLOT_BITS], b"")
+        alike = [(abs((c & SLOT_MASK) - slot), c) for c in unpack(offers[:_LOOKED_AT_BYTES])]
         others = [c for gap, c in sorted(alike) if gap <= _ALIKE and c != context]
         return [
-            (c >> 8, c & 255, model.version_of(c), self._estimates[c])
+            (c >> SLOT_BITS, c & SLOT_MASK, model.version_of(c), self._estimates[c])
             for c in others[:MAX_BESIDE]
             if c in self._estimates and not self._calendars.withholds(c)
         ]

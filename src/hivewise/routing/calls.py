@@ -13,7 +13,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import Agenda, Timer, cancel
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.routing.interface import Answer, Outcome, Reason, Step
 from hivewise.routing.labels import near, pass_on
 from hivewise.routing.messages import InformedQuery, Query, Reply, Road, pack_seats
@@ -134,11 +134,17 @@ class Call:
         if (resending or self.interim is not None) and link.open:
             left_ms, explain = max(self._spare_ms(way), 0), self.steps is not None
             query = (Query if self.known is None else InformedQuery)(
-                self.id, context >> 8, context & 255, left_ms, self.hops_left, self.visited, explain
+                self.id,
+                context >> SLOT_BITS,
+                context & SLOT_MASK,
+                left_ms,
+                self.hops_left,
+                self.visited,
+                explain,
             )
             query.salt = self.salt
             if link.other_map is not None:
-                query.road = self.road or link.other_map.describe(context >> 8)
+                query.road = self.road or link.other_map.describe(context >> SLOT_BITS)
             if isinstance(query, InformedQuery):
                 query.answer = self.known
             if self.avoid:

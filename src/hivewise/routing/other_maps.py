@@ -15,6 +15,7 @@ from random import Random
 from typing import Final
 
 from hivewise.model.citymap import ZONE_M, CityMap, Segment, junctions
+from hivewise.model.context import SLOT_BITS, SLOT_MASK
 from hivewise.model.overlay import ASKEW, SLACK_M, Overlay, overlays_of
 from hivewise.model.same_road import MapChange, Place, Way, as_long, point_of, sample_of
 from hivewise.routing.messages import (
@@ -136,7 +137,7 @@ class OtherMap:
         return describe(self._city, segment)
 
     def roads_of(self, zones: list[ZoneOffers]) -> list[Road]:
-        segments = {context >> 8 for _, _, offers in zones for context in unpack(offers)}
+        segments = {context >> SLOT_BITS for _, _, offers in zones for context in unpack(offers)}
         return [self.describe(segment) for segment in sorted(segments)]
 
     def find(self, road: Road | None) -> int | None:
@@ -223,8 +224,8 @@ class OtherMap:
         for zone, stamp, offers in zones:
             filed: dict[int, int] = {}  # several roads may be filed under one
             for context, offer in unpack(offers).items():
-                for own, in_doubt in ids.get(context >> 8, {}).items():
-                    here = own << 8 | context & 255
+                for own, in_doubt in ids.get(context >> SLOT_BITS, {}).items():
+                    here = own << SLOT_BITS | context & SLOT_MASK
                     new = marked(offer, IN_DOUBT) if in_doubt else offer
                     filed[here] = either(filed.get(here, new), new)
             result.append((zone, stamp, pack(filed.items())))

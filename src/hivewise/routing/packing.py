@@ -12,7 +12,7 @@ from math import log
 from struct import Struct
 from typing import Final, TypeAlias
 
-from hivewise.model.context import SLOTS, Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS, Context
 
 MAX_AGE_S: Final = 1.0
 """A keeper sends cut-offs that it worked out no longer ago than this."""
@@ -20,7 +20,7 @@ MAX_AGE_S: Final = 1.0
 Offers: TypeAlias = bytes
 """Contexts with a marked confidence for each, packed: hubs hold millions that they never read."""
 Ranks: TypeAlias = list[tuple[int, bytes]]
-"""By segment: a byte for each slot, then two for each one's cut-off, or 0 if it has none. For an
+"""By segment: two bytes for each slot, then two for each one's cut-off, or 0 if it has none. For an
 agent two more follow, with the mark of the keeper's road."""
 CONFIDENCE: Final = 1023
 """The bits of an offer that are not its mark."""
@@ -28,21 +28,23 @@ IN_DOUBT: Final = (1 << 14) - 1
 RESURVEY: Final = 52
 """Between the marks of two lengths that count as one road's: 5%, or 2 m on a road under 40 m."""
 _SHORT_M: Final = 40
-_OFFER: Final = Struct("!qI")
-_RANKS: Final = [Struct(f"!{count}H") for count in range(SLOTS + 1)]
+_OFFER: Final = Struct("!qQ")
+_RANKS: Final = [Struct(f"!{count}H") for count in range(2 * SLOTS + 1)]
 
 
 def pack(offers: Iterable[tuple[Context, int]]) -> Offers:
-    return b"".join([_OFFER.pack(c >> 8, value << 8 | c & 255) for c, value in offers])
+    return b"".join(
+        [_OFFER.pack(c >> SLOT_BITS, value << SLOT_BITS | c & SLOT_MASK) for c, value in offers]
+    )
 
 
 def unpack(offers: Offers) -> dict[Context, int]:
     """With their marks. Leaves out whatever no honest peer would have packed."""
     rows = _OFFER.iter_unpack(offers[: len(offers) - len(offers) % _OFFER.size])
     return {
-        segment << 8 | rest & 255: rest >> 8
+        segment << SLOT_BITS | rest & SLOT_MASK: rest >> SLOT_BITS
         for segment, rest in rows
-        if rest & 255 < SLOTS and 0 < rest >> 8 & CONFIDENCE <= 1000
+        if rest & SLOT_MASK < SLOTS and 0 < rest >> SLOT_BITS & CONFIDENCE <= 1000
     }
 
 
@@ -82,15 +84,16 @@ def confidence_of(rank: int) -> int:
 
 
 def pack_slots(slots: list[int], ranks: list[int]) -> bytes:
-    return bytes(slots) + _RANKS[len(slots)].pack(*ranks)
+    return _RANKS[2 * len(slots)].pack(*slots, *ranks)
 
 
 def unpack_slots(packed: bytes) -> dict[int, int]:
     """The mark, if there is one, is under `SLOTS`."""
-    count = min(len(packed) // 3, SLOTS)
-    slots = dict(zip(packed[:count], _RANKS[count].unpack_from(packed, count), strict=True))
-    if len(packed) == 3 * count + 2:
-        slots[SLOTS] = _RANKS[1].unpack_from(packed, 3 * count)[0]
+    count = min(len(packed) // 4, SLOTS)
+    numbers = _RANKS[2 * count].unpack_from(packed)
+    slots = dict(zip(numbers[:count], numbers[count:], strict=True))
+    if len(packed) == 4 * count + 2:
+        slots[SLOTS] = _RANKS[1].unpack_from(packed, 4 * count)[0]
     return slots
 
 
@@ -100,7 +103,7 @@ def with_mark(packed: bytes, mark: int) -> bytes:
 
 def unpack_ranks(ranks: Ranks) -> dict[Context, int]:
     return {
-        segment << 8 | slot: rank
+        segment << SLOT_BITS | slot: rank
         for segment, packed in ranks
         for slot, rank in unpack_slots(packed).items()
         if slot < SLOTS
@@ -119,8 +122,9 @@ def above(offers: Offers, incarnation: int, cut_offs: dict[int, dict[int, int]])
         ranks = cut_offs.get(segment)
         if (
             ranks is None
-            or rank_of(rest >> 8 & CONFIDENCE, incarnation) >= ranks.get(rest & 255, 0)
-            or misfit(rest >> 8, ranks.get(SLOTS, 0)) > RESURVEY
+            or rank_of(rest >> SLOT_BITS & CONFIDENCE, incarnation)
+            >= ranks.get(rest & SLOT_MASK, 0)
+            or misfit(rest >> SLOT_BITS, ranks.get(SLOTS, 0)) > RESURVEY
         ):
             passed.append(offers[start : start + size])
     return b"".join(passed)

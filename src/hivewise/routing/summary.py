@@ -5,7 +5,7 @@ from hashlib import blake2b
 from math import inf
 from typing import Final
 
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.routing.interface import Host
 from hivewise.routing.messages import (
     MAX_ADVISED_ZONES,
@@ -76,12 +76,12 @@ class OwnSummary:
         changed: dict[int, dict[Context, int]] = {}
         estimates, zone_of = self._model.estimates, self._city.zone_of
         for context in contexts:
-            if (zone := zone_of.get(context >> 8)) is not None:
+            if (zone := zone_of.get(context >> SLOT_BITS)) is not None:
                 if zone not in changed:
                     changed[zone] = unpack(self.offers.get(zone, b""))
                 estimate = None if context in self._withheld else estimates.get(context)
                 confidence = round(estimate.confidence * 1000) if estimate else 0
-                mark = mark_of(self._city.segments[context >> 8].length_m)
+                mark = mark_of(self._city.segments[context >> SLOT_BITS].length_m)
                 changed[zone][context] = marked(confidence, mark)
         self.stamp += bool(changed)
         for zone, offers in changed.items():
@@ -101,7 +101,7 @@ class OwnSummary:
             parts[-1].append((zone, self.stamps[zone], self.offers[zone]))
             size += len(self.offers[zone])
             if other_map:
-                roads += len({context >> 8 for context in unpack(self.offers[zone])})
+                roads += len({context >> SLOT_BITS for context in unpack(self.offers[zone])})
         return parts
 
     def message(self, part: list[ZoneOffers], base: int, first: bool) -> Summary:

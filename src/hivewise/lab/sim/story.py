@@ -31,7 +31,7 @@ from hivewise.lab.sim.network import Device, Network
 from hivewise.links.wire import Address
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap, Segment
-from hivewise.model.context import Context, Weather, context_of, slot_of
+from hivewise.model.context import SLOT_BITS, Context, Weather, context_of, slot_of
 from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import (
     DEFAULT_CAPACITY,
@@ -264,7 +264,9 @@ class Story:
     def resolve(self, name: str, context: Context) -> str:
         """The device that goes by this name or alias in a context's zone."""
         for device in () if name in self.devices else self.devices.values():
-            zones = {c.zone_of.get(context >> 8) for c in (device.city, self.network.city) if c}
+            zones = {
+                c.zone_of.get(context >> SLOT_BITS) for c in (device.city, self.network.city) if c
+            }
             if any(zone is not None and alias(device.alias_key, zone) == name for zone in zones):
                 return device.name
         return name

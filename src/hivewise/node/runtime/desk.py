@@ -18,7 +18,16 @@ from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import DAYS, WEATHERS, Context, Weather, slot_distance, slot_of, split
+from hivewise.model.context import (
+    DAYS,
+    SLOT_BITS,
+    WEATHERS,
+    Context,
+    Weather,
+    slot_distance,
+    slot_of,
+    split,
+)
 from hivewise.node.config import Config
 from hivewise.node.http.deadline import Deadline, question_margin_s
 from hivewise.node.runtime.calendars import Calendars
@@ -160,12 +169,12 @@ class Desk:
             raise self.off_map(segment)
         calendar = self.calendars.calendar
         if date is not None:
-            return segment << 8 | _SLOTS[calendar.days_of(date)][weather][hour]
+            return segment << SLOT_BITS | _SLOTS[calendar.days_of(date)][weather][hour]
         minute = int(_wall_clock()) // 60  # of the wall clock, which sleep and steps move too
         if minute != self._minute or calendar is not self._calendar:
             self._minute, self._todays_slots = minute, _SLOTS[calendar.days_of(self.today)]
             self._calendar = calendar
-        return segment << 8 | self._todays_slots[weather][hour]
+        return segment << SLOT_BITS | self._todays_slots[weather][hour]
 
     def for_its_date(
         self, outcome: Outcome, date: dt.date | None, asked_by: Calendar, asked_in: ZoneInfo

@@ -20,7 +20,7 @@ from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
-from hivewise.model.context import SLOTS, Context, context_of, slot_distance, split
+from hivewise.model.context import SLOTS, Context, context_of, slot_distance, slots_like, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
@@ -282,7 +282,7 @@ class Store:
         model, (segment, slot) = self._stored.model, split(context)
         if not model.private(segment) or not self._may_use(segment) or self.wishes.lost:
             return None
-        held = [other for other in range(SLOTS) if context_of(segment, other) in model.cells]
+        held = [other for other in slots_like(slot) if context_of(segment, other) in model.cells]
         for other in sorted(held, key=partial(slot_distance, slot)):
             if estimate := model.own_estimate(near := context_of(segment, other)):
                 return Snapshot(model.version, {near: estimate}, model.secret)

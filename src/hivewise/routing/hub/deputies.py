@@ -11,7 +11,7 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.home.riders import Riders
@@ -229,7 +229,7 @@ class Deputies:
             return
         for _, _, holding in row.entries[:EXPERTS]:
             if holding.expert.name == self._settings.name:
-                ask = m.Ask(0, context >> 8, context & 255, 0, first=True)
+                ask = m.Ask(0, context >> SLOT_BITS, context & SLOT_MASK, 0, first=True)
                 zone = self._zone_of[ask.segment]
                 self._leases.hold_own(holding, context, zone, self._answering.reply_to(ask))
             if context in holding.answers:
@@ -253,10 +253,12 @@ class Deputies:
         held = holding.answers
         beside = [c for c in islice(reversed(held), more * m.MAX_LENT) if c != context]
         answers: list[m.Lent] = [
-            (c >> 8, c & 255, one.version, one.estimate) if one else (c >> 8, c & 255, 0, None)
+            (c >> SLOT_BITS, c & SLOT_MASK, one.version, one.estimate)
+            if one
+            else (c >> SLOT_BITS, c & SLOT_MASK, 0, None)
             for c, one in [(c, held[c]) for c in [context, *beside][: m.MAX_LENT] if c in held]
         ]
-        self._send(links, holding, self._zone_of[context >> 8], answers)
+        self._send(links, holding, self._zone_of[context >> SLOT_BITS], answers)
 
     def _send(
         self, links: list[Neighbour], holding: Holding, zone: int,

@@ -13,7 +13,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.links.agenda import cancel
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, is_sound, outcome, refusal, thousandths
 from hivewise.routing.hub.keeper.consulting import Consultation, Consulting
@@ -94,7 +94,7 @@ class Serving:
         done: Callable[[Outcome], None],
         explain: bool,
     ) -> None:
-        agenda, zone = self._agenda, self._zone_of[context >> 8]
+        agenda, zone = self._agenda, self._zone_of[context >> SLOT_BITS]
         query = Served(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
@@ -134,7 +134,7 @@ class Serving:
             query = Served(
                 agenda,
                 query_id,
-                segment << 8 | message.slot,
+                segment << SLOT_BITS | message.slot,
                 zone,
                 agenda.now + min(message.left_ms / 1000, MAX_DEADLINE_S) - agenda.waited_s,
                 min(message.hops_left, MAX_HOP_LIMIT - len(visited)),

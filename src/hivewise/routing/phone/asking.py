@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Final
 
 from hivewise.links.agenda import cancel
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, outcome, refusal, thousandths
 from hivewise.routing.interface import Host, Outcome
@@ -80,7 +80,7 @@ class Asking:
         done: Callable[[Outcome], None],
         explain: bool,
     ) -> None:
-        agenda, zone = self._agenda, self._zone_of[context >> 8]
+        agenda, zone = self._agenda, self._zone_of[context >> SLOT_BITS]
         self._homes.note_question()
         question = self.pending[query_id] = Question(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain

@@ -5,6 +5,7 @@ from typing import Final
 
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.packing import RESURVEY, Ranks, above, mark_of, misfit, unpack_slots
@@ -99,20 +100,20 @@ class Registration:
         stamp, touched = 0, dict[int, list[tuple[int, int]]]()
         for theirs, their_stamp, offers in zones:
             for context in unpack(sent.offers.get(theirs, b"") + offers):
-                if (zone := city.zone_of.get(context >> 8)) is not None:
+                if (zone := city.zone_of.get(context >> SLOT_BITS)) is not None:
                     touched[zone] = []
                     sent.sources.setdefault(zone, set()).add(theirs)
             sent.offers[theirs], stamp = offers, max(stamp, their_stamp)
         sources = {theirs for zone in touched for theirs in sent.sources[zone]}
         near = [offers for theirs, offers in sent.offers.items() if theirs in sources]
         for offer in unpack(b"".join(near)).items():
-            found = touched.get(city.zone_of.get(offer[0] >> 8, -1))
+            found = touched.get(city.zone_of.get(offer[0] >> SLOT_BITS, -1))
             if found is not None and (mixed or not self._is_rebuilt(*offer, city)):
                 found.append(offer)
         return [(zone, stamp, pack(offers)) for zone, offers in touched.items()]
 
     def _is_rebuilt(self, context: int, offer: int, city: CityMap) -> bool:
-        road = city.segments[context >> 8]
+        road = city.segments[context >> SLOT_BITS]
         return road.segment in self.rebuilt and misfit(offer, mark_of(road.length_m)) > RESURVEY
 
     def above_cut_offs(self, zone: int) -> Offers:

@@ -6,6 +6,7 @@ from itertools import islice
 from math import inf
 from typing import Final
 
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing import messages as m
 from hivewise.routing.hub.keeper.keeper import Keeper, Zone
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -93,7 +94,7 @@ class CatchingUp:
         cut_offs = [
             (context, cut_off)
             for context in table.with_fallen_cut_offs(zone.holdings.values())
-            if self._zone_of.get(context >> 8) == number
+            if self._zone_of.get(context >> SLOT_BITS) == number
             and (cut_off := table.rows[context].fallen_cut_off(now))
         ]
         standing = zone.cut_offs.since(0)[1]

@@ -4,7 +4,7 @@ from functools import cache
 from typing import Final
 
 from hivewise.model.consensus import Consensus, weigh
-from hivewise.model.context import SLOTS, Context, slot_distance
+from hivewise.model.context import SLOT_MASK, Context, slot_distance, slots_like
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
@@ -32,7 +32,7 @@ _TIE: Final = 0.98
 
 @cache
 def _stand_ins(slot: int) -> list[int]:
-    return sorted(range(SLOTS), key=lambda other: slot_distance(slot, other))[1:]
+    return sorted(slots_like(slot), key=lambda other: slot_distance(slot, other))[1:]
 
 
 def _has_restarted(holding: Holding, minus: int, row: Row) -> bool:
@@ -118,8 +118,8 @@ class Consulting:
 
     def _look_nearby(self, query: Consultation) -> bool:
         """Turns to the next nearest slot with an expert to ask. Returns whether there is one."""
-        road, slots = query.context & ~255, _stand_ins(query.context & 255)
-        tried = 0 if query.target == query.context else slots.index(query.target & 255) + 1
+        road, slots = query.context & ~SLOT_MASK, _stand_ins(query.context & SLOT_MASK)
+        tried = 0 if query.target == query.context else slots.index(query.target & SLOT_MASK) + 1
         for slot in slots[tried:]:
             row = self._rows.get(road | slot)
             if row is not None and any(holding.expert.present for _, _, holding in row.entries):
@@ -537,7 +537,7 @@ class Consulting:
         if query.referred is not None:
             keeper, best = query.referred[0].keeper, max(best, query.referred[0].cut_off)
         if query.target != query.context:
-            nearby = None if answer is None else (query.target & 255, answer, disputed)
+            nearby = None if answer is None else (query.target & SLOT_MASK, answer, disputed)
             if (refused := query.refused) is not None:
                 return Reply(0, 0, None, refused.reason, best=refused.best, nearby=nearby)
             row = self._rows.get(query.context)

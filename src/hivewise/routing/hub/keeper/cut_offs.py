@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from math import inf
 
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.routing.hub.keeper.offers import Holding, Row
 from hivewise.routing.packing import Ranks, pack_slots, unpack
 
@@ -52,10 +52,10 @@ class CutOffTable:
                 self.stale.add(context)
 
     def _set(self, context: Context, rank: int, version: int) -> None:
-        segment, slot = self._segments.get(context >> 8), context & 255
+        segment, slot = self._segments.get(context >> SLOT_BITS), context & SLOT_MASK
         if rank != (0 if segment is None else segment.ranks.get(slot, 0)):
             if segment is None:
-                segment = self._segments[context >> 8] = _Segment()
+                segment = self._segments[context >> SLOT_BITS] = _Segment()
             segment.ranks[slot], segment.set_by[slot], segment.whole = rank, version, b""
             self.version = segment.version = version
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Final
 
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.routing import messages as m
 from hivewise.routing.hub.keeper.cut_offs import CutOffTable
 from hivewise.routing.hub.keeper.offers import Holding, OfferTable
@@ -178,7 +178,7 @@ class Keeper:
     def _within(self, number: int, offers: m.Offers) -> m.Offers:
         """Otherwise one device could have several entries in a row, or rows off the map."""
         zone_of, every = self._city.zone_of, m.unpack(offers)
-        own = [offer for offer in every.items() if zone_of.get(offer[0] >> 8) == number]
+        own = [offer for offer in every.items() if zone_of.get(offer[0] >> SLOT_BITS) == number]
         return offers if len(own) == len(every) else m.pack(own)
 
     def on_check(self, home: int, check: m.Check) -> None:
@@ -215,7 +215,10 @@ class Keeper:
             return
         now, fallen = self._agenda.now, dict[int, list[tuple[Context, int]]]()
         for context in self.table.to_recheck:
-            number, row = self._city.zone_of.get(context >> 8, -1), self.table.rows.get(context)
+            number, row = (
+                self._city.zone_of.get(context >> SLOT_BITS, -1),
+                self.table.rows.get(context),
+            )
             if (zone := self.zones.get(number) or self.others.get(number)) is not None:
                 zone.cut_offs.stale.add(context)
             if row is not None and (cut_off := row.cut_off_to_reopen(now)):

@@ -18,7 +18,7 @@ from typing import Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.link import PAGING_S
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.routing.calls import MAX_TRIES, SUSPECT_AT_TRY, Call, is_sound, resend_s
 from hivewise.routing.hub.keeper.offers import Expert, Holding, OfferTable
 from hivewise.routing.hub.keeper.reaching import Reaching, Route
@@ -38,7 +38,7 @@ _BUSY_S: Final = 1.0
 
 
 def _road_key(expert: Expert, context: Context) -> int:
-    return context >> 8 << 64 | expert.incarnation
+    return context >> SLOT_BITS << 64 | expert.incarnation
 
 
 class Fetch:
@@ -162,9 +162,15 @@ class Leases:
         query = starter.id if live and starter is not None else None
         first = fetch.first = context not in fetch.holding.answers
         ask = Ask(
-            fetch.nonce, context >> 8, context & 255, self._map, query, not fetch.urgent, first
+            fetch.nonce,
+            context >> SLOT_BITS,
+            context & SLOT_MASK,
+            self._map,
+            query,
+            not fetch.urgent,
+            first,
         )
-        ask.road = describe(self._city, context >> 8)  # the expert's map is not known here
+        ask.road = describe(self._city, context >> SLOT_BITS)  # the expert's map is not known here
         ask.salt = starter.salt if live and starter is not None else 0
         ask.run = 0 if query is None else fetch.run
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
@@ -288,7 +294,7 @@ class Leases:
         self._confirm(holding, loan.stamp, asked_at)
         for segment, slot, version, estimate in loan.answers:
             answer = None if estimate is None else Answer(loan.name, version, estimate)
-            self._keep(holding, segment << 8 | slot, answer)
+            self._keep(holding, segment << SLOT_BITS | slot, answer)
         return holding
 
     def _confirm(self, holding: Holding, stamp: int, asked_at: float) -> None:
@@ -313,7 +319,7 @@ class Leases:
         self._keep(holding, fetch.context, answer)
         for segment, slot, version, estimate in reply.beside:
             if self._zone_of.get(segment) == fetch.zone:
-                self._keep(holding, segment << 8 | slot, Answer(name, version, estimate))
+                self._keep(holding, segment << SLOT_BITS | slot, Answer(name, version, estimate))
 
     def _keep(self, holding: Holding, context: Context, answer: Answer | None) -> None:
         if context in holding.answers:

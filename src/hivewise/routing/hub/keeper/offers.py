@@ -6,7 +6,7 @@ from math import inf
 from typing import Final, TypeAlias
 
 from hivewise.model.citymap import Segment
-from hivewise.model.context import Context
+from hivewise.model.context import SLOT_BITS, Context
 from hivewise.model.estimate import Consensus
 from hivewise.routing.interface import Answer
 from hivewise.routing.labels import FallenCutOff, known_to_all, near
@@ -355,8 +355,8 @@ class OfferTable:
         usable, doubted = dict[Context, int](), dict[Context, int]()
         segment, mark = None, 0
         for context, offer in unpack(offers).items():
-            if context >> 8 != segment:
-                road = self._roads.get(segment := context >> 8)
+            if context >> SLOT_BITS != segment:
+                road = self._roads.get(segment := context >> SLOT_BITS)
                 mark = 0 if road is None else mark_of(road.length_m)
             if (gap := misfit(offer, mark)) <= 2 * RESURVEY:
                 (usable if 0 <= gap <= RESURVEY else doubted)[context] = offer & CONFIDENCE
