@@ -57,6 +57,10 @@ class Settings:
     """Whether the config names no seeds. `seeds` is also empty until their names resolve."""
     restored: bool = False
     """Whether its files are from a backup, so that its memory may lack a cut that it was in."""
+    deposit_s: float = 0.0
+    """The network's lease on deposits. With 0, every phone is asked live."""
+    live: bool = False
+    """Whether this phone has chosen to be asked live all the same."""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -91,6 +95,7 @@ class Outcome(msgspec.Struct, gc=False):
     best_confidence: float | None = None
     """Beside a degraded answer: the highest offer that its keeper or its asker knows of."""
     nearby_disputed: bool = False
+    deposited: bool = False
 
 
 class AlreadyInitialised(Exception):
@@ -114,6 +119,33 @@ class Observer:
 
     def sent(self, to: str, message: msgspec.Struct) -> None:
         """A message is about to be encoded and encrypted."""
+
+    def deposited(self, zone: int) -> None:
+        """This device has sent its answers in a zone toward the keepers."""
+
+    def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
+        """The zone's keepers have its offers safe, as they were so long ago."""
+
+    def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
+        """This hub made a reply from these answers."""
+
+    def holds(self, zone: int, contexts: int) -> None:
+        """For so many contexts it holds others' offers. Call each minute, for each such zone."""
+
+    def keeps(self, zone: int, keepers: list[str]) -> None:
+        """By its list of hubs, it is among these keepers of a zone."""
+
+
+class Shelf:
+    """What a router must keep through a power loss. This one keeps nothing."""
+
+    def read(self) -> dict[bytes, bytes]:
+        """All of it. Call once, at the start."""
+        return {}
+
+    def write(self, changes: dict[bytes, bytes | None], saved: Callable[[], None]) -> None:
+        """Atomic, and in order. None deletes. `saved` is called once it is durable."""
+        saved()
 
 
 class Dates(Protocol):
@@ -167,6 +199,11 @@ class Host:
     """How long the node has already run, if this router takes over from another."""
     dates: Dates | None = None
     """None in a simulation, whose nodes all date alike."""
+    outdated: Callable[[], bool] = lambda: False
+    """Whether the model dates its trips by a calendar that the city no longer has."""
+    shelf: Shelf = field(default_factory=Shelf)
+    wall: Callable[[], float] = lambda: 0.0
+    """Unix time by this device's clock, which may be wrong or be reset."""
 
 
 @dataclass(slots=True)
@@ -180,6 +217,8 @@ class Status:
     gauges: dict[str, float] = field(default_factory=dict)
     counters: dict[str, int] = field(default_factory=dict)
     warnings: list[str] = field(default_factory=list)
+    shared_s: float | None = None
+    """While a change has no receipt: how much longer the old answers may be served."""
 
 
 class Router(Protocol):
