@@ -3,6 +3,7 @@
 from contextlib import AbstractContextManager, nullcontext
 from typing import Final, NamedTuple
 
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
 from hivewise.routing.interface import Answer, Host, Observer
 
@@ -44,6 +45,9 @@ class Rival:
             return False
         self._booked_until = max(self._booked_until, now) + 1 / self.host.settings.capacity
         return True
+
+    def set_city(self, city: CityMap) -> None:
+        self.host.city = city
 
     def cork(self) -> None:
         pass

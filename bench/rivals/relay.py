@@ -146,6 +146,7 @@ class Relay(Rival, ABC):
         hop_limit: int,
         done: Callable[[Outcome], None],
         explain: bool = False,
+        exit: int | None = None,
     ) -> None:
         def report(search: Search, reason: Reason | None) -> None:
             reason = reason or (None if search.answer else "unknown")

@@ -35,13 +35,13 @@ REPORTED = {
     "Routed.body": m.Routed(32, 33, 1, m.AskReply(1, 0, ANSWER)),
 }
 CARRIED = {
-    "Answer": "node version estimate",
+    "Answer": "node version estimate outdated",
     "Estimate": "seconds low_s high_s confidence count variance entropy stops",
     "Report": "name incarnation alias_key version homes present remember_ms zones",
     "Referral": "keeper sure cut_off experts",  # `cut_off` is an offer's, as `Reply.best` is
 }
 """The insides of what is reported."""
-QUERY = "id segment slot left_ms hops_left visited explain avoid salt road"
+QUERY = "id segment slot left_ms hops_left visited explain avoid salt road exit"
 PLAIN = {
     "Query": QUERY,
     "InformedQuery": QUERY,

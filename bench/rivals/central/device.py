@@ -47,6 +47,7 @@ class Device(Rival):
         hop_limit: int,
         done: Callable[[Outcome], None],
         explain: bool = False,
+        exit: int | None = None,
     ) -> None:
         self.observer.visited(query_id, None)
         own = self.own_answer(context)

@@ -24,7 +24,7 @@ _FIGURES: Final = ("confidence", "seconds", "low_s", "high_s", "variance", "entr
 _VISIT: Final = np.dtype([("id", "<i8"), ("at_s", "<f8"), ("mark", "u1")])
 _STATEMENT: Final = np.dtype(
     [
-        *[("at_s", "<f8"), ("model_version", "<i8"), ("segment", "<i8"), ("slot", "u1")],
+        *[("at_s", "<f8"), ("model_version", "<i8"), ("segment", "<i8"), ("slot", "<u2")],
         *[(name, "<f8") for name in _FIGURES[:-1]],
         *[("count", "<u4"), ("mark", "u1")],
     ]

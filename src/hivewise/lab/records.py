@@ -28,7 +28,7 @@ VISIT: Final = Struct("<qdB")
 """Query id, time, and one of the three marks below. The unwritten end of a tape has mark 0."""
 OWN, SERVED, BUSY = 1, 2, 3
 
-STATEMENT: Final = Struct("<dqqB6dIB")
+STATEMENT: Final = Struct("<dqqH6dIB")
 """Time, version, segment, slot, confidence, seconds, low_s, high_s, variance, entropy, count,
 and a mark below."""
 PUBLISHED, ANSWER, OFFER, HEARSAY, STOPS = 1, 2, 3, 4, 5

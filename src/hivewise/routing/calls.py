@@ -77,6 +77,7 @@ class Call:
         self.agenda = agenda
         self.id, self.context, self.zone = query_id, context, zone
         self.salt = 0
+        self.exit: int | None = None
         self.road: Road | None = None
         """The asker's, if this hub's map has another version of it, and so only passes it on."""
         self.deadline, self.hops_left = deadline, hops_left
@@ -142,7 +143,7 @@ class Call:
                 self.visited,
                 explain,
             )
-            query.salt = self.salt
+            query.salt, query.exit = self.salt, self.exit
             if link.other_map is not None:
                 query.road = self.road or link.other_map.describe(context >> SLOT_BITS)
             if isinstance(query, InformedQuery):
@@ -294,6 +295,8 @@ def outcome(reply: Reply, name: str, public: str) -> Outcome:
             own = other.node == public
             refused.nearby = slot, Answer(name, other.version, other.estimate) if own else other
         return refused
+    if answer.outdated and reason is None:
+        reason = "catching_up"
     if answer.node == public:
         answer = Answer(name, answer.version, answer.estimate)
     if pooled is not None and not isfinite(pooled.seconds + pooled.low_s + pooled.high_s):

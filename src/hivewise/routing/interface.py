@@ -67,6 +67,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     node: str
     version: int
     estimate: Estimate
+    outdated: bool = False
+    """Whether its node had yet to adopt the city's calendar. Such an answer is always labelled."""
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -177,12 +179,13 @@ class Dates(Protocol):
         """Whether its answer would be another by one of those."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Host:
     """All that a router is given."""
 
     settings: Settings
     city: CityMap
+    """`Router.set_city` replaces it, so a router keeps no other reference to it."""
     model: Published
     agenda: Agenda
     wire: Wire
@@ -232,11 +235,16 @@ class Router(Protocol):
         hop_limit: int,
         done: Callable[[Outcome], None],
         explain: bool = False,
+        exit: int | None = None,
     ) -> None:
         """Calls `done` once, perhaps at once, and at the latest `deadline_s` from now.
 
         The id is below 2**63, and need not be unique. The segment is on the map.
+        With an `exit`, the next road's id, the consensus is of those who took that turn.
         """
+
+    def set_city(self, city: CityMap) -> None:
+        """Go on with a map that was built after the present one. Any other needs a new router."""
 
     def published(self, contexts: Iterable[Context]) -> None:
         """The model has a new version, in which these contexts changed or were withdrawn."""

@@ -214,6 +214,8 @@ class Query(Message, tag=1):
     salt: Salt = 0
     road: Road | None = None
     """Unless the receiver is known to have the same map."""
+    exit: int | None = None
+    """The road that the rider will take next."""
 
 
 class InformedQuery(Query, tag=28):

@@ -14,6 +14,7 @@ from msgspec import MsgspecError, msgpack
 from msgspec.structs import replace
 
 from hivewise.links.wire import Address
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
@@ -257,16 +258,18 @@ class Peer:
         hop_limit: int,
         done: Callable[[Outcome], None],
         explain: bool = False,
+        exit: int | None = None,
     ) -> None:
         if (visited := self._visited) is not None:
             visited(query_id, None)
         # Replies are matched and repeated by id alone, so no app's choice may make two the same.
         salt = self._salts.getrandbits(63)
         query_id ^= salt
-        if self.hub is None:
-            self.asking.ask(query_id, salt, context, deadline_s, hop_limit, done, explain)
-        else:
-            self.hub.serving.ask(query_id, salt, context, deadline_s, hop_limit, done, explain)
+        role = self.asking if self.hub is None else self.hub.serving
+        role.ask(query_id, salt, context, deadline_s, hop_limit, done, explain, exit)
+
+    def set_city(self, city: CityMap) -> None:
+        self._host.city = city
 
     def published(self, contexts: Iterable[Context]) -> None:
         contexts = list(contexts)

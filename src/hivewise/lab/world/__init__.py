@@ -11,10 +11,10 @@ from dataclasses import dataclass, field, fields
 from datetime import date
 from functools import cached_property
 from itertools import chain, repeat
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias, get_args
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -328,8 +328,8 @@ def _rows(table: Table) -> Iterator[tuple[Any, ...]]:
 
 def write_map(segments: Iterable[Segment], folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
-    rows = map(msgspec.structs.astuple, segments)
-    _write_csv(folder / "segments.csv", Segment.__struct_fields__, rows)
+    columns = "segment", "from_node", "to_node", "x", "y", "length_m", "free_flow_s"
+    _write_csv(folder / "segments.csv", columns, map(attrgetter(*columns), segments))
 
 
 def _write_csv(path: Path, header: Iterable[str], rows: Iterable[Iterable[object]]) -> None:

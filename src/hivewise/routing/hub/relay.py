@@ -58,6 +58,11 @@ class _Repeat:
         self.reply, self.link, self.asked_at, self.until = reply, link, asked_at, until
 
 
+def _question_of(query: Served) -> int:
+    """Each turn has its own consensus. A context has at most 75 bits, its sign among them."""
+    return query.context if query.exit is None else query.context ^ 2 * query.exit + 1 << 80
+
+
 def _is_up(link: Neighbour, query: Served) -> bool:
     return link.usable and not link.late and link.public(query.zone) not in query.visited
 
@@ -93,12 +98,13 @@ class Serving:
         hop_limit: int,
         done: Callable[[Outcome], None],
         explain: bool,
+        exit: int | None,
     ) -> None:
         agenda, zone = self._agenda, self._zone_of[context >> SLOT_BITS]
         query = Served(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
-        query.done, query.salt = done, salt
+        query.done, query.salt, query.exit = done, salt, exit
         self._begin(query, None)
 
     def on_query(self, link: Neighbour, message: Query) -> None:
@@ -141,7 +147,7 @@ class Serving:
                 visited,
                 message.explain,
             )
-            query.salt, query.road = message.salt, road
+            query.salt, query.road, query.exit = message.salt, road, message.exit
             if message.avoid:
                 query.avoid = unpack_seats(message.avoid)
             if isinstance(message, InformedQuery) and message.answer and is_sound(message.answer):
@@ -169,7 +175,7 @@ class Serving:
         if query.context in self._estimates:
             own = self._answering.own(query.context)
             query.known = own if thousandths(own) > thousandths(query.known) else query.known
-        repeat = self.repeats.get(query.context)
+        repeat = self.repeats.get(_question_of(query))
         if repeat is None or now >= repeat.until or query.steps is not None or not query.hops_left:
             self._route(query)
             return
@@ -270,7 +276,7 @@ class Serving:
             asked_at = query.sent_at - reply.age_ms / 1000
             lease_s = self._lease_s if reply.reason is None else self._lease_s * _DEGRADED_LEASE
             until = min(asked_at + self._lease_s, self._agenda.now + lease_s)
-            self.repeats.new[query.context] = _Repeat(reply, link, asked_at, until)
+            self.repeats.new[_question_of(query)] = _Repeat(reply, link, asked_at, until)
         self.finish(query, reply)
 
     def _consult(self, query: Served, last: bool = False) -> None:

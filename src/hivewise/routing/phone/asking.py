@@ -79,13 +79,14 @@ class Asking:
         hop_limit: int,
         done: Callable[[Outcome], None],
         explain: bool,
+        exit: int | None,
     ) -> None:
         agenda, zone = self._agenda, self._zone_of[context >> SLOT_BITS]
         self._homes.note_question()
         question = self.pending[query_id] = Question(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
-        question.asking, question.done, question.salt = self, done, salt
+        question.asking, question.done, question.salt, question.exit = self, done, salt, exit
         question.known = self._answering.own(context)
         if not hop_limit:
             self.finish(question, refusal("hop_limit"))
