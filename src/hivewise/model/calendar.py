@@ -1,12 +1,15 @@
-"""Which of a city's dates have weekday traffic, and which have a weekend's."""
+"""What a city's clock shows at each moment, and which of its dates have a weekend's traffic."""
 
 from collections.abc import Iterable
 from datetime import date, datetime
+from hashlib import blake2s
 from typing import Annotated, Final, Self
+from zoneinfo import ZoneInfo
 
 import msgspec
 
 from hivewise.model.context import DAYS, WEATHERS, Days, Weather, slot_of
+from hivewise.model.offsets import Offsets, clock_with, offsets_of
 
 DAY_NAMES: Final = ("mon", "tue", "wed", "thu", "fri", "sat", "sun")
 
@@ -40,16 +43,44 @@ class Calendar(msgspec.Struct, frozen=True):
     """Monday is 0."""
     holidays: frozenset[date] = frozenset()
     """They count as weekend days."""
+    zone: str = "UTC"
+    """Only a name. Devices' time-zone files differ, so `offsets` says what the clock does."""
+    offsets: Offsets = Offsets()
 
     @classmethod
-    def of(cls, weekend: Iterable[str] = ("sat", "sun"), holidays: Iterable[date] = ()) -> Self:
-        """Raises ValueError for a name that is not a day's."""
+    def of(
+        cls,
+        weekend: Iterable[str] = ("sat", "sun"),
+        holidays: Iterable[date] = (),
+        zone: str = "UTC",
+    ) -> Self:
+        """By this machine's rules for the zone. Raises ValueError for an unknown day or zone."""
         days = set()
         for name in weekend:
             if name.lower() not in DAY_NAMES:
                 raise ValueError(f"weekend day {name!r} is not one of {', '.join(DAY_NAMES)}")
             days.add(DAY_NAMES.index(name.lower()))
-        return cls(frozenset(days), frozenset(date(d.year, d.month, d.day) for d in holidays))
+        dates = frozenset(date(d.year, d.month, d.day) for d in holidays)
+        return cls(frozenset(days), dates, zone, offsets_of(zone))
+
+    @property
+    def clock(self) -> ZoneInfo:
+        """Use it wherever a time zone is wanted. It goes by `offsets` alone."""
+        return clock_with(self.zone, self.offsets)
+
+    @property
+    def digest(self) -> str:
+        """Twelve hex digits: equal for two that sort every moment alike, whatever their names."""
+        meaning = sorted(self.weekend), sorted(self.holidays), self.offsets
+        return blake2s(msgspec.msgpack.encode(meaning), digest_size=6).hexdigest()
+
+    def local(self, unix_s: float) -> datetime:
+        """What the city's clock shows then."""
+        return datetime.fromtimestamp(unix_s, self.clock)
+
+    def unix_s(self, time: datetime) -> float:
+        """A time with no offset is on the city's clock. Its `fold` picks in a repeated hour."""
+        return time.replace(tzinfo=time.tzinfo or self.clock).timestamp()
 
     @classmethod
     def by(cls, dating: Dating) -> Self:

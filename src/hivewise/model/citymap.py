@@ -1,17 +1,27 @@
-"""The public map: which zone each segment lies in, and where each zone lies on the line."""
+"""The public map: its roads, the zone of each, and where each zone lies on the line.
+
+A map's ids belong to a *register*, in which an id means one road for ever. A register begins with
+one map, whose ids it takes. Each later *revision* is built after the one before, and may add,
+redraw and retire roads. It never moves a road to another zone, nor a zone to another place. An
+*edition* is a revision and a calendar that the authority has numbered and signed.
+"""
 
 import struct
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from copy import copy
 from functools import cached_property, lru_cache
 from hashlib import blake2s
-from math import asinh, cos, cosh, hypot, pi, radians, remainder, tan
+from math import asinh, atan, cos, cosh, degrees, hypot, pi, radians, remainder, sinh, tan
 from operator import attrgetter
-from typing import Final
+from typing import Final, NamedTuple, Self
 from zlib import crc32
 
 import msgspec
+
+from hivewise.model.boxes import Box, BoxIndex
+from hivewise.model.context import MODES, Mode
 
 ZONE_M: Final = 500
 _SIDE: Final = 1 << 17  # zones along each axis: enough for any projection of the Earth
@@ -29,7 +39,7 @@ _X: Final = attrgetter("x")
 _LENGTH: Final = attrgetter("length_m")
 
 
-class Segment(msgspec.Struct, frozen=True, gc=False):
+class Segment(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     segment: int
     from_node: int
     to_node: int
@@ -37,6 +47,53 @@ class Segment(msgspec.Struct, frozen=True, gc=False):
     y: float
     length_m: float
     free_flow_s: float
+    signal: bool = False
+    """Whether it ends at traffic lights."""
+    crossing: bool = False
+    """Whether a railway crosses it, or a bridge on it opens."""
+    ferry: bool = False
+    modes: tuple[Mode, ...] = MODES
+    """Who may use it, in the order of `MODES`."""
+
+
+class Successor(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A road that took over some of a retired one. A time scales by `share / covers`."""
+
+    segment: int
+    share: float
+    """How much of the retired road lies on it: under 1 after a split."""
+    covers: float = 1.0
+    """How much of it was the retired road: under 1 after a join."""
+
+
+class Retired(msgspec.Struct, frozen=True, gc=False):
+    road: Segment
+    """As the last map that had it described it."""
+    zone: int
+    successors: tuple[Successor, ...] = ()
+    """These may have been retired since. `CityMap.successors` follows them."""
+
+
+class Renaming(NamedTuple):
+    """Between a source file's ids and the register's. Ids that are the same are left out."""
+
+    permanent: Mapping[int, int]
+    own: Mapping[int, int]
+
+    @classmethod
+    def of(cls, permanent: Mapping[int, int]) -> "Renaming":
+        differing = {own: id for own, id in permanent.items() if own != id}
+        return cls(differing, {id: own for own, id in differing.items()})
+
+
+class Revision(NamedTuple):
+    digest: str
+    source: str
+    """The digest of the file that it was built from, read as a map in its own ids."""
+    renaming: Renaming | None = Renaming({}, {})
+    """None once that file is too old for its table to be worth carrying."""
+    turnover: Sequence[int] = ()
+    """The roads that it added or retired."""
 
 
 def project(lon: float, lat: float) -> tuple[float, float]:
@@ -52,6 +109,15 @@ def project(lon: float, lat: float) -> tuple[float, float]:
             f" lat from -{MAX_LATITUDE} to {MAX_LATITUDE}; are the two swapped?"
         )
     return float(round(_RADIUS * radians(lon))), float(round(_RADIUS * asinh(tan(radians(lat)))))
+
+
+def unproject(x: float, y: float) -> tuple[float, float]:
+    """The longitude and the latitude."""
+    return degrees(x / _RADIUS), degrees(atan(sinh(y / _RADIUS)))
+
+
+def units_per_m(y: float, geographic: bool) -> float:
+    return _TRUE_AT * cosh(y / _RADIUS) if geographic else 1.0
 
 
 def zone_at(x: float, y: float) -> int:
@@ -118,24 +184,87 @@ class RoadIndex:
 
 
 class CityMap:
-    """Each zone takes up as much of the line as it has segments, so empty land takes none."""
+    """A map in memory. `maps.mapfile.MapFile` is the same, read in part from a file.
+
+    So a node looks roads up by id, junction, zone or place, and never goes through them all.
+    """
+
+    edition = 0
+    """The number of the edition that it was published in, or 0."""
+    published: tuple[tuple[int, int], ...] = ()
+    """For the latest revisions that were published: the first edition with each, and its index."""
 
     def __init__(self, segments: Iterable[Segment], *, geographic: bool = False) -> None:
-        self.segments = {s.segment: s for s in segments}
+        """The first map of a register. `revising.revise` makes the later ones.
+
+        Each zone takes up as much of the line as it has segments, so empty land takes none.
+        """
+        self.segments: Mapping[int, Segment] = {s.segment: s for s in segments}
+        self.retired: Mapping[int, Retired] = {}
+        """These are in neither `segments` nor `zone_of`. A road that reopens leaves it again."""
         self.geographic = geographic
         """Whether x and y came from `project`, so that a longitude and latitude can be found."""
-        self.digest = _digest(self.segments)
+        self.digest = digest_of(self.segments)
         """Twelve hex digits: equal for the same roads, however a file orders or spells them."""
-        self.zone_of = {s.segment: zone_at(s.x, s.y) for s in self.segments.values()}
-        sizes = Counter(self.zone_of.values())
-        self.zones = sorted(sizes)
-        self.place_of: dict[int, int] = {}
-        before = 0
-        for zone in self.zones:
-            self.place_of[zone] = (2 * before + sizes[zone]) * LINE // (2 * len(self.zone_of))
+        self.frame = self.digest
+        """Within a register it changes only if the coordinates do, as with a new origin."""
+        self.revisions: Sequence[Revision] = [Revision(self.digest, self.digest)]
+        self.zone_of: Mapping[int, int] = {n: zone_at(s.x, s.y) for n, s in self.segments.items()}
+        sizes, before = Counter(self.zone_of.values()), 0
+        places = {}
+        for zone in sorted(sizes):
+            places[zone] = (2 * before + sizes[zone]) * LINE // (2 * len(self.zone_of))
             before += sizes[zone]
-        self._places = list(self.place_of.values())
-        self._meeting: dict[int, list[Segment]] = {}
+        self.lay_out(places)
+
+    def lay_out(self, places: dict[int, int]) -> None:
+        """For whatever makes a map. The zones are in order, and so are their places."""
+        self.place_of, self.zones, self._places = places, list(places), list(places.values())
+
+    @property
+    def register(self) -> str:
+        """The digest of its first map. So a CSV, and a map that is built from it, share one."""
+        return self.revisions[0].digest
+
+    @property
+    def lineage(self) -> tuple[str, ...]:
+        """The digests of the maps that it was built after, oldest first, and then its own."""
+        return tuple(revision.digest for revision in self.revisions)
+
+    def shares_ids_with(self, lineage: Sequence[str]) -> bool:
+        """Whether one was built after the other. Two built after a third may differ on new ids."""
+        return bool(lineage) and (lineage[-1] in self.lineage or self.digest in lineage)
+
+    def renaming_of(self, digest: str) -> Renaming | None:
+        """For the ids of an earlier revision, or of a file that one was built from."""
+        for revision in reversed(self.revisions):
+            if digest == revision.source and revision.renaming is not None:
+                return revision.renaming
+        return Renaming({}, {}) if digest in self.lineage else None
+
+    def as_edition(self, number: int, published: tuple[tuple[int, int], ...]) -> Self:
+        numbered = copy(self)
+        numbered.edition, numbered.published = number, published
+        return numbered
+
+    def changed_since(self, edition: int) -> frozenset[int]:
+        """The roads that were added or retired after it. A road that was only redrawn is not."""
+        had = max((index for number, index in self.published if number <= edition), default=0)
+        return frozenset(id for later in self.revisions[had + 1 :] for id in later.turnover)
+
+    def successors(self, segment: int) -> tuple[Successor, ...]:
+        """The roads of this map that a retired one became, through any number of revisions."""
+        found: dict[int, Successor] = {}
+        for heir in self.retired[segment].successors if segment in self.retired else ():
+            is_open = heir.segment in self.segments
+            for last in [Successor(heir.segment, 1)] if is_open else self.successors(heir.segment):
+                so_far = found.get(last.segment, Successor(last.segment, 0, 0))
+                found[last.segment] = Successor(
+                    last.segment,
+                    so_far.share + heir.share * last.share,
+                    so_far.covers + heir.covers * last.covers,
+                )
+        return tuple(found.values())
 
     def zone_from(self, place: int) -> int:
         """The first zone at or after a place, going round the end of the line."""
@@ -144,15 +273,49 @@ class CityMap:
     def zones_between(self, first: int, end: int) -> list[int]:
         return between(self.zones, first, end)
 
-    def meeting(self) -> dict[int, list[Segment]]:
-        """The segments at each junction. It is worked out on the first call."""
-        if not self._meeting:
-            meeting: dict[int, list[Segment]] = {}  # another thread must not see half of it
-            for segment in self.segments.values():
-                for junction in junctions(segment):
-                    meeting.setdefault(junction, []).append(segment)
-            self._meeting = meeting
+    def meeting(self) -> Mapping[int, list[Segment]]:
+        """The segments at each junction."""
         return self._meeting
+
+    @cached_property
+    def _meeting(self) -> Mapping[int, list[Segment]]:
+        meeting: dict[int, list[Segment]] = {}
+        for segment in self.segments.values():
+            for junction in junctions(segment):
+                meeting.setdefault(junction, []).append(segment)
+        return meeting
+
+    def in_zone(self, zone: int) -> Sequence[Segment]:
+        return self._by_zone.get(zone, ())
+
+    @cached_property
+    def _by_zone(self) -> dict[int, list[Segment]]:
+        by_zone: dict[int, list[Segment]] = {}
+        for id, segment in self.segments.items():
+            by_zone.setdefault(self.zone_of[id], []).append(segment)
+        return by_zone
+
+    def near(self, x: float, y: float, reach_m: float) -> Iterator[Segment]:
+        """The roads of which some part may be so near, going by their midpoints and lengths."""
+        for zone in self.zones_near(x, y, reach_m):
+            for road in self.in_zone(zone):
+                if distance_m(road, x, y, self.geographic) <= reach_m + road.length_m / 2:
+                    yield road
+
+    def zones_near(self, x: float, y: float, reach_m: float) -> list[int]:
+        """All that may have such a road."""
+        reach = _span(y, reach_m, self.geographic)
+        xs = (x, x - 2 * pi * _RADIUS, x + 2 * pi * _RADIUS) if self.geographic else (x,)
+        boxes = (Box(at - reach, y - reach, at + reach, y + reach) for at in xs)
+        return sorted({zone for box in boxes for zone in self._extents.touching(box)})
+
+    @cached_property
+    def _extents(self) -> BoxIndex:
+        boxes = {}
+        for zone, roads in self._by_zone.items():
+            xs, ys = [s.x for s in roads], [s.y for s in roads]
+            boxes[zone] = extent_of(xs, ys, max(s.length_m for s in roads), self.geographic)
+        return BoxIndex(list(boxes), [edge for box in boxes.values() for edge in box])
 
     @cached_property
     def index(self) -> RoadIndex:
@@ -180,6 +343,18 @@ def distance_m(segment: Segment, x: float, y: float, geographic: bool) -> float:
     return hypot(east, segment.y - y) / (_TRUE_AT * cosh((segment.y + y) / (2 * _RADIUS)))
 
 
+def _span(y: float, reach_m: float, geographic: bool) -> float:
+    """The most units that so many metres can take. The scale grows towards the poles."""
+    poleward = min(abs(y) + 2 * reach_m * units_per_m(y, geographic), pi * _RADIUS)
+    return reach_m * units_per_m(poleward, geographic)
+
+
+def extent_of(xs: Sequence[float], ys: Sequence[float], longest_m: float, geographic: bool) -> Box:
+    """Holds all of each road with such a midpoint. Whole units hide machines' last digits."""
+    radius = _span(max(max(ys), -min(ys)), longest_m / 2, geographic) // 1 + 1
+    return Box(min(xs) - radius, min(ys) - radius, max(xs) + radius, max(ys) + radius)
+
+
 def junctions(road: Segment) -> tuple[int, int]:
     return road.from_node, road.to_node
 
@@ -189,9 +364,29 @@ def farthest(roads: Iterable[Segment], way: complex) -> Segment:
     return max(roads, key=lambda road: road.x * east + road.y * north)
 
 
-def _digest(segments: dict[int, Segment]) -> str:
+def traits_of(road: Segment) -> int:
+    """Its signal, crossing and ferry, and the modes that it bars, as the bits of one byte."""
+    marks = road.signal | road.crossing << 1 | road.ferry << 2
+    if road.modes == MODES:
+        return marks
+    return marks | sum(8 << bit for bit, mode in enumerate(MODES) if mode not in road.modes)
+
+
+@lru_cache(maxsize=128)
+def traits_in(bits: int) -> tuple[bool, bool, bool, tuple[Mode, ...]]:
+    modes = tuple(mode for bit, mode in enumerate(MODES) if not bits & 8 << bit)
+    return bool(bits & 1), bool(bits & 2), bool(bits & 4), modes
+
+
+def digest_of(segments: Mapping[int, Segment]) -> str:
+    """Stores of every format hold this, so a road with no traits must add no bytes for them."""
     digest = blake2s(digest_size=6)
-    for _, s in sorted(segments.items()):
-        measures = s.x + 0.0, s.y + 0.0, s.length_m + 0.0, s.free_flow_s + 0.0  # -0.0 becomes 0.0
-        digest.update(_ROAD.pack(s.segment, s.from_node, s.to_node, *measures))
+    for id in sorted(segments):
+        digest.update(spelling(segments[id]))
     return digest.hexdigest()
+
+
+def spelling(s: Segment) -> bytes:
+    measures = s.x + 0.0, s.y + 0.0, s.length_m + 0.0, s.free_flow_s + 0.0  # -0.0 becomes 0.0
+    plain = _ROAD.pack(s.segment, s.from_node, s.to_node, *measures)
+    return plain + bytes([traits]) if (traits := traits_of(s)) else plain

@@ -1,0 +1,1 @@
+"""Built maps: the indexed file, how it is built, and how it travels."""

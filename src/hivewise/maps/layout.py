@@ -1,0 +1,152 @@
+"""The bytes of a built map, and the one function that writes them.
+
+    MAGIC, sections (each padded to 8 bytes), the head and the sections' sizes, its size, SHA-256
+
+Roads lie zone by zone, so a device touches only its own part of the city. Each zone has a row of
+fixed size for each road, in order of id, and then those roads' `Details`, which vary in size.
+Nothing is compressed, so every machine writes the same bytes for the same map, and a node that
+rebuilds one from its changes can check the result against the authority's signature.
+"""
+
+import hashlib
+import struct
+from array import array
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from hivewise.maps.hashindex import index_of
+from hivewise.model.citymap import Segment, Successor, extent_of, traits_of
+from hivewise.pki.disk import replacing
+
+MAGIC: Final = b"hivewise map 1\n\0"
+ROW: Final = struct.Struct("<3q4dB?HI")
+"""A segment's ids and measures, its traits, whether it is retired, the index of the revision that
+last changed it, and the size of its details."""
+WORDS: Final = ROW.size // 8
+RETIRED_AT: Final = 57
+CHANGED: Final = slice(58, 60)
+END: Final = struct.Struct("<Q32s")
+
+
+class Details(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Fields may be added, such as a road's line. Older nodes pass them on without reading them."""
+
+    successors: tuple[Successor, ...] = ()
+
+
+class RevisionName(msgspec.Struct, frozen=True, array_like=True):
+    digest: str
+    source: str
+    has_renaming: bool
+
+
+class Head(msgspec.Struct, frozen=True, array_like=True):
+    geographic: bool
+    frame: str
+    revisions: list[RevisionName]
+
+
+class ZonePart(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Some or all of a zone's roads."""
+
+    zone: int
+    place: int
+    rows: bytes
+    details: bytes
+
+    @classmethod
+    def of(cls, zone: int, place: int, records: dict[int, tuple[bytes, bytes]]) -> "ZonePart":
+        ordered = [records[id] for id in sorted(records)]
+        return cls(zone, place, b"".join(r for r, _ in ordered), b"".join(d for _, d in ordered))
+
+    @property
+    def changed_in(self) -> int:
+        return max(memoryview(self.rows).cast("H")[CHANGED.start // 2 :: ROW.size // 2])
+
+    def records(self, after: int = -1) -> dict[int, tuple[bytes, bytes]]:
+        """The row and the details of each road that has changed after that revision."""
+        records, start = {}, 0
+        for at in range(0, len(self.rows), ROW.size):
+            id, *_, changed_in, size = ROW.unpack_from(self.rows, at)
+            if changed_in > after:
+                records[id] = self.rows[at : at + ROW.size], self.details[start : start + size]
+            start += size
+        return records
+
+
+def row_of(s: Segment, is_retired: bool = False, changed_in: int = 0, details: int = 0) -> bytes:
+    measures = s.x + 0.0, s.y + 0.0, s.length_m + 0.0, s.free_flow_s + 0.0  # -0.0 becomes 0.0
+    ids = s.segment, s.from_node, s.to_node
+    return ROW.pack(*ids, *measures, traits_of(s), is_retired, changed_in, details)
+
+
+def write_parts(
+    path: Path,
+    head: Head,
+    zones: Iterable[ZonePart],
+    lists: Iterable[bytes],
+    checksum: bytes | None = None,
+) -> None:
+    """`lists` has two for each revision: its turnover, and its pairs of own and permanent ids.
+
+    Raises ValueError, and leaves no file, if the result does not have the `checksum`.
+    """
+    digest = hashlib.sha256()
+    with replacing(path) as file:
+
+        def write(data: bytes) -> int:
+            digest.update(data)
+            return file.write(data)
+
+        write(MAGIC)
+        sizes = []
+        for section in _sections(head, zones, lists):
+            sizes.append(sum(map(write, section)))
+            write(bytes(-sizes[-1] % 8))
+        size = write(msgspec.msgpack.encode((head, sizes)))
+        file.write(END.pack(size, digest.digest()))
+        if checksum not in (None, digest.digest()):
+            raise ValueError("it is not the map that was named")
+
+
+def _sections(
+    head: Head, zones: Iterable[ZonePart], lists: Iterable[bytes]
+) -> Iterator[Iterable[bytes]]:
+    """In the order in which `MapFile` reads them.
+
+    The table has each zone, its place, its first row and its first byte. A last entry has the
+    number of open roads, nothing, and where another zone would start.
+    """
+    table, ids, starts, ends = (array("q") for _ in range(4))
+    extents = array("d")
+
+    def roads() -> Iterator[bytes]:
+        at = open_roads = 0
+        for part in zones:
+            table.extend((part.zone, part.place, len(ids), at))
+            words, measures = array("q", part.rows), array("d", part.rows)
+            for word, column in enumerate((ids, starts, ends)):
+                column.extend(words[word::WORDS])
+            xs, ys, lengths = (measures[word::WORDS] for word in (3, 4, 5))
+            extents.extend(extent_of(xs, ys, max(lengths), head.geographic))
+            open_roads += part.rows[RETIRED_AT :: ROW.size].count(0)
+            block = part.rows + part.details + bytes(-len(part.details) % 8)
+            at += len(block)
+            yield block
+        table.extend((open_roads, 0, len(ids), at))
+
+    yield roads()
+    yield [table.tobytes()]
+    yield [extents.tobytes()]
+    yield [index_of(ids)]
+    yield [index_of(starts)]
+    yield [index_of(ends)]
+    rest = iter(lists)
+    for turnover, pairs in zip(rest, rest, strict=True):
+        yield [turnover]
+        yield [pairs]
+        for side in (0, 1):
+            yield [index_of(array("q", pairs)[side::2])] if pairs else []

@@ -1,0 +1,287 @@
+"""A built map, of which only the parts that are looked up are ever read."""
+
+import hashlib
+import mmap
+from array import array
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import cached_property, lru_cache
+from pathlib import Path
+from typing import Any, Final, TypeVar
+
+import msgspec
+
+from hivewise.files.table import FileError
+from hivewise.maps.hashindex import HashIndex
+from hivewise.maps.layout import (
+    CHANGED,
+    END,
+    MAGIC,
+    RETIRED_AT,
+    ROW,
+    Details,
+    Head,
+    RevisionName,
+    ZonePart,
+    row_of,
+    write_parts,
+)
+from hivewise.model.boxes import BoxIndex
+from hivewise.model.citymap import CityMap, Renaming, Retired, Revision, Segment, traits_in
+from hivewise.pki.edition import MapName
+
+_REMEMBERED: Final = 1 << 16
+"""Look-ups of each kind. More would take a busy hub more memory, and spare it a microsecond."""
+_BLOCK: Final = 1 << 18
+
+_Value = TypeVar("_Value")
+
+
+class MapFile(CityMap):
+    """Threads may share one. Its file may be removed or replaced, but not written over."""
+
+    def __init__(self, path: Path) -> None:
+        """Checks the whole file, without holding up other threads. Raises `FileError`."""
+        data, checksum = _checked(path)
+        end = len(data) - END.size
+        packed = data[end - END.unpack_from(data, end)[0] : end]
+        try:
+            self.head, sizes = msgspec.msgpack.decode(packed, type=tuple[Head, list[int]])
+        except msgspec.DecodeError:
+            raise FileError(path, None, "the map is damaged; copy or build it again") from None
+        sections, at = [], len(MAGIC)
+        for size in sizes:
+            sections.append(data[at : at + size])
+            at += size + -size % 8
+        blocks, table, extents, *indexes = sections[:6]
+        self._rows = rows = _Rows(blocks, table.cast("q"), indexes)
+        self._edges = extents.cast("d")
+        self._lists = [sections[first : first + 4] for first in range(6, len(sections), 4)]
+
+        self.path, self.geographic, self.frame = path, self.head.geographic, self.head.frame
+        self.revisions = [
+            _revision(name, *lists)
+            for name, lists in zip(self.head.revisions, self._lists, strict=True)
+        ]
+        self.digest = self.revisions[-1].digest
+        self.name = MapName(self.register, self.digest, checksum, len(data))
+        self.segments = _Lookup(rows.segment, rows.open_ids, rows.open)
+        self.zone_of = _Lookup(rows.zone_of, rows.open_ids, rows.open)
+        self.retired = _Lookup(rows.retired, rows.retired_ids, rows.count - rows.open)
+        self.lay_out(dict(zip(rows.zones, rows.places, strict=True)))
+
+    def in_zone(self, zone: int) -> Sequence[Segment]:
+        if zone not in self.place_of:
+            return ()
+        rows = ROW.iter_unpack(self._rows.part(bisect_left(self.zones, zone)).rows)
+        return [_segment(row) for row in rows if not row[8]]
+
+    def parts(self) -> Iterator[ZonePart]:
+        return map(self._rows.part, range(len(self.zones)))
+
+    def part_of(self, zone: int) -> ZonePart:
+        is_known = zone in self.place_of
+        return self._rows.part(bisect_left(self.zones, zone)) if is_known else _NO_PART
+
+    def lists_of(self, revision: int) -> tuple[bytes, bytes]:
+        turnover, pairs, *_ = self._lists[revision]
+        return bytes(turnover), bytes(pairs)
+
+    @cached_property
+    def _meeting(self) -> Mapping[int, list[Segment]]:
+        return _Lookup(self._rows.meeting, self._rows.junctions)
+
+    @cached_property
+    def _extents(self) -> BoxIndex:
+        return BoxIndex(self.zones, self._edges)
+
+
+_NO_PART: Final = ZonePart(0, 0, b"", b"")
+
+
+def is_built(path: Path) -> bool:
+    """Whether it is a built map of any format, and so no CSV. Raises `FileError`."""
+    try:
+        with path.open("rb") as file:
+            return file.read(13) == MAGIC[:13]
+    except OSError as error:
+        raise FileError(path, None, error.strerror or str(error)) from None
+
+
+def write_map(city: CityMap, path: Path, after: CityMap | None = None) -> MapFile:
+    """Without the map that it was built `after`, every road counts as changed since then."""
+    last = len(city.revisions) - 1
+    retired: dict[int, list[Retired]] = {}
+    for was in city.retired.values():
+        retired.setdefault(was.zone, []).append(was)
+
+    def part_of(zone: int, place: int) -> ZonePart:
+        records = {road.segment: (row_of(road, False, last), b"") for road in city.in_zone(zone)}
+        for was in retired.get(zone, ()):
+            details = msgspec.msgpack.encode(Details(was.successors))
+            records[was.road.segment] = row_of(was.road, True, last, len(details)), details
+        for id, (row, details) in _records(after, zone).items():
+            now = bytearray(records[id][0])
+            now[CHANGED] = row[CHANGED]
+            if (bytes(now), records[id][1]) == (row, details):
+                records[id] = row, details
+        return ZonePart.of(zone, place, records)
+
+    def lists() -> Iterator[bytes]:
+        for revision in city.revisions:
+            pairs = sorted(revision.renaming.permanent.items()) if revision.renaming else []
+            yield array("q", revision.turnover).tobytes()
+            yield array("q", [id for pair in pairs for id in pair]).tobytes()
+
+    names = [RevisionName(r.digest, r.source, r.renaming is not None) for r in city.revisions]
+    parts = (part_of(zone, place) for zone, place in city.place_of.items())
+    write_parts(path, Head(city.geographic, city.frame, names), parts, lists())
+    return MapFile(path)
+
+
+def _records(city: CityMap | None, zone: int) -> dict[int, tuple[bytes, bytes]]:
+    if city is None or isinstance(city, MapFile):
+        return city.part_of(zone).records() if city else {}
+    last = len(city.revisions) - 1
+    return {road.segment: (row_of(road, False, last), b"") for road in city.in_zone(zone)}
+
+
+def _checked(path: Path) -> tuple[memoryview, bytes]:
+    try:
+        with path.open("rb") as file:
+            if file.read(len(MAGIC)) != MAGIC:
+                raise FileError(path, None, "not a map that this release of Hivewise can read")
+            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+            digest, left = hashlib.sha256(MAGIC), len(data) - END.size - len(MAGIC)
+            for done in range(0, left, _BLOCK):  # not from `data`, or all would stay in memory
+                digest.update(file.read(min(_BLOCK, left - done)))
+    except OSError as error:
+        raise FileError(path, None, error.strerror or str(error)) from None
+    if data[-digest.digest_size :] != digest.digest():
+        raise FileError(path, None, "the map is damaged or cut short; copy or build it again")
+    return data, digest.digest()
+
+
+class _Lookup(Mapping[int, _Value]):
+    """Remembers its latest answers, which it then gives without running any Python."""
+
+    def __init__(
+        self,
+        find: Callable[[int], _Value | None],
+        keys: Callable[[], Iterator[int]],
+        count: int | None = None,
+    ) -> None:
+        @lru_cache(maxsize=_REMEMBERED)
+        def get(key: int, default: _Value | None = None) -> _Value | None:
+            found = find(key) if isinstance(key, int) else None
+            return default if found is None else found
+
+        self._keys, self._count, self._get = keys, count, get
+        vars(self)["get"] = get
+
+    def __getitem__(self, key: int) -> _Value:
+        if (found := self._get(key)) is None:
+            raise KeyError(key)
+        return found
+
+    def __contains__(self, key: object) -> bool:
+        return self._get(key) is not None
+
+    def __iter__(self) -> Iterator[int]:
+        return self._keys()
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self._keys()) if self._count is None else self._count
+
+
+class _Rows:
+    """Rows are numbered through the whole file. Nothing here refers back to the `MapFile`, so a
+    map is freed as soon as it is dropped."""
+
+    def __init__(self, blocks: memoryview, table: Sequence[int], indexes: list[memoryview]) -> None:
+        self.zones, self.places = table[0:-4:4], table[1:-4:4]
+        self.open, _, self.count, _ = table[-4:]
+        firsts, starts, words = list(table[2::4]), table[3::4], blocks.cast("q")
+
+        def start_of(row: int) -> int:
+            index = bisect_right(firsts, row) - 1
+            return starts[index] + (row - firsts[index]) * ROW.size
+
+        def by_word(word: int) -> HashIndex:
+            return HashIndex(
+                indexes[word], self.count, lambda row: words[start_of(row) // 8 + word]
+            )
+
+        self._blocks, self._firsts, self._starts, self._start_of = blocks, firsts, starts, start_of
+        self._by_id, self._by_start, self._by_end = map(by_word, range(3))
+
+    def part(self, index: int) -> ZonePart:
+        block = self._blocks[self._starts[index] : self._starts[index + 1]]
+        size = (self._firsts[index + 1] - self._firsts[index]) * ROW.size
+        return ZonePart(
+            self.zones[index], self.places[index], *map(bytes, (block[:size], block[size:]))
+        )
+
+    def segment(self, id: int) -> Segment | None:
+        return None if (row := self._find(id, False)) is None else self._road(row)
+
+    def zone_of(self, id: int) -> int | None:
+        row = self._find(id, False)
+        return None if row is None else self.zones[bisect_right(self._firsts, row) - 1]
+
+    def retired(self, id: int) -> Retired | None:
+        if (row := self._find(id, True)) is None:
+            return None
+        part = self.part(bisect_right(self._firsts, row) - 1)
+        details = msgspec.msgpack.decode(part.records()[id][1], type=Details)
+        return Retired(self._road(row), part.zone, details.successors)
+
+    def meeting(self, junction: int) -> list[Segment] | None:
+        rows = sorted({*self._by_start.places(junction), *self._by_end.places(junction)})
+        return [self._road(row) for row in rows if not self._is_retired(row)] or None
+
+    def open_ids(self) -> Iterator[int]:
+        return (row[0] for row in self._all() if not row[8])
+
+    def retired_ids(self) -> Iterator[int]:
+        return (row[0] for row in self._all() if row[8])
+
+    def junctions(self) -> Iterator[int]:
+        return iter({end: None for row in self._all() if not row[8] for end in row[1:3]})
+
+    def _all(self) -> Iterator[tuple[int, ...]]:
+        for index in range(len(self.zones)):
+            yield from ROW.iter_unpack(self.part(index).rows)
+
+    def _find(self, id: int, is_retired: bool) -> int | None:
+        for row in self._by_id.places(id):
+            return row if self._is_retired(row) == is_retired else None
+        return None
+
+    def _is_retired(self, row: int) -> int:
+        return self._blocks[self._start_of(row) + RETIRED_AT]
+
+    def _road(self, row: int) -> Segment:
+        return _segment(ROW.unpack_from(self._blocks, self._start_of(row)))
+
+
+def _segment(row: tuple[Any, ...]) -> Segment:
+    return Segment(*row[:7] + traits_in(row[7]))
+
+
+def _revision(
+    name: RevisionName, turnover: memoryview, pairs: memoryview, *indexes: memoryview
+) -> Revision:
+    ids, count = pairs.cast("q"), len(pairs) // 16
+
+    def table(side: int) -> Mapping[int, int]:
+        keys, values = ids[side::2], ids[1 - side :: 2]
+        index = HashIndex(indexes[side], count, keys.__getitem__)
+
+        def find(id: int) -> int | None:
+            return next((values[place] for place in index.places(id)), None)
+
+        return _Lookup(find, keys.__iter__, count) if count else {}
+
+    renaming = Renaming(table(0), table(1)) if name.has_renaming else None
+    return Revision(name.digest, name.source, renaming, turnover.cast("q"))
