@@ -47,6 +47,8 @@ class Erasure(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     until: dt.datetime | None = None
     """The period ends just before it."""
     everything: bool = False
+    sources: list[str] | None = None
+    journeys: list[str] | None = None
 
 
 class Shared(msgspec.Struct, frozen=True):
@@ -131,3 +133,4 @@ class Status(msgspec.Struct, frozen=True):
     erase_pending: bool = False
     """Whether erased trips are still on the disk."""
     warnings: list[str] = []
+    map_ragged: bool = False

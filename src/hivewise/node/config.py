@@ -44,6 +44,8 @@ class Config(
     data: Path
     map_decimal: DecimalMark | None = None
     """The map's decimal mark. It is needed only where a number such as 1,250 leaves doubt."""
+    map_ragged: bool = False
+    """Whether the map's rows may leave out, or add, empty cells at their ends."""
     kind: Kind = "phone"
     bind: str = "0.0.0.0:0"
     """The UDP socket for peers. Port 0 is any free one, which suits a node that only dials out."""
