@@ -44,6 +44,7 @@ from hivewise.api.questions import (
     Route,
     check_question,
     inside,
+    mode_named,
     segment_id,
     time_of_day,
 )
@@ -52,7 +53,7 @@ from hivewise.api.stream import HELD_HEADER
 from hivewise.api.target import Target
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
-from hivewise.model.context import WEATHERS, Weather
+from hivewise.model.context import WEATHERS, Mode, Weather
 from hivewise.model.observation import Observation
 from hivewise.node.config import load_config
 from hivewise.node.folder import Folder
@@ -143,12 +144,13 @@ class Client:
         time: str,
         weather: Weather,
         *,
+        mode: Mode = "car",
         date: dt.date | None = None,
         deadline_ms: int = DEADLINE_MS,
         hop_limit: int = HOP_LIMIT,
         explain: bool = False,
     ) -> Reply:
-        """How long the segment typically takes at `time`, which is HH:MM in the city.
+        """How long the segment typically takes by `mode` at `time`, which is HH:MM in the city.
 
         Returns an answer or a refusal inside the deadline, even if the node is dead or paused.
         It raises only for the app's own mistakes: `BadRequest` and `NotAllowed`.
@@ -159,6 +161,7 @@ class Client:
             time,
             weather,
             lambda reply: None if future.done() else future.set_result(reply),
+            mode=mode,
             date=date,
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,
@@ -182,6 +185,7 @@ class Client:
         weather: Weather,
         done: Callable[[Reply], None],
         *,
+        mode: Mode = "car",
         date: dt.date | None = None,
         deadline_ms: int = DEADLINE_MS,
         hop_limit: int = HOP_LIMIT,
@@ -199,9 +203,18 @@ class Client:
             weather, deadline_ms = WEATHERS[WEATHERS.index(weather)], int(deadline_ms)
         if date is not None and type(date) is not dt.date:
             raise BadRequest(f"date must be a datetime.date, not {date!r}")
-        hour = time_of_day(time).hour
+        hour, mode = time_of_day(time).hour, mode_named(mode)
         self._line().asker.submit(
-            segment, hour, weather, date, deadline_ms, int(hop_limit), bool(explain), due, done
+            segment,
+            hour,
+            weather,
+            mode,
+            date,
+            deadline_ms,
+            int(hop_limit),
+            bool(explain),
+            due,
+            done,
         )
 
     async def trip(
@@ -210,6 +223,7 @@ class Client:
         time: str,
         weather: Weather,
         *,
+        mode: Mode = "car",
         date: dt.date | None = None,
         deadline_ms: int = TRIP_DEADLINE_MS,
         hop_limit: int = HOP_LIMIT,
@@ -224,7 +238,8 @@ class Client:
         check_question(weather, deadline_ms, hop_limit)
         wait_s = inside(deadline_ms, self._margin_s)
         ids = list(map(segment_id, segments))
-        route = Route(ids, time, weather, date, math.ceil(wait_s * 1000), hop_limit, [*also_at])
+        wait_ms = math.ceil(wait_s * 1000)
+        route = Route(ids, time, weather, date, wait_ms, hop_limit, [*also_at], mode_named(mode))
         data, target = encode_request(route), self._target
         began = sent = monotonic()
 

@@ -22,7 +22,7 @@ from hivewise.api.questions import inside
 from hivewise.api.replies import Reason, Reply
 from hivewise.api.target import NEAR_S, Target
 from hivewise.api.throttle import SLOW_S, Throttle
-from hivewise.model.context import Weather
+from hivewise.model.context import Mode, Weather
 
 RETURN_S: Final = 0.008
 """The node gives up this long before the client does, so that its best answer so far counts."""
@@ -131,6 +131,7 @@ class Asker:
         segment: int,
         hour: int,
         weather: Weather,
+        mode: Mode,
         date: dt.date | None,
         deadline_ms: float,
         hop_limit: int,
@@ -157,7 +158,9 @@ class Asker:
             self._loop.call_soon(self._flush)
         left_s = inside((ends - now) * 1000, RETURN_S)
         self._unsent.append(
-            stream.Ask(query_id, segment, hour, weather, date, left_s, hop_limit, explain, now)
+            stream.Ask(
+                query_id, segment, hour, weather, date, left_s, hop_limit, explain, now, mode
+            )
         )
         ending = endings.Ending(query_id, now, due, deadline_ms, done, self._expire)
         if not self._pending:

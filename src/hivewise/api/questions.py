@@ -11,7 +11,7 @@ import msgspec
 
 from hivewise.api.errors import BadRequest
 from hivewise.files.numbers import MAX_EXACT
-from hivewise.model.context import WEATHERS, Weather
+from hivewise.model.context import MODES, WEATHERS, Mode, Weather
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
 
 DEADLINE_MS: Final = 400
@@ -35,10 +35,11 @@ class Question(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     deadline_ms: int = DEADLINE_MS
     hop_limit: int = HOP_LIMIT
     explain: bool = False
+    mode: Mode = "car"
 
 
 class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The segments of a trip in driving order, and the time of departure as HH:MM.
+    """The segments of a trip in the order of travel, and the time of departure as HH:MM.
 
     `also_at` lists further departures on the same date.
     """
@@ -50,6 +51,7 @@ class Route(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     deadline_ms: int = TRIP_DEADLINE_MS
     hop_limit: int = HOP_LIMIT
     also_at: list[str] = []
+    mode: Mode = "car"
 
 
 def segment_id(value: Any) -> int:
@@ -80,6 +82,13 @@ def check_question(weather: str, deadline_ms: float, hop_limit: int) -> None:
         raise BadRequest(f"deadline_ms must be from 1 to {MAX_DEADLINE_S * 1000:.0f}")
     if not 0 <= hop_limit <= MAX_HOP_LIMIT:
         raise BadRequest(f"hop_limit must be from 0 to {MAX_HOP_LIMIT}")
+
+
+def mode_named(mode: str) -> Mode:
+    """As a plain string, even if it came from numpy."""
+    if mode not in MODES:
+        raise BadRequest(f"mode must be one of {', '.join(MODES)}, not {mode!r:.40}")
+    return MODES[MODES.index(mode)]
 
 
 def inside(deadline_ms: float, margin_s: float = MARGIN_S) -> float:

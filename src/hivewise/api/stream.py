@@ -14,7 +14,7 @@ from typing import Final
 
 import msgspec
 
-from hivewise.model.context import Weather
+from hivewise.model.context import Mode, Weather
 
 PATH: Final = "/v1/stream"
 UPGRADE: Final = "hivewise/1"
@@ -25,7 +25,7 @@ MAX_FRAME_BYTES: Final = 1 << 22
 ITEMS_PER_FRAME: Final = 256
 
 
-class Ask(msgspec.Struct, array_like=True, gc=False):
+class Ask(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     id: int
     segment: int
     hour: int
@@ -36,3 +36,4 @@ class Ask(msgspec.Struct, array_like=True, gc=False):
     explain: bool
     sent: float | None
     """On the monotonic clock, if both ends share one. `left_s` counts from then."""
+    mode: Mode = "car"

@@ -18,10 +18,11 @@ from hivewise.cli.connect import (
 )
 from hivewise.cli.show import describe_reply, describe_trip
 from hivewise.files.numbers import integer
-from hivewise.files.observations import parse_weather
+from hivewise.files.observations import parse_mode, parse_weather
 
 Time = Annotated[str, typer.Argument(help="HH:MM on the city's clock.")]
 Weather = Annotated[str, typer.Argument(help="clear, rain, snow or fog.")]
+Mode = Annotated[str, typer.Option(help="car, bus, bike or walk.")]
 Date = Annotated[
     dt.datetime | None, typer.Option(formats=["%Y-%m-%d"], help="Default: the city's today.")
 ]
@@ -33,6 +34,7 @@ def ask(
     segment: Annotated[str, typer.Argument(help="The road segment's id on the map.")],
     time: Time,
     weather: Weather,
+    mode: Mode = "car",
     date: Date = None,
     deadline_ms: Deadline = DEADLINE_MS,
     hop_limit: HopLimit = HOP_LIMIT,
@@ -49,6 +51,7 @@ def ask(
             integer(segment, "segment"),
             time,
             parse_weather(weather),
+            mode=parse_mode(mode),
             date=date.date() if date else None,
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,
@@ -64,9 +67,10 @@ def ask(
 
 
 def trip(
-    segments: Annotated[str, typer.Argument(help="Segment ids in driving order, as 17,18,42.")],
+    segments: Annotated[str, typer.Argument(help="Segment ids in order of travel, as 17,18,42.")],
     time: Annotated[str, typer.Argument(help="HH:MM on the city's clock, or several: 7:00,7:15.")],
     weather: Weather,
+    mode: Mode = "car",
     date: Date = None,
     deadline_ms: Deadline = TRIP_DEADLINE_MS,
     hop_limit: HopLimit = HOP_LIMIT,
@@ -83,6 +87,7 @@ def trip(
             [integer(text, "segment") for text in segments.replace(",", " ").split()],
             first,
             parse_weather(weather),
+            mode=parse_mode(mode),
             date=date.date() if date else None,
             deadline_ms=deadline_ms,
             hop_limit=hop_limit,

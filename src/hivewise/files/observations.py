@@ -14,7 +14,7 @@ from hivewise.files.numbers import MAX_EXACT, DecimalMark, integer, number, with
 from hivewise.files.table import FileError, column_name, open_lines, read_table, stop
 from hivewise.files.times import city_time
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import WEATHERS, Weather
+from hivewise.model.context import MODES, WEATHERS, Mode, Weather
 from hivewise.model.observation import Observation, row_name, row_text
 from hivewise.model.plausibility import check_possible
 
@@ -25,6 +25,7 @@ Row: TypeAlias = tuple[int, Observation]
 
 _KEYS: Final = (*COLUMNS, "id")
 _WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
+_MODES: Final[dict[str, Mode]] = {mode: mode for mode in MODES}
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
 _OBJECT: Final = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)  # keeps a long id exact
 
@@ -156,6 +157,12 @@ def parse_weather(text: str) -> Weather:
         return weather
     like = "".join(f" (did you mean {w}?)" for w in WEATHERS if text.lower().startswith(w[:3]))
     raise ValueError(f"weather {text[:40]!r} is not one of {', '.join(WEATHERS)}{like}")
+
+
+def parse_mode(text: str) -> Mode:
+    if mode := _MODES.get(text.lower()):
+        return mode
+    raise ValueError(f"mode {text[:40]!r} is not one of {', '.join(MODES)}")
 
 
 def _trip(cells: Sequence[str], zone: tzinfo) -> tuple[int, datetime, Weather, float]:

@@ -21,7 +21,7 @@ from hivewise.api.encoding import FOLDER_HEADER, ITEMIZE_HEADER, Failure, check_
 from hivewise.api.errors import BadRequest, Conflict, NotAllowed, TooLarge, Unavailable
 from hivewise.api.questions import segment_id
 from hivewise.files.numbers import integer
-from hivewise.files.observations import parse_weather
+from hivewise.files.observations import parse_mode, parse_weather
 from hivewise.model.citymap import CityMap
 from hivewise.node.config import ConfigError, PublicApi, join_address, split_address
 from hivewise.node.device import Device
@@ -271,7 +271,7 @@ def _from_query(request: web.Request, kind: Any) -> object:
     query: dict[str, Any] = dict(request.query)
     if len(query) < len(request.query):
         raise ValueError("a parameter is given twice")
-    for name, parse in (("weather", parse_weather), ("segment", _segment)):
+    for name, parse in (("weather", parse_weather), ("mode", parse_mode), ("segment", _segment)):
         if name in query:
             query[name] = parse(query[name])
     return msgspec.convert(query, kind, strict=False)

@@ -19,9 +19,9 @@ from hivewise.node.runtime.driver import Driver, Output
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT
 
 NOTE_USE_S: Final = 1.0
-_ASK: Final[Any] = GenericAlias(tuple, tuple(f.type for f in msgspec.structs.fields(stream.Ask)))
-"""The same bytes as a tuple, which compiled code reads without looking up names."""
-_DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (_ASK,)))
+_DECODER: Final[Any] = msgspec.msgpack.Decoder(GenericAlias(list, (stream.Ask,)))
+_fields: Final = msgspec.structs.astuple
+"""Compiled code reads a tuple without looking up names."""
 _monotonic: Final = time.monotonic
 
 
@@ -111,7 +111,7 @@ class AskStream(Frames):
         driver.begin()
         try:
             for ask in items:
-                self._ask(ask, now)
+                self._ask(_fields(ask), now)
             if driver.behind_s():
                 self._replies.flush_soon()  # the client must hear that at once
         finally:
@@ -122,7 +122,7 @@ class AskStream(Frames):
         hour: int
         hop_limit: int
         left_s: float
-        tag, segment, hour, weather, date, left_s, hop_limit, explain, sent = ask
+        tag, segment, hour, weather, date, left_s, hop_limit, explain, sent, mode = ask
         desk = self._desk
         # The client's stamp may be false, so it affects only its own question, and not the lag.
         waited_s: float = 0.0 if sent is None else now - float(sent)
@@ -133,7 +133,7 @@ class AskStream(Frames):
                 raise BadRequest(f"hour must be from 0 to 23, and hop_limit to {MAX_HOP_LIMIT}")
             if not isfinite(left_s - waited_s):
                 raise BadRequest("left_s and sent must be finite")
-            context = desk.context(segment, hour, weather, date)
+            context = desk.context(segment, hour, weather, date, mode)
         except ValueError as error:
             self._replies.add(invalid(tag, error))
             return
