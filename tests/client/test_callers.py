@@ -43,6 +43,10 @@ async def test_every_sign_of_a_proxy_counts(box):
     signs += [{"Host": host} for host in ("node.example.org", "192.0.2.1:80", "[2001:db8::1]")]
     plain = [{"Host": host} for host in ("localhost:1", "[::1]:7401", "app.localhost")]
     plain += [{"X-Request-Id": "1", "Origin": "https://example.org", "X-Client-Version": "2"}]
+    tracing = "X-Amzn-Trace-Id traceparent X-B3-SpanId baggage uberctx-user-ip X-Amzn-RequestId"
+    tracing += " ot-baggage-client-ip X-Envoy-Force-Trace X-Original-Request-Id X-Correlation-Id"
+    plain += [dict.fromkeys(tracing.split(), "1")]
+    signs += [plain[-1] | {"X-Forwarded-For": "192.0.2.9"}]
     for headers in signs + plain:
         status, _ = await http(f"{node.api}/v1/status", token=node.token, headers=headers)
         assert status == (403 if headers in signs else 200), headers

@@ -7,10 +7,12 @@ import socket
 import ssl
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import islice
-from typing import Final, TypeAlias, cast
+from typing import Any, Final, TypeAlias, cast
+
+from aiohttp import web
 
 from hivewise.api.forks import keep_from_children
 
@@ -28,11 +30,32 @@ _PER_TURN: Final = 16
 _HANDSHAKE_GAP_S: Final = 0.001
 _RETRY_S: Final = 0.1
 _FROZEN_S: Final = 1.0
+_RESET_S: Final = 0.01
+"""For a closed socket on this machine to answer a byte with a reset. Linux does so at once."""
+_QUIET_TURNS: Final = 10
+"""Rounds of the loop. aiohttp takes up to three to begin a request that it has parsed."""
 
 _log = logging.getLogger(__name__)
 
 _Pool: TypeAlias = OrderedDict["Connection", float]
 """Each connection with the time at which it entered, oldest first."""
+
+
+class _Begun:
+    """The transport, as seen by a response whose first bytes have been sent ahead of it."""
+
+    def __init__(self, transport: asyncio.Transport, sent: bytes) -> None:
+        self._transport, self._sent = transport, sent
+
+    def write(self, data: bytes) -> None:
+        sent, self._sent = self._sent, b""
+        self._transport.write(data[len(sent) :])
+
+    def writelines(self, pieces: Iterable[bytes]) -> None:
+        self.write(b"".join(pieces))
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._transport, name)
 
 
 class Connection(asyncio.Protocol):
@@ -48,6 +71,8 @@ class Connection(asyncio.Protocol):
         self._listener, self._socket = listener, sock
         self._opening: asyncio.Task[None] | None = None
         self._transport: asyncio.Transport | None = None
+        self._serving: tuple[web.BaseRequest, asyncio.Task[Any]] | None = None
+        self._ending: asyncio.Task[None] | None = None
         keep_from_children(sock)
         listener.loop.add_reader(sock.fileno(), self._heard)
 
@@ -77,10 +102,37 @@ class Connection(asyncio.Protocol):
         if self.pool is self._listener.busy:
             self._listener.move(self, self._listener.idle)
 
-    def has_hung_up(self) -> bool:
-        """Asks the system, which knows before the loop has read that far. Not for TLS."""
-        if self._transport is None or self._transport.is_closing():
+    def serve(self, request: web.BaseRequest) -> None:
+        """From the task that handles the request, which ends once the response is written."""
+        if (task := asyncio.current_task()) is not None:
+            self._serving = request, task
+
+    @property
+    def input_has_ended(self) -> bool:
+        return self._ending is not None
+
+    async def has_hung_up(self, request: web.BaseRequest) -> bool:
+        """Once for a request, before its response. Not for TLS.
+
+        A caller that has left looks like one that has only closed its sending side, until it is
+        sent something. So the first two letters of the response go ahead of the rest. The second
+        finds a caller that left while this waited for a reset.
+        """
+        if (transport := self._transport) is None or transport.is_closing():
             return True
+        if not self._sends_no_more():
+            return False
+        request.protocol.transport = cast(asyncio.Transport, _Begun(transport, b"HT"))
+        transport.write(b"H")
+        await asyncio.sleep(_RESET_S)
+        if not transport.is_closing():
+            transport.write(b"T")
+        return transport.is_closing() or bool(
+            self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        )
+
+    def _sends_no_more(self) -> bool:
+        """Asks the system, which knows before the loop has read that far."""
         try:
             return not self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
         except BlockingIOError:
@@ -107,6 +159,25 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._parser.data_received(data)
 
+    def eof_received(self) -> bool:
+        """The caller may still be reading. But asyncio cannot keep half of a TLS connection."""
+        if self._listener.tls is None and self._ending is None:
+            self._ending = self._listener.loop.create_task(self._close_once_served())
+        return self.input_has_ended
+
+    async def _close_once_served(self) -> None:
+        quiet_turns = 0
+        while quiet_turns < _QUIET_TURNS:
+            if self._serving is not None:
+                (request, task), self._serving, quiet_turns = self._serving, None, 0
+                if not request.content.is_eof():
+                    request.content.set_exception(ConnectionResetError("it ends early"))
+                await asyncio.wait([task])
+            await asyncio.sleep(0)
+            quiet_turns += 1
+        if self._transport is not None:
+            self._transport.close()
+
     def pause_writing(self) -> None:
         self._parser.pause_writing()
 
@@ -115,6 +186,9 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._listener.move(self, None)
+        self._serving = None
+        if self._ending is not None:
+            self._ending.cancel()
         if self._transport is not None:
             self._transport = None
             self._parser.connection_lost(exc)

@@ -12,10 +12,13 @@ _SIGNS: Final = re.compile(
     r"|(.*-)?(real|client|connecting|remote|originating|user|source)-?(ip|addr|address)(v6)?"
     r"|(cf|cloudfront|fly|ngrok|tailscale|x-(original|envoy|varnish|azure|arr|amzn))(-.*)?"
 )
+_TRACING: Final = re.compile(r"trac(e|ing)|span|baggage|uberctx|correlation|request-?id")
+"""These label a request, and an app's own libraries add them too, under any vendor's prefix."""
 
 
 def is_proxied(request: web.BaseRequest) -> bool:
-    if any(_SIGNS.fullmatch(name.lower().replace("_", "-")) for name in request.headers):
+    names = (name.lower().replace("_", "-") for name in request.headers)
+    if any(_SIGNS.fullmatch(name) and not _TRACING.search(name) for name in names):
         return True
     return _is_elsewhere(request.headers.get("Host", ""))
 

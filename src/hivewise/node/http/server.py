@@ -80,7 +80,7 @@ class Server:
         self, bind: str, closing: AsyncExitStack, tls: ssl.SSLContext | None = None
     ) -> str:
         """Returns its URL."""
-        app = web.Application(middlewares=[_errors_as_json])
+        app = web.Application(middlewares=[_known_to_its_connection, _errors_as_json])
         for call in CALLS:
             app.router.add_route(call.method, call.path, self._handler(call))
         app.router.add_get(stream.PATH, self._stream)
@@ -114,8 +114,7 @@ class Server:
                 f"the node at {request.host} runs from another data folder, of which this config's"
                 " may be a copy; this config's node is not running"
             )
-        connection = request.transport and request.transport.get_protocol()
-        if not isinstance(connection, Connection):
+        if (connection := _connection(request)) is None:
             raise Unavailable("the caller has gone")
         connection.begin_call()
         try:
@@ -151,7 +150,7 @@ class Server:
                     argument = await _argument(call, request, device)
                     # Its app may since have made a later call, which this one would undo.
                     # Nothing waits between this look and the device's queue.
-                    if connection.has_hung_up():
+                    if await connection.has_hung_up(request):
                         raise Unavailable("the caller has gone")
                     result = await call.handle(device, argument)
             if isinstance(result, msgspec.Raw):
@@ -176,6 +175,8 @@ class Server:
         transport = request.transport
         if transport is None or request.headers.get("Upgrade") != stream.UPGRADE:
             raise BadRequest(f"this node's stream needs 'Upgrade: {stream.UPGRADE}'")
+        if connection.input_has_ended:
+            raise BadRequest("a stream needs a connection that is open both ways")
         asks = AskStream(self._device.desk, self._check_token(request, public=True))
         asks.on_use = connection.begin_call
         transport.set_protocol(asks)
@@ -299,6 +300,18 @@ async def _send_in_pieces(request: web.Request, body: memoryview) -> web.StreamR
             await response.write(body[start : start + _WRITE_BYTES])
             await asyncio.sleep(0)
     return response
+
+
+def _connection(request: web.Request) -> Connection | None:
+    protocol = request.transport and request.transport.get_protocol()
+    return protocol if isinstance(protocol, Connection) else None
+
+
+@web.middleware
+async def _known_to_its_connection(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if (connection := _connection(request)) is not None:
+        connection.serve(request)
+    return await handler(request)
 
 
 @web.middleware
