@@ -1,15 +1,11 @@
-"""Splits a CSV file into rows, and tells those that may not mean what they seem to."""
+"""Splits a CSV file into rows, and knows on which line each begins."""
 
 import csv
 import re
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from typing import Final
 
 _NUMBER: Final = re.compile(r"\s*[-+]?\d+(?:[.,]\d*)?\s*")
-_FEWEST_ROWS: Final = 2  # above the last, for it to stand out
-MANY_ROWS: Final = 20
-"""Among so many, one cell is seldom the shortest by chance."""
-_CUT_DIGIT: Final = 5  # times smaller. A lost digit makes it 10
 
 
 class Rows:
@@ -66,34 +62,6 @@ class Rows:
         return csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True, strict=strict)
 
 
-def is_number(cell: str) -> bool:
-    return _NUMBER.fullmatch(cell) is not None
-
-
 def looks_whole(row: list[str], numbered: int, needed: int) -> bool:
     """Whether it has the cells that are needed, and a number in the column that must have one."""
-    return len(row) >= needed and is_number(row[numbered])
-
-
-def is_only_short_one(row: list[str], above: Collection[list[str]]) -> bool:
-    """Whether the rows above show a writer that would have gone on, be it with an empty cell."""
-    is_clear = len(above) >= MANY_ROWS or any(not other[-1].strip() for other in above)
-    return is_clear and all(len(row) < len(other) for other in above)
-
-
-def looks_cut(cell: str, above: Sequence[str]) -> bool:
-    """Of a file's very last cell. Finished files often lack a line break too, so it takes more."""
-    if len(above) < _FEWEST_ROWS or not all(len(cell) < len(other) for other in above):
-        return False
-    if len(above) >= MANY_ROWS:
-        return True
-    if all(map(is_number, (cell, *above))):
-        value, *others = (abs(float(text.replace(",", "."))) for text in (cell, *above))
-        return _CUT_DIGIT * value < min(others)
-    return len(set(map(len, above))) == 1
-
-
-def form_of(cell: str) -> str:
-    """What the cells of one column are likely to share: `t3` is like `van`, and unlike `N/A`."""
-    cell = cell.strip()
-    return "9" if cell.isdigit() else re.sub(r"\w+", "a", cell)
+    return len(row) >= needed and _NUMBER.fullmatch(row[numbered]) is not None

@@ -1,12 +1,15 @@
-"""Reads CSV files as people and spreadsheets save them."""
+"""Reads CSV files as people and spreadsheets save them.
+
+A row is judged by its header and its own cells, never by other rows. So it is read in the same way
+in a short export, a long one and a joined one. journal/csv-rows.md has the reasons.
+"""
 
 import csv
 import gzip
 import os
 import re
 import zlib
-from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
 from itertools import islice
@@ -14,19 +17,21 @@ from pathlib import Path
 from typing import Final, NoReturn, TextIO
 
 from hivewise.files.numbers import DecimalMark, with_decimal_point
-from hivewise.files.rows import MANY_ROWS, Rows, form_of, is_only_short_one, looks_cut, looks_whole
-from hivewise.files.short_rows import HABIT, ShortRows
+from hivewise.files.rows import Rows, looks_whole
 
 _DELIMITERS: Final = ",;\t|"
 _MAX_TITLE_LINES: Final = 50
 _MAX_LINE_CHARS: Final = 1 << 20
 _BLOCK: Final = 4096
-_NEARBY: Final = 2000
-"""A short row is judged by so many rows above it and below."""
 _MARK: Final = re.compile(r'[\s"\ufeff]*((?:[^\w\s"\ufeff]|_)*)')
 """Any punctuation at the start of a line may comment it out."""
-_IF_LONG: Final = "quote a cell that holds the delimiter"
-_IF_SHORT: Final = "keep the delimiter of each empty cell"
+_SPREADSHEET_ERROR: Final = re.compile(r"#N/A|#[A-Z/0]+[!?]")
+_TEXT_COLUMN: Final = re.compile(r"|(note|comment|remark|description)s?|name|mode")
+_DIGITS: Final = re.compile(r"\W*\d[\d\W]*([eE][-+]?\d+)?")
+_TIME: Final = re.compile(r".*\d(:|T\d\d)\d\d.*")
+_IF_LONG: Final = "quote a cell that holds the delimiter, or say that rows end in spare delimiters"
+_IF_SHORT: Final = "add the cell that it lacks, or say that rows leave out empty last cells"
+_RAGGED: Final = "(--ragged, or map_ragged in the config)"
 _SYNONYMS: Final = {"longitude": "lon", "lng": "lon", "long": "lon", "latitude": "lat"}
 
 
@@ -84,166 +89,127 @@ def read_table(
     measures: Collection[str] | None = None,
     decimal: DecimalMark | None = None,
     may_be_cut: Collection[str] = (),
-    may_slip: bool = False,
+    ragged: bool = False,
+    hash_rows: bool = True,
 ) -> Iterator[tuple[int, list[str]]]:
     """Yields each row's line and its cells, stripped, in the order asked for.
 
     An absent optional column reads as empty. A row of the wrong shape goes to `on_error`.
     `measures` names the columns that may hold fractions, which is all of them by default.
     `may_be_cut` names those that would still be valid if a running writer had left them short.
-    Such a log's short or long rows are refused if a cell may have slipped into another column.
-    With `may_slip`, such rows of another file are named at its end, if it has only a few.
+    `ragged` is the user's word that a row of another width differs only in its empty last cells.
+    Without `hash_rows`, a whole row that starts with # is refused, as it may be commented out.
     """
     with open_lines(path) as text:
-        above, delimiter, header, mark = _find_header(path, text, required)
+        above, delimiter, found, mark = _find_header(path, text, required)
         names = [*required, *optional]
-        columns = _columns(path, above, header, names)
-        needed = 1 + max(columns[: len(required)])
+        header = _Header(path, above, found, required, optional)
         # A comma as the delimiter implies a decimal point. Other delimiters imply nothing.
         in_doubt = decimal is not None or delimiter != ","
         unsettled = [i for i, n in enumerate(names) if in_doubt and n in (measures or names)]
-        recent: deque[list[str]] = deque(maxlen=MANY_ROWS)
-        earlier: deque[list[str]] = deque(maxlen=_NEARBY)
-        survey: tuple[int, ShortRows] | None = None  # with the line up to which it holds
-        first_cells: tuple[int, set[str]] | None = None  # their forms, and likewise
-        odd: list[FileError | None] = []  # with `may_slip`, for each row of another width
-
-        def is_header(row: list[str]) -> bool:
-            return set(required) <= {column_name(cell[:64]) for cell in row}
 
         def is_comment(row: list[str]) -> bool:
-            """Of a line that starts with #. An id, a note or #N/A may start so too."""
-            if is_header(row):
-                return False  # that of a joined file
-            may_be_row = header[0] not in required and looks_whole(row, columns[0], needed)
-            if not (row[0].startswith("# ") or (may_be_row and is_commented_out(row))):
-                return not "".join(row[1:]).strip()
-            if may_be_row:
-                cause = f"{row[0][:40]!r} may start a comment or be a cell; delete or quote it"
-                on_error(FileError(path, rows.line, cause))
-            return True
-
-        def is_commented_out(row: list[str]) -> bool:
-            """Whether it would start like other rows of a log, but for its #."""
-            nonlocal first_cells
-            if not may_be_cut:
-                return False
-            if first_cells is None or first_cells[0] < rows.line:
-                forms = {form_of(other[0]) for other in (*recent, *rows_below())}
-                first_cells = rows.line + _NEARBY // 2, forms
-            return form_of(row[0].lstrip("#")) in first_cells[1]
-
-        def rows_below() -> Iterator[list[str]]:
-            for one in lines.peek(_NEARBY):
-                other = next(csv.reader([one], delimiter=delimiter, skipinitialspace=True))
-                if looks_whole(other, columns[0], needed):
-                    yield other
-                elif is_header(other):
-                    return
-
-        def check_finished(row: list[str]) -> None:
-            last = len(row) - 1
-            above = [other[last].strip() if last < len(other) else "" for other in recent]
-            is_cut = looks_cut(row[last].strip(), above) or _ends_with_a_block(path)
-            is_cut |= is_only_short_one(row, earlier)
-            if header[last] in may_be_cut and is_cut:
-                raise ValueError(
-                    f"the file ends in {header[last]} {row[last][:40]!r}, which may be half"
-                    " written; if it is whole, end the file with a line break"
-                )
-
-        def may_have_slipped(row: list[str]) -> bool:
-            nonlocal survey
-            if needed == len(header):
-                return False
-            if survey is None or survey[0] < rows.line:
-                nearby = [*earlier, row, *rows_below()]
-                survey = rows.line + _NEARBY // 2, ShortRows(header, needed - 1, nearby)
-            if len(row) > len(header):
-                return survey[1].may_be_split(row)
-            is_suspect = bool(may_be_cut) or survey[1].is_like_a_later_cell(row)
-            return is_suspect and survey[1].may_have_slipped(row)
-
-        def check_width(row: list[str]) -> None:
-            cause = f"the header has {len(header)} cells, but this row {len(row)}"
-            if len(row) < needed or "".join(row[len(header) :]).strip():
-                raise ValueError(cause)
-            is_long = len(row) > len(header)
-            cause += f"; {_IF_LONG if is_long else _IF_SHORT}"
-            if may_be_cut and may_have_slipped(row):
-                raise ValueError(cause)
-            if may_slip and len(odd) < HABIT:
-                odd.append(FileError(path, rows.line, cause) if may_have_slipped(row) else None)
+            try:
+                return header.is_comment(row, hash_rows)
+            except ValueError as error:
+                on_error(FileError(path, rows.line, str(error)))
+                return True
 
         # The limit is the whole process's, so it is only ever raised.
         csv.field_size_limit(max(csv.field_size_limit(), _MAX_LINE_CHARS))
-        lines = _Peekable(text)
-        rows = Rows(lines, delimiter, above, is_comment)
+        rows = Rows(text, delimiter, above, is_comment)
         for row in _checked(path, rows):
-            line = rows.line
-            if rows.swallows_rows(row, columns[0], needed):
+            line, numbered = rows.line, header.columns[0]
+            if rows.swallows_rows(row, numbered, header.needed):
                 raise FileError(path, line, "a quote here takes in the rows below it; remove it")
             if row[0].startswith("#") and not "".join(row[1:]).strip():
                 continue  # a comment that a spreadsheet has put in quotes
-            # Nearly every row has a number there, and need not be looked at any closer.
-            is_data = looks_whole(row, columns[0], columns[0] + 1)
-            # It may give that one's units, unless that one may be a comment.
-            under = header if line == above + 1 and not mark else None
-            if not is_data and (again := _header_again(path, line, row, required, under)):
-                if (own := _mark_of(row, header)) not in ("", mark) and again != header:
-                    cause = f"this may be a comment or a further header; delete it, or its {own}"
-                    raise FileError(path, line, cause)
-                mark = mark if own else ""
-                header, columns = again, _columns(path, line, again, names)
-                needed = 1 + max(columns[: len(required)])
-                recent.clear()
-                earlier.clear()
-                survey = first_cells = None
-                continue
-            if len(row) != len(header) and _ends_in_a_header(row, required):
-                raise FileError(
-                    path, line, "a further header starts within this line; break it there"
-                )
+            if not looks_whole(row, numbered, numbered + 1):
+                # A line just under a header may give its units, unless that may be a comment.
+                under = header.names if line == above + 1 and not mark else None
+                if again := _header_again(path, line, row, required, under):
+                    own = _mark_of(row, header.names)
+                    if own not in ("", mark) and again != header.names:
+                        cause = "this may be a comment or a further header; delete it"
+                        raise FileError(path, line, f"{cause}, or its {own}")
+                    header, mark = _Header(path, line, again, required, optional), own and mark
+                    continue
+            fits = len(row) == len(header.names)
+            if not fits and _ends_in_a_header(row, required):
+                cause = "a further header starts within this line; break it there"
+                raise FileError(path, line, cause)
             try:
-                if rows.is_unended and len(row) <= len(header):
-                    check_finished(row)
-                if len(row) != len(header):
-                    check_width(row)
-                whole = [*row, *[""] * (len(header) - len(row)), ""]  # the last is column -1
-                cells = [whole[column].strip() for column in columns]
+                if rows.is_unended and _ends_with_a_block(path):
+                    header.check_uncut(row, may_be_cut)
+                whole = [*(row if fits else header.padded(row, ragged)), ""]
+                cells = [whole[column].strip() for column in header.columns]
                 for index in unsettled:
                     cells[index] = with_decimal_point(cells[index], names[index], decimal)
             except ValueError as error:
                 on_error(FileError(path, line, str(error)))
             else:
-                recent.append(row)
                 yield line, cells
-            if needed < len(header) and looks_whole(row, columns[0], needed):
-                earlier.append(row)
-        for doubt in filter(None, odd if len(odd) < HABIT else ()):
-            on_error(doubt)
 
 
-class _Peekable(Iterator[str]):
-    """A fault among the lines that were looked at is raised when its turn comes."""
+class _Header:
+    """All that a row is judged by, apart from its own cells. Methods raise ValueError."""
 
-    def __init__(self, text: Iterator[str]) -> None:
-        self._text, self._ahead = text, deque[str]()
-        self._fault: Exception | None = None
+    def __init__(
+        self,
+        path: Path,
+        line: int,
+        names: list[str],
+        required: Sequence[str],
+        optional: Sequence[str],
+    ) -> None:
+        wanted = [*required, *optional]
+        if twice := [name for name in wanted if names.count(name) > 1]:
+            raise FileError(path, line, f"two columns are named {twice[0]}")
+        self.names, self._required = names, required
+        self.columns = [names.index(name) if name in names else -1 for name in wanted]
+        self.needed = 1 + max(self.columns[: len(required)])
+        """How many cells a row must have to reach every required column."""
 
-    def __next__(self) -> str:
-        if self._ahead:
-            return self._ahead.popleft()
-        if self._fault is not None:
-            raise self._fault
-        return next(self._text)
+    def is_comment(self, row: list[str], hash_rows: bool) -> bool:
+        """Of a line that starts with #. An id, a note or #N/A may start so too."""
+        if set(self._required) <= {column_name(cell[:64]) for cell in row}:
+            return False  # the header of a joined file
+        is_spaced = row[0].startswith("# ")
+        if self.names[0] not in self._required and looks_whole(row, self.columns[0], self.needed):
+            cause = f"{row[0][:40]!r} may start a comment or be a cell; delete or quote it"
+            if is_spaced:
+                raise ValueError(cause)
+            if not (hash_rows or _SPREADSHEET_ERROR.fullmatch(row[0].strip())):
+                raise ValueError(f"{cause}, or read all such rows with --hash-rows")
+        return is_spaced or not "".join(row[1:]).strip()
 
-    def peek(self, most: int) -> Iterable[str]:
-        try:
-            self._ahead.extend(islice(self._text, most - len(self._ahead)))
-        except (ValueError, EOFError, OSError, zlib.error) as error:
-            self._fault = error
-        return self._ahead
+    def padded(self, row: list[str], ragged: bool) -> list[str]:
+        """A row of another width, with a cell for each column."""
+        width = len(self.names)
+        cause = f"the header has {width} cells, but this row {len(row)}"
+        if len(row) < self.needed or "".join(row[width:]).strip():
+            raise ValueError(cause)
+        if not ragged and self._may_be_shifted(row):
+            raise ValueError(f"{cause}; {_IF_LONG if len(row) > width else _IF_SHORT} {_RAGGED}")
+        return [*row, *[""] * (width - len(row))]
+
+    def _may_be_shifted(self, row: list[str]) -> bool:
+        """Whether a lost or split cell may have put another number in the last required column."""
+        spare = len(row) - len(self.names)
+        later = slice(self.needed, self.needed + abs(spare))
+        if (own := row[self.needed - 1].strip()).isalpha():
+            return False  # the weather, which no other column passes for
+        if spare < 0:
+            return not all(map(_TEXT_COLUMN.fullmatch, self.names[later]))
+        like_own = _TIME if _TIME.fullmatch(own) else _DIGITS
+        return any(like_own.fullmatch(cell.strip()) for cell in row[later])
+
+    def check_uncut(self, row: list[str], may_be_cut: Collection[str]) -> None:
+        if len(row) <= len(self.names) and (name := self.names[len(row) - 1]) in may_be_cut:
+            raise ValueError(
+                f"the file ends in {name} {row[-1][:40]!r}, which may be half written;"
+                " if it is whole, end the file with a line break"
+            )
 
 
 def _mark_of(row: list[str], earlier: Sequence[str] = ()) -> str:
@@ -269,12 +235,6 @@ def _checked(path: Path, rows: Rows) -> Iterator[list[str]]:
         yield from rows
     except csv.Error as error:
         raise FileError(path, rows.line, f"{error}; is a quote misplaced or left open?") from None
-
-
-def _columns(path: Path, line: int, header: list[str], names: Sequence[str]) -> list[int]:
-    if twice := [name for name in names if header.count(name) > 1]:
-        raise FileError(path, line, f"two columns are named {twice[0]}")
-    return [header.index(name) if name in header else -1 for name in names]
 
 
 def _header_again(
