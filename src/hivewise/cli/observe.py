@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from heapq import merge
 from itertools import chain, islice
 from pathlib import Path
@@ -14,7 +15,7 @@ from zoneinfo import ZoneInfo
 import typer
 
 from hivewise.api.device import Itemized, Status
-from hivewise.api.errors import Conflict, HivewiseError
+from hivewise.api.errors import BadRequest, Conflict, HivewiseError
 from hivewise.cli.connect import (
     ApiOption,
     ConfigOption,
@@ -25,8 +26,16 @@ from hivewise.cli.connect import (
 )
 from hivewise.files.maps import read_map
 from hivewise.files.numbers import DecimalMark
-from hivewise.files.observations import Row, in_time_order, not_on_map, read_rows, toward_time_order
-from hivewise.files.table import FileError
+from hivewise.files.observations import (
+    OPTIONAL,
+    Row,
+    in_time_order,
+    not_on_map,
+    parse_mode,
+    read_rows,
+    toward_time_order,
+)
+from hivewise.files.table import FileError, column_name
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.config import local_path, path_text
@@ -101,6 +110,19 @@ def observe(
         str | None,
         typer.Option(help="Names the log that these files come from. Sources share no trip or id."),
     ] = None,
+    mode: Annotated[
+        str | None, typer.Option(help="car, bus, bike or walk, for the rows that name none.")
+    ] = None,
+    ragged: Annotated[
+        bool, typer.Option("--ragged", help="Rows may leave out or add empty last cells.")
+    ] = False,
+    hash_rows: Annotated[
+        bool, typer.Option("--hash-rows", help="A whole row that starts like #12 is no comment.")
+    ] = False,
+    ignore_column: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="One, such as mode, that means something else here."),
+    ] = None,
     as_json: JsonOption = False,
     config: ConfigOption = None,
     api: ApiOption = None,
@@ -108,16 +130,29 @@ def observe(
 ) -> None:
     """Store observations, with the columns segment, time, weather and seconds.
 
+    They may also have id, mode, source, journey, paused, ongoing and next_segment.
     Good rows are stored and bad ones are named. Importing a file again adds only what is new.
     """
     tallies, source = [Tally(path_text(path)) for path in files], source and path_text(source)
     with connect(config, api, token) as client:
         status = client.status()
         city, zone = _map_in_force(status), ZoneInfo(status.time_zone)
+        ignored = set(map(column_name, ignore_column or ()))
+        if not ignored.issubset(OPTIONAL):
+            raise BadRequest(f"--ignore-column takes one of {', '.join(OPTIONAL)}")
+        read = partial(
+            read_rows,
+            decimal=decimal,
+            source=source,
+            mode=None if mode is None else parse_mode(mode),
+            ragged=ragged,
+            hash_rows=hash_rows,
+            ignored=ignored,
+        )
 
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
-            rows = read_rows(path, city, zone, tally.reject, decimal=decimal, source=source)
+            rows = read(path, city, zone, tally.reject)
             return _batches(_entries(ordered(rows), tally), city)
 
         each = list(map(batches_of, files, tallies))

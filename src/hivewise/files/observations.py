@@ -1,7 +1,8 @@
 """Reads observations from CSV and JSON Lines, and from the objects that apps send."""
 
 import json
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+import re
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, tzinfo
 from decimal import Decimal
 from heapq import heappop, heappush, heappushpop
@@ -19,11 +20,19 @@ from hivewise.model.observation import Observation, row_name, row_text
 from hivewise.model.plausibility import check_possible
 
 COLUMNS: Final = ("segment", "time", "weather", "seconds")
+OPTIONAL: Final = ("id", "mode", "source", "journey", "paused", "ongoing", "next_segment")
 
 Row: TypeAlias = tuple[int, Observation]
 """With the line on which it begins."""
+_Told: TypeAlias = tuple[Mode | None, str | None, str | None, bool, bool, int | None]
+"""The optional columns after `id`."""
 
-_KEYS: Final = (*COLUMNS, "id")
+_KEYS: Final = (*COLUMNS, *OPTIONAL)
+_NO_COLUMN: Final = "-"  # `column_name` never gives this
+_ABOUT_A_TOLD: Final = re.compile(rf"(?:two \w+ are named )?({'|'.join(OPTIONAL[1:])})\b", re.I)
+_REMEDY: Final = "; if that column means something else, give --ignore-column"
+_TRUE: Final = ("true", "t", "yes", "y", "1", "1.0")
+_FALSE: Final = ("false", "f", "no", "n", "0", "0.0")
 _WEATHERS: Final[dict[str, Weather]] = {weather: weather for weather in WEATHERS}
 _MODES: Final[dict[str, Mode]] = {mode: mode for mode in MODES}
 _JSON_SUFFIXES: Final = (".jsonl", ".ndjson", ".json")
@@ -37,6 +46,12 @@ class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     seconds: float
     id: str = ""
     repeat: int = 0
+    mode: Mode | None = None
+    source: str = ""
+    journey: str = ""
+    paused: bool = False
+    ongoing: bool = False
+    next_segment: int | str = ""
 
 
 def read_observations(path: Path, city: CityMap | None, zone: tzinfo) -> Iterator[Observation]:
@@ -52,45 +67,59 @@ def read_rows(
     *,
     decimal: DecimalMark | None = None,
     source: str | None = None,
+    mode: Mode | None = None,
+    ragged: bool = False,
+    hash_rows: bool = False,
+    ignored: Collection[str] = (),
 ) -> Iterator[Row]:
     """Yields the good rows as it reads. A bad row goes to `on_error`; a bad file raises.
 
     A row with no id is numbered among the file's equal rows. So a longer export of the same log
-    adds only what is new, and a true repeat is another trip. A `source` goes into every id, which
-    keeps its trips apart from equal ones of other sources. A road that `city` lacks may be a new
-    one, so its rows are good.
+    adds only what is new, and a true repeat is another trip. `source` replaces a column of that
+    name, and `mode` is for rows that have none. A road that `city` lacks may be a new one, so its
+    rows are good.
     """
+    unread = {*ignored, "source"} if source else ignored
+    optional = [_NO_COLUMN if name in unread else name for name in OPTIONAL]
+
+    def refuse(error: FileError) -> None:
+        on_error(_with_remedy(error))
+
     if path.name.lower().removesuffix(".gz").endswith(_JSON_SUFFIXES):
-        rows = _json_rows(path, on_error, decimal)
+        rows = _json_rows(path, optional, refuse, decimal)
     else:
         rows = read_table(
-            path,
-            COLUMNS,
-            ["id"],
-            on_error,
-            measures=["seconds"],
-            decimal=decimal,
-            may_be_cut=("segment", "time", "seconds", "id"),
-        )
+            path, COLUMNS, optional, refuse, measures=["seconds"], decimal=decimal,
+            may_be_cut={*COLUMNS, *optional} - {"weather", "mode", "paused", "ongoing"},
+            ragged=ragged, hash_rows=hash_rows,
+        )  # fmt: skip
     seen: dict[int, int] = {}  # by hash, which is half the memory of the trips' text
-    for line, cells in rows:
-        try:
-            segment, time, weather, seconds = _trip(cells, zone)
-            if city is not None and (road := city.segments.get(segment)) is not None:
-                check_possible(road, seconds)
-            id, repeat = cells[4] or None, 0
-            if id is None:
-                trip = row_text(segment, time, weather, seconds)
-                repeat = seen[hash(trip)] = seen.get(hash(trip), 0) + 1
-                if source:
-                    id, repeat = f"{row_name(trip)}/{repeat}", 0
-            if source:
-                id = f"{source}/{id}"
-            observation = Observation(segment, time, weather, seconds, id, repeat)
-        except ValueError as error:
-            on_error(FileError(path, line, str(error)))
-        else:
-            yield line, observation
+    try:
+        for line, cells in rows:
+            try:
+                segment, _, _, seconds = trip = _trip(cells, zone)
+                if city is not None and (road := city.segments.get(segment)) is not None:
+                    check_possible(road, seconds)
+                id, repeat = cells[4] or None, 0
+                if id is None:
+                    key = hash((row_text(*trip), cells[6]))
+                    repeat = seen[key] = seen.get(key, 0) + 1
+                if source:  # until the store knows sources
+                    id, repeat = f"{source}/{id or f'{row_name(row_text(*trip))}/{repeat}'}", 0
+                observation = Observation(*trip, id, repeat, *_told(cells, mode, None))
+            except ValueError as error:
+                refuse(FileError(path, line, str(error)))
+            else:
+                yield line, observation
+    except FileError as error:
+        raise _with_remedy(error) from None
+
+
+def _with_remedy(error: FileError) -> FileError:
+    """A log's own column may happen to have one of our names, and mean something else."""
+    if (about := _ABOUT_A_TOLD.match(error.cause)) and _REMEDY not in error.cause:
+        return FileError(error.path, error.line, f"{error.cause}{_REMEDY} {about[1]}")
+    return error
 
 
 def not_on_map(segment: int, city: CityMap) -> str:
@@ -145,11 +174,13 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
     try:  # most come exactly as documented, which is several times quicker to read
         o = msgspec.convert(fields, _Documented)
     except msgspec.ValidationError:
-        cells = _cells(fields)
-        return Observation(*_trip(cells, zone), cells[4] or None)
+        cells = _cells(fields, OPTIONAL)
+        return Observation(*_trip(cells, zone), cells[4] or None, 0, *_told(cells))
     segment = o.segment if isinstance(o.segment, int) else integer(o.segment, "segment")
     time, id = city_time(o.time.strip(), zone), o.id.strip() or None
-    return Observation(segment, time, o.weather, o.seconds, id, o.repeat)
+    exit = None if o.next_segment == "" else integer(str(o.next_segment), "next_segment")
+    told = o.mode, o.source.strip() or None, o.journey.strip() or None, o.paused, o.ongoing, exit
+    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told)
 
 
 def parse_weather(text: str) -> Weather:
@@ -174,25 +205,46 @@ def _trip(cells: Sequence[str], zone: tzinfo) -> tuple[int, datetime, Weather, f
     )
 
 
-def _cells(fields: Mapping[str, object], decimal: DecimalMark | None = None) -> list[str]:
+def _told(cells: Sequence[str], mode: Mode | None = None, source: str | None = None) -> _Told:
+    own_mode, own_source, journey, paused, ongoing, next_segment = cells[5:]
+    return (
+        parse_mode(own_mode) if own_mode else mode,
+        source or own_source or None,
+        journey or None,
+        _flag(paused, "paused") if paused else False,
+        _flag(ongoing, "ongoing") if ongoing else False,
+        integer(next_segment, "next_segment") if next_segment else None,
+    )
+
+
+def _flag(text: str, name: str) -> bool:
+    if text.lower() not in (*_TRUE, *_FALSE):
+        raise ValueError(f"{name} {text[:40]!r} is not true or false")
+    return text.lower() in _TRUE
+
+
+def _cells(
+    fields: Mapping[str, object], optional: Sequence[str], decimal: DecimalMark | None = None
+) -> list[str]:
     """An object's values as a row of text, so that both formats obey the same rules."""
+    cells = dict.fromkeys((*COLUMNS, *optional), "")
     named: dict[str, object] = {}
     for key, value in fields.items():
-        name = column_name(key[:64])
-        if name in _KEYS and value is not None and named.setdefault(name, value) != value:
+        if value is None or (name := column_name(key[:64])) not in cells:
+            continue
+        if named.setdefault(name, value) != value:
             raise ValueError(f"two keys are named {name}")
-    cells = []
-    for name in _KEYS:
-        if (value := named.get(name, "" if name == "id" else None)) is None:
-            raise ValueError(f"no {name}")
-        if type(value) is bool or not isinstance(value, str | int | float | Decimal):
+        is_flag = type(value) is bool and name in ("paused", "ongoing")
+        if type(value) not in (str, int, float, Decimal) and not is_flag:
             raise ValueError(f"{name} must be a number or a string")
-        if name in ("segment", "id") and isinstance(value, float) and abs(value) > MAX_EXACT:
+        if isinstance(value, float) and abs(value) > MAX_EXACT and name != "seconds":
             raise ValueError(f"{name} {value!r} has lost digits; write it as a string")
-        cells.append(str(value).strip())
+        cells[name] = str(value).strip()
+    if missing := [name for name in COLUMNS if name not in named]:
+        raise ValueError(f"no {missing[0]}")
     if decimal is not None and isinstance(named["seconds"], str):
-        cells[3] = with_decimal_point(cells[3], "seconds", decimal)
-    return cells
+        cells["seconds"] = with_decimal_point(cells["seconds"], "seconds", decimal)
+    return [cells[name] for name in (*COLUMNS, *optional)]
 
 
 def _object(content: str) -> dict[str, Any]:
@@ -206,7 +258,10 @@ def _object(content: str) -> dict[str, Any]:
 
 
 def _json_rows(
-    path: Path, on_error: Callable[[FileError], None], decimal: DecimalMark | None
+    path: Path,
+    optional: Sequence[str],
+    on_error: Callable[[FileError], None],
+    decimal: DecimalMark | None,
 ) -> Iterator[tuple[int, list[str]]]:
     line = 0
     with open_lines(path) as lines:
@@ -215,7 +270,7 @@ def _json_rows(
                 raise FileError(path, line, "JSON Lines has one object on each line, and no array")
             try:
                 if content.strip():
-                    yield line, _cells(_object(content), decimal)
+                    yield line, _cells(_object(content), optional, decimal)
             except (ValueError, RecursionError) as error:
                 on_error(FileError(path, line, str(error)))
     if not line:

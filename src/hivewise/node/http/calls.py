@@ -138,8 +138,9 @@ async def _read_observations(
                 refuse(len(observations) + len(bad), str(error))
                 continue
             observations.append(o)
-            if abs(o.segment) > MAX_EXACT and o.segment in item.values():
-                sent_as_numbers.add(o.segment)
+            for id in (o.segment, o.next_segment or 0):
+                if abs(id) > MAX_EXACT and id in item.values():
+                    sent_as_numbers.add(id)
     check_not_rounded(list(sent_as_numbers), city)
     # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
     if not bad and all(o.segment in unknown for o in observations):
