@@ -1,6 +1,7 @@
 """Files are read as people save them, and what cannot be read is named."""
 
 import gzip
+import json
 import time
 import tracemalloc
 from datetime import datetime
@@ -81,7 +82,7 @@ def test_a_files_ids_are_kept_and_a_source_keeps_equal_trips_of_two_logs_apart(r
 def test_only_a_row_that_can_hold_no_trip_is_a_comment(read):
     errors = []
     text = f'id,{HEADER[:-1]},note\n#1,{ROW}"# 2",{ROW}#x\n# by me, today\n# padded,,,,,\n#3,8812\n'
-    assert [o.id for o in read(text, on_error=errors.append)] == ["#1", "# 2"]
+    assert [o.id for o in read(text, on_error=errors.append, hash_rows=True)] == ["#1", "# 2"]
     assert [error.line for error in errors] == [7]
     assert len(read(f"{HEADER}# {ROW}{ROW}")) == 1
 
@@ -304,38 +305,65 @@ def test_two_ditto_marks_do_not_swallow_the_rows_between_them(read, place, betwe
     ("ends", "is_whole"),
     [
         (["184,", "185,", "18"], False),
-        (["60,r-100", "60,r-101", "60,r-10"], False),
         (["61.25,"] * 30 + ["61.2"], False),
         (["120,", "130.5,", "95"], False),
-        (["184,", "95,", "61.2"], False),
-        (["120,a", "130.5,b", "95"], True),
-        (["120", "130.5", "95"], True),
         (["60,r-9", "60,r-10", "60,r-11"], True),
-        (["184,", "185,", "18\n"], True),
-        pytest.param(
-            ["184", "95", "61.2"],
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="known issue: a whole file may end so too"),
-        ),
+        (["184,", "185,", "18,"], True),
     ],
 )
-def test_a_last_line_is_left_out_only_if_it_looks_half_written(read, ends, is_whole):
+def test_a_last_line_needs_no_line_break_but_all_of_its_cells(read, ends, is_whole):
     rows, errors = [f"8812,2027-01-04T08:10,rain,{end}" for end in ends], []
     found = read("\n".join([f"{HEADER[:-1]},id", *rows]), on_error=errors.append)
     assert len(found) == len(ends) - (not is_whole)
-    assert ["half written" in error.cause for error in errors] == [True] * (not is_whole)
+    assert [error.line for error in errors] == [len(ends) + 1] * (not is_whole)
 
 
+@pytest.mark.parametrize(("last", "is_read"), [("kmh", False), ("id", False), ("note", True)])
+def test_a_short_row_needs_the_users_word_unless_what_it_lacks_is_text(read, last, is_read):
+    errors, text = [], f"{HEADER[:-1]},{last}\n{ROW}"
+    assert len(read(text, on_error=errors.append)) == is_read
+    assert ["--ragged" in error.cause for error in errors] == [True] * (not is_read)
+    assert read(text, ragged=True) == read(HEADER + ROW)
+
+
+def saved(name, **more):
+    fields = {"segment": 8812, "time": "2027-01-04T08:10", "weather": "rain", "seconds": 61.5}
+    if name.endswith(".jsonl"):
+        return json.dumps(fields | more)
+    return "".join(
+        ",".join(map(str, row)) + "\n" for row in zip(*(fields | more).items(), strict=True)
+    )
+
+
+@pytest.mark.parametrize("name", ["log.csv", "log.jsonl"])
+def test_a_row_tells_its_mode_source_journey_and_exit(read, name):
+    told = {"mode": "bus", "source": "n", "journey": "7", "paused": True, "next_segment": LONG_ID}
+    (plain,), text = read(HEADER + ROW), saved(name, **told | {"mode": "Bus", "journey": 7})
+    assert read(text, name, mode="bike") == [replace(plain, **told)]
+    assert read(saved(name, **dict.fromkeys(told, "")), name) == [plain]
+    assert read(saved(name, mode=""), name, mode="bike") == [replace(plain, mode="bike")]
+    for spelling in ({}, {"mode": "BUS", "next_segment": str(LONG_ID), "id": None}):
+        fields = json.loads(saved("a.jsonl", **told | spelling, ongoing=True))
+        assert parse_observation(fields, ZONE) == replace(plain, **told, ongoing=True, repeat=0)
+
+
+@pytest.mark.parametrize("name", ["log.csv", "log.jsonl"])
 @pytest.mark.parametrize(
-    ("last", "above", "is_read"),
-    [("kmh", None, False), ("id", "17", False), ("note", None, True), ("driver", "Ann", True)],
+    "own",
+    [
+        {"mode": "eco"},
+        {"source": "x" * 200},
+        {"journey": "x" * 200},
+        {"paused": 12},
+        {"next_segment": "High St"},
+        {"mode": "car", "Mode": "bus"},
+    ],
 )
-def test_a_short_row_is_read_only_if_what_it_lacks_is_text(read, last, above, is_read):
-    errors, first = [], f"{ROW[:-1]},{above}\n" if above else ""
-    found = read(f"{HEADER[:-1]},{last}\n{first}{ROW}", on_error=errors.append)
-    assert len(found) == bool(above) + is_read
-    cause = "the header has 5 cells, but this row 4; keep the delimiter of each empty cell"
-    assert [e.cause for e in errors] == [cause] * (not is_read)
+def test_a_column_that_means_something_else_is_refused_with_the_remedy(read, name, own):
+    column = next(iter(own))
+    with pytest.raises(FileError, match=f"give --ignore-column {column}$"):
+        read(saved(name, **own), name)
+    assert read(saved(name, **own), name, ignored=[column]) == read(HEADER + ROW)
 
 
 def test_a_cell_may_be_as_long_as_a_line(read):

@@ -97,7 +97,7 @@ def read_rows(
     try:
         for line, cells in rows:
             try:
-                segment, _, _, seconds = trip = _trip(cells, zone)
+                segment, time, weather, seconds = trip = _trip(cells, zone)
                 if city is not None and (road := city.segments.get(segment)) is not None:
                     check_possible(road, seconds)
                 id, repeat = cells[4] or None, 0
@@ -106,7 +106,8 @@ def read_rows(
                     repeat = seen[key] = seen.get(key, 0) + 1
                 if source:  # until the store knows sources
                     id, repeat = f"{source}/{id or f'{row_name(row_text(*trip))}/{repeat}'}", 0
-                observation = Observation(*trip, id, repeat, *_told(cells, mode, None))
+                told = _told(cells, mode, None)
+                observation = Observation(segment, time, weather, seconds, id, repeat, *told)
             except ValueError as error:
                 refuse(FileError(path, line, str(error)))
             else:
@@ -175,7 +176,8 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
         o = msgspec.convert(fields, _Documented)
     except msgspec.ValidationError:
         cells = _cells(fields, OPTIONAL)
-        return Observation(*_trip(cells, zone), cells[4] or None, 0, *_told(cells))
+        segment, time, weather, seconds = _trip(cells, zone)
+        return Observation(segment, time, weather, seconds, cells[4] or None, 0, *_told(cells))
     segment = o.segment if isinstance(o.segment, int) else integer(o.segment, "segment")
     time, id = city_time(o.time.strip(), zone), o.id.strip() or None
     exit = None if o.next_segment == "" else integer(str(o.next_segment), "next_segment")
