@@ -1,12 +1,13 @@
 # Both main targets work on a fresh clone with only Python 3.11 or later.
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST := $(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal
+CORES := $(shell getconf _NPROCESSORS_ONLN)
+PYTEST := $(BIN)/pytest -q -n auto --dist worksteal
 
 # Tests start hundreds of processes, and without cached bytecode each would compile the source anew.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-long test-source test-installs lint compiled lock
+.PHONY: demo test check test-long test-source test-installs lint compiled lock
 
 demo: .venv/run.stamp
 	-$(BIN)/python compile.py
@@ -16,6 +17,12 @@ demo: .venv/run.stamp
 test: lint compiled
 	$(PYTEST) -m 'source and not long'
 	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source and not long'
+
+# The gate for merges, in under 10 minutes on 32 cores: every test once, and 100 of CI's schedules.
+check: lint compiled
+	$(PYTEST) -m source
+	HIVEWISE_BUILD=compiled $(PYTEST) -m 'not source'
+	$(BIN)/python -m bench.schedules 20000 100 --processes $(CORES)
 
 # The rest: large simulations, long stories on real processes, and the other cases of wide sweeps.
 test-long: compiled

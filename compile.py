@@ -5,7 +5,9 @@ no compiler the source runs as it is, and with no OpenSSL headers only the packe
 `pip install` runs this file as a build hook. `hivewise/_build.py` loads what it makes.
 """
 
+import ast
 import contextlib
+import hashlib
 import os
 import runpy
 import shutil
@@ -15,6 +17,7 @@ import sysconfig
 import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from importlib.metadata import version
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
@@ -23,6 +26,8 @@ COMPILER = (os.environ.get("CC") or sysconfig.get_config_var("CC") or "cc").spli
 FLAGS = ["-O2", "-fPIC", "-fwrapv", "-DNDEBUG", "-w", "-I", sysconfig.get_path("include")]
 FLAGS += ["-fvisibility=hidden", "-fno-plt"]  # calls go straight to their functions
 SHARED = ["-bundle", "-undefined", "dynamic_lookup"] if sys.platform == "darwin" else ["-shared"]
+OBJECTS = ROOT / "build" / f"objects{BUILD['SUFFIX']}"
+"""The last build's object files, each named by a digest of all that it was made from."""
 
 
 def hot_modules() -> list[str]:
@@ -32,6 +37,21 @@ def hot_modules() -> list[str]:
         return {path for pattern in patterns for path in BUILD["PACKAGE"].glob(pattern)}
 
     return sorted(map(str, matching(settings["compiled"]) - matching(settings["not-compiled"])))
+
+
+def sources() -> list[str]:
+    """The hot modules and all that they import, since compiled code takes in their constants."""
+    package = BUILD["PACKAGE"]
+    found, unread = {package / "_packets.c"}, set(map(Path, hot_modules()))
+    while unread:
+        found.add(path := unread.pop())
+        for node in ast.walk(ast.parse(path.read_bytes())):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                module = package.parent.joinpath(*(getattr(node, "module", "") or "").split("."))
+                named = [module, *(module.joinpath(*one.name.split(".")) for one in node.names)]
+                files = [file for n in named for file in (n.with_suffix(".py"), n / "__init__.py")]
+                unread |= {file for file in files if file.is_file()} - found
+    return sorted(path.relative_to(package).as_posix() for path in found)
 
 
 def has_header(header: str) -> bool:
@@ -57,30 +77,45 @@ def translate() -> dict[str, tuple[list[str], list[str]]]:
 
 def build() -> bool:
     """Returns whether there is a fresh compiled build. Raises if a compiler is there but fails."""
-    if BUILD["is_fresh"]():
+    stamp = BUILD["stamp_of"](sources())
+    if BUILD["is_fresh"]() and BUILD["STAMP"].read_text() == stamp:
         return True
     if not has_header("Python.h"):
         return False
-    digest = BUILD["source_digest"]()
     with tempfile.TemporaryDirectory() as scratch, contextlib.chdir(scratch):
         modules, libraries = translate(), {}
         if sys.platform == "linux" and has_header("openssl/evp.h"):
             modules[BUILD["NATIVE"]] = [str(BUILD["PACKAGE"] / "_packets.c")], []
             libraries[BUILD["NATIVE"]] = ["-lcrypto"]
-        objects = {name: [f"{name}-{n}.o" for n in range(len(m[0]))] for name, m in modules.items()}
-        run_all(
-            [*FLAGS, *flags, "-c", source, "-o", made]
-            for name, (sources, flags) in modules.items()
-            for source, made in zip(sources, objects[name], strict=True)
-        )
+        objects = compile_changed(modules)
         files = {name: name + BUILD["SUFFIX"] for name in modules}
         run_all([*SHARED, *objects[n], *libraries.get(n, []), "-o", files[n]] for n in modules)
         shutil.rmtree(BUILD["FOLDER"], ignore_errors=True)  # a running node keeps the files it has
         BUILD["FOLDER"].mkdir()
         for file in files.values():
             shutil.move(file, BUILD["FOLDER"])
-    BUILD["STAMP"].write_text(digest)
+    BUILD["STAMP"].write_text(stamp)
     return True
+
+
+def compile_changed(modules: dict[str, tuple[list[str], list[str]]]) -> dict[str, list[Path]]:
+    """Returns each module's object files, and compiles those that the last build did not leave."""
+    headers = b"".join(path.read_bytes() for path in sorted(Path().rglob("*.h")))
+    common = hashlib.sha256(repr((COMPILER, FLAGS, version("mypy"))).encode() + headers).digest()
+    objects, missing = {name: [] for name in modules}, {}
+    for name, (files, flags) in modules.items():
+        for file in files:
+            made = hashlib.sha256(common + Path(file).read_bytes()).hexdigest() + ".o"
+            objects[name].append(OBJECTS / made)
+            if not (OBJECTS / made).exists():
+                missing[made] = [*FLAGS, *flags, "-c", file, "-o", made]
+    run_all(missing.values())
+    OBJECTS.mkdir(parents=True, exist_ok=True)
+    for made in missing:
+        shutil.move(made, OBJECTS / made)
+    for unused in set(OBJECTS.iterdir()).difference(*objects.values()):
+        unused.unlink()
+    return objects
 
 
 def run_all(commands) -> None:

@@ -3,7 +3,7 @@
 import ast
 from pathlib import Path
 
-from compile import hot_modules
+from compile import hot_modules, sources
 
 SAME_WHEN_COMPILED = {"cache", "classmethod", "lru_cache", "mypyc_attr", "property", "setter"}
 """Not `cached_property`, which keeps nothing. Try another in that build before adding it."""
@@ -17,3 +17,9 @@ def test_compiled_modules_have_only_decorators_that_are_known_to_work_there():
         for decorator in getattr(node, "decorator_list", ())
     }
     assert used and not [use for use in used if use[0] not in SAME_WHEN_COMPILED]
+
+
+def test_a_build_depends_on_what_its_modules_import_and_not_on_the_commands():
+    needed = set(sources())
+    assert {"routing/peer.py", "routing/messages.py", "model/context.py", "_packets.c"} <= needed
+    assert not [name for name in needed if name.startswith("cli/")]

@@ -52,11 +52,13 @@ def test_each_bug_is_listed_with_its_status_and_an_open_one_is_a_known_issue():
     index = prose(ROOT / "journal/bugs/README.md")
     listed = dict(re.findall(r"^\| \[\d+\]\((.*?)\) .* \| ([a-z ]+) \|$", index, flags=re.M))
     pages = {page.name: prose(page) for page in ROOT.glob("journal/bugs/[0-9]*.md")}
-    status = re.compile(r"\*\*Status:\*\* (fixed|partly fixed|open)")
+    status = re.compile(r"\*\*Status:\*\* (fixed|partly fixed|open|limit)")
     assert listed == {name: status.search(text)[1] for name, text in pages.items()}
     issues = prose(ROOT / "README.md").partition("## Known issues")[2].partition("## Docs")[0]
     named = set(map(int, re.findall(r"\((\d+)\)", issues)))
-    assert {int(name.split("-")[0]) for name in listed if listed[name] != "fixed"} == named
+    assert {
+        int(name.split("-")[0]) for name in listed if listed[name] not in ("fixed", "limit")
+    } == named
 
 
 def test_the_changelog_starts_with_this_version():

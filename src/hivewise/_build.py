@@ -23,21 +23,18 @@ GROUP: Final = "hivewise._hot"
 NATIVE: Final = "hivewise._packets"
 
 
-def source_digest() -> str:
-    """Of the whole package, since compiled code takes in constants from what it imports."""
+def stamp_of(sources: list[str]) -> str:
+    """The digest of these files of the package, and then their names, a line each."""
     digest = hashlib.sha256()
-    for folder, inner, names in os.walk(PACKAGE):
-        inner[:] = sorted(name for name in inner if not name.startswith("_"))
-        for name in sorted(names):
-            if name.endswith((".py", ".c")):
-                with open(os.path.join(folder, name), "rb") as file:
-                    digest.update(name.encode() + file.read())
-    return digest.hexdigest()
+    for name in sources:
+        digest.update(name.encode() + (PACKAGE / name).read_bytes())
+    return "\n".join([digest.hexdigest(), *sources])
 
 
 def is_fresh() -> bool:
     try:
-        return STAMP.read_text() == source_digest()
+        stamp = STAMP.read_text()
+        return stamp == stamp_of(stamp.splitlines()[1:])
     except OSError:
         return False
 

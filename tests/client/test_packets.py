@@ -160,7 +160,7 @@ def test_a_build_that_cannot_be_loaded_on_this_machine_gives_way_to_the_source(t
     stale = None if _build.is_fresh() else shutil.ignore_patterns(_build.FOLDER.name)
     copy = shutil.copytree(_build.PACKAGE, tmp_path / "hivewise", ignore=stale)
     (folder := copy / _build.FOLDER.name).mkdir(exist_ok=True)
-    (folder / _build.STAMP.name).write_text(_build.source_digest())
+    (folder / _build.STAMP.name).write_text(_build.stamp_of([]))
     (folder / f"{library}{_build.SUFFIX}").write_bytes(b"for another machine")
     program = (
         "from hivewise import _build, embed; from hivewise.links.cipher import make_cipher;"
