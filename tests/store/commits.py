@@ -3,12 +3,12 @@
 from pathlib import Path
 from unittest.mock import patch
 
-from hivewise.node.store.database import FILE_NAME
+from hivewise.node.store.database import FILE_NAME, PAGE_BYTES
 from tests.store.trips import add
 
 JOURNAL = f"{FILE_NAME}-journal"
 SPARE = f"{FILE_NAME}.undo"
-PAGE = 4096
+PAGE = PAGE_BYTES
 
 
 def commit(store, data: Path, *seconds):

@@ -174,7 +174,7 @@ def test_a_conversion_that_lacks_room_says_so_and_changes_nothing(former, start,
         with pytest.raises(StoreUnwritable, match=r"has 0.1 MB free, .* needs 0.3 MB free"):
             start()
     assert files() == before
-    with files_limited_to(33_000), pytest.raises(StoreUnwritable, match="Nothing was changed"):
+    with files_limited_to(8000), pytest.raises(StoreUnwritable, match="Nothing was changed"):
         start()  # something else has taken the room meanwhile
     assert files() == before
     assert_whole(start(), former)

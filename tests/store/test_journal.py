@@ -23,6 +23,7 @@ from tests.store.trips import (
     add,
     erase,
     files_limited_to,
+    files_of,
     replace_store,
     sharing,
     shown,
@@ -160,7 +161,7 @@ def large_commit(start, data, tmp_path, monkeypatch):
     def large_commit(free=2**40):
         add(store := start(), *range(30, 6030))
         expected, own = rows(data), store._database
-        monkeypatch.setattr(database, "_HELD_PAGES", 1)
+        monkeypatch.setattr(database, "_HELD_BYTES", PAGE)
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free))
         own.connection.execute("PRAGMA cache_size = 1")
 
@@ -192,7 +193,7 @@ def test_the_journal_may_be_lost_early_in_a_large_commit(large_commit, start, fr
 
 
 def test_a_large_commit_is_not_all_kept_in_memory(store, data, monkeypatch):
-    monkeypatch.setattr(database, "_HELD_PAGES", 256)
+    monkeypatch.setattr(database, "_HELD_BYTES", 1 << 20)
     store.close()
     own = store._database
     with own.transaction():
@@ -237,3 +238,27 @@ def test_an_erase_with_no_room_for_one_commit_is_made_in_several(
     assert not store.snapshot().estimates
     store.tend(store.today)
     assert store.count == 38_000
+
+
+def test_a_store_behind_a_symbolic_link_has_a_spare_and_is_erased_there(
+    store, start, stop, data, tmp_path
+):
+    stop()
+    card = disk(tmp_path / "card", {})
+    (data / FILE_NAME).symlink_to((data / FILE_NAME).rename(card / FILE_NAME))
+    store, expected = start(), rows(data)
+    before, files, after = killed_in(lambda: WORK["new trips"](store), store, card)
+    stop()
+    (card / FILE_NAME).write_bytes(torn(before, after, Random(1)))
+    (card / SPARE).write_bytes(files[SPARE])
+    assert start().count == 1200 and rows(data) == expected
+    erase(store := start())
+    add(store, 55, segment=3)
+    assert stored_ids(card) == {"trip-3-55"} and b"trip-1" not in files_of(card)
+
+
+def test_a_commit_leaves_the_schemas_version_to_sqlite(store):
+    """In its defensive mode, SQLite ignores a program that sets it."""
+    before = store._database.select("PRAGMA schema_version")
+    add(store, 55, segment=2)
+    assert store._database.select("PRAGMA schema_version") == before

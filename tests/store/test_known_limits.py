@@ -1,8 +1,5 @@
 """What a store has no record of."""
 
-import os
-import time
-
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.originals import note_original
 from hivewise.node.store.database import FILE_NAME
@@ -39,8 +36,8 @@ def test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back(
     for path, content in image.items():
         path.write_bytes(content)
     if struck:  # unlike a copy, an image keeps each file's inode and change time
-        for note in tmp_path.rglob("*.original"):
-            note_original(note.with_suffix(""))
+        for note in list(tmp_path.rglob("*.original.*")):
+            note_original(note.with_suffix("").with_suffix(""), note.suffix[1:])
     should(ROAD not in shown(start(stamp=stamp)), "they are shared again")
 
 
@@ -58,22 +55,3 @@ def test_a_missed_erase_of_many_roads_outlasts_new_ids(start, stop, data, struck
     stop()
     replace_store(data, copy)
     should(not start_on(200).count, "the erase was dropped")
-
-
-@unless_spared("a restore that skips equal files and keeps no times goes unseen (582)")
-def test_an_erase_outlasts_a_restore_by_checksum(start, stop, data, struck):
-    add(start(), 55, 60, 65, segment=2)
-    stop()
-    backup = {path: path.read_bytes() for path in data.iterdir()}
-    add(start(), 55, 60, 65)
-    stop()
-    later = (data / FILE_NAME).read_bytes()
-    for path, content in backup.items():
-        if path.read_bytes() != content:
-            path.write_bytes(content)
-            if not struck:
-                os.utime(path, (time.time() - 60,) * 2)
-    erase(start(), segments=[1])
-    stop()
-    replace_store(data, later)
-    should(ROAD not in shown(start()), "the road is on offer")

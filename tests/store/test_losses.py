@@ -5,12 +5,13 @@ import sqlite3
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
+from types import SimpleNamespace
 
 import pytest
 
 from hivewise.model.areas import Area
-from hivewise.node.store import database, tally
+from hivewise.node.store import database, locking, tally
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.store import Receipt, StoreUnwritable
 from tests.store.commits import JOURNAL, PAGE, SPARE, killed_in
@@ -21,6 +22,7 @@ from tests.store.trips import (
     add,
     erase,
     files_limited_to,
+    files_of,
     replace_store,
     sharing,
     shown,
@@ -93,7 +95,11 @@ def test_an_app_may_copy_its_own_store_and_another_program_read_it(start, data, 
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="others have no locks of a descriptor's own")
-def test_no_reader_gets_into_a_commit_during_which_the_app_copies_its_store(start, data, tmp_path):
+@pytest.mark.parametrize("platform", ["linux", "android"])
+def test_no_reader_gets_into_a_commit_during_which_the_app_copies_its_store(
+    start, data, tmp_path, monkeypatch, platform
+):
+    monkeypatch.setattr(locking, "sys", SimpleNamespace(platform=platform))
     script = "import sqlite3, sys; sqlite3.connect(sys.argv[1], 0).execute('SELECT * FROM trips')"
     store, said = start(), []
 
@@ -248,9 +254,48 @@ def test_an_erase_says_that_it_waits_for_a_program_that_has_locked_the_store(
     monkeypatch.setattr(database, "_READER_WAIT_S", 0)
     add(store := start(), 55, 60, 65)
     with closing(sqlite3.connect(data / FILE_NAME)) as other:
-        other.executescript("PRAGMA journal_mode = WAL; SELECT count(*) FROM trips")
+        other.executescript("BEGIN EXCLUSIVE")
         with pytest.raises(StoreUnwritable, match="withheld, and will be erased"):
             erase(store, **filters)
         assert not shown(store) and store.delay
     store.tend(TODAY)
     assert (store.count, store.delay) == (0, None)
+
+
+@contextmanager
+def replicator(data, then):
+    """A backup tool in a process of its own, which turns on WAL mode and stays connected."""
+    sql = f"PRAGMA journal_mode = WAL; CREATE TABLE position (n); {then}"
+    script = "import sqlite3, sys; (c := sqlite3.connect(sys.argv[1])).executescript(sys.argv[2])"
+    command = [sys.executable, "-c", f"{script}; input('>'); c.close()", data / FILE_NAME, sql]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as tool:
+        assert tool.stdout.read(1) == b">"
+        yield
+        tool.communicate(b"\n")
+
+
+@pytest.mark.parametrize("came_while", ["running", "stopped"])
+@pytest.mark.parametrize("is_reading", [False, True])
+def test_trips_are_stored_beside_a_tool_that_keeps_wal_mode_on(
+    start, stop, data, tmp_path, monkeypatch, came_while, is_reading
+):
+    monkeypatch.setattr(database, "_READER_WAIT_S", 0)
+    add(store := start(), 55, 60, 65)
+    if came_while == "stopped":
+        stop()
+    with replicator(data, "BEGIN;" * is_reading + "SELECT * FROM position"):
+        add(store := store if came_while == "running" else start(), 55, 60, 65, segment=2)
+        assert "WAL mode" in store.warnings[0]
+        add(start(), 70, segment=2)
+        killed = shutil.copytree(data, tmp_path / "killed")
+        if not is_reading:
+            (killed / f"{FILE_NAME}-wal").unlink()
+        assert start(killed).count == 7
+        store = start()
+        assert bool(erase(store, segments=[1]).pending) == is_reading
+        assert list(shown(store)) == [OTHER_ROAD]
+        assert is_reading or b"trip-1" not in files_of(data)
+    store.tend(TODAY)
+    add(store, 75, segment=2)
+    assert (store.count, store.warnings) == (5, []) and b"trip-1" not in files_of(data)
+    assert start().count == 5 and not (data / f"{FILE_NAME}-wal").exists()

@@ -98,7 +98,7 @@ def test_a_crash_at_any_statement_loses_nothing(former, start, stop, data, city)
 
 
 def test_an_upgrade_that_the_disk_refused_is_done_at_the_next_start(former, start):
-    with files_limited_to(30_000), pytest.raises(StoreUnwritable, match="full"):
+    with files_limited_to(8000), pytest.raises(StoreUnwritable, match="full"):
         start()
     assert_whole(start())
 

@@ -1,10 +1,18 @@
 """A file that comes back from a backup is told from the one that the node wrote."""
 
+import os
 import shutil
+import struct
+import time
+from functools import partial
+from pathlib import Path
 
 import pytest
 
+from hivewise.node import originals
 from hivewise.node.originals import is_original, note_original
+from hivewise.node.store.database import FILE_NAME
+from tests.store.trips import ROAD, add, erase, replace_store, sharing, shown
 
 
 def write(path, content):
@@ -43,3 +51,109 @@ def test_a_file_with_no_note_is_not_original(tmp_path):
     assert not is_original(path)
     path.write_bytes(b"old")
     assert not is_original(path)
+
+
+def test_the_note_of_an_earlier_release_is_read_and_replaced(file):
+    status, former = file.stat(), file.with_suffix(".original")
+    next(file.parent.glob("*.original.*")).unlink()
+    former.write_bytes(struct.pack("<Qq", status.st_ino, status.st_ctime_ns))
+    assert is_original(file)
+    write(file, b"new")
+    assert is_original(file) and not former.exists()
+
+
+def test_where_files_have_no_birth_time_a_copy_is_still_told(file, tmp_path, monkeypatch):
+    monkeypatch.setattr(originals, "born_ns", lambda _: 0)
+    write(file, b"new")
+    backup, written_ns = shutil.copytree(file.parent, tmp_path / "backup"), file.stat().st_ctime_ns
+    assert is_original(file)
+    while file.stat().st_ctime_ns == written_ns:
+        shutil.copytree(backup, file.parent, dirs_exist_ok=True)  # as if every inode came back
+    assert not is_original(file)
+
+
+TOUCHES = {
+    "chown": lambda path, _: os.chown(path, os.getuid(), os.getgid()),
+    "chmod": lambda path, _: path.chmod(path.stat().st_mode | 0o040),
+    "touch": lambda path, _: os.utime(path, (1e9, 1e9)),
+    "hard link": lambda path, to: path.is_dir() or os.link(path, to / os.urandom(8).hex()),
+    "rename": lambda path, to: path.rename(to / "away").rename(path),
+}
+if hasattr(os, "setxattr"):
+    TOUCHES["label"] = lambda path, _: os.setxattr(path, "user.no_backup", b"1")
+
+
+@pytest.fixture
+def app(start, stop, tmp_path):
+    """The folder of a stopped phone that shares one road."""
+    (app := tmp_path / "app").mkdir()
+    add(start(app / "data", stamp=app / "stamp"), 55, 60, 65)
+    write(app / "data/memory", b"old")
+    stop()
+    return app
+
+
+@pytest.mark.parametrize("touch", TOUCHES)
+def test_what_changes_no_byte_is_no_restore(app, start, tmp_path, touch):
+    for path in [*app.rglob("*"), app]:
+        TOUCHES[touch](path, tmp_path)
+    store = start(app / "data", stamp=app / "stamp")
+    assert list(shown(store)) == [ROAD] and not store.warnings
+    assert is_original(app / "data/memory")
+    erase(store, segments=[1])
+    assert not list(app.glob("data/erasure.*")), "only a restored device keeps an erase's filter"
+
+
+def over_differing(backup, app, copy):
+    def copy_if_it_differs(source, target):
+        if not (os.path.exists(target) and Path(source).read_bytes() == Path(target).read_bytes()):
+            copy(source, target)
+
+    shutil.copytree(backup, app, dirs_exist_ok=True, copy_function=copy_if_it_differs)
+
+
+def mirror_in_place(backup, app):
+    for path in list(app.rglob("*")):
+        if not (backup / path.relative_to(app)).exists():
+            path.unlink()
+    over_differing(backup, app, shutil.copy2)
+
+
+RESTORES = {
+    "rm -r, cp -a": lambda backup, app: (shutil.rmtree(app), shutil.copytree(backup, app)),
+    "cp -a": partial(shutil.copytree, dirs_exist_ok=True),
+    "cp -r": partial(shutil.copytree, dirs_exist_ok=True, copy_function=shutil.copyfile),
+    "rsync -rc --inplace": partial(over_differing, copy=shutil.copyfile),
+    "rsync -a --inplace --delete-before": mirror_in_place,
+}
+
+
+def restore(how, backup, app):
+    time.sleep(0.02)  # the kernel stamps files by a clock that moves in ticks
+    RESTORES[how](backup, app)
+
+
+@pytest.mark.parametrize("how", RESTORES)
+def test_every_way_of_restoring_fails_closed(app, start, stop, tmp_path, how):
+    backup = shutil.copytree(app, tmp_path / "backup")
+    for _ in range(2):
+        erase(sharing(start(app / "data", stamp=app / "stamp")), segments=[1])
+        write(app / "data/memory", b"new")
+        stop()
+        restore(how, backup, app)
+        store = start(app / "data", stamp=app / "stamp")
+        assert not shown(store) and "restored" in store.warnings[0]
+        assert not is_original(app / "data/memory")
+
+
+@pytest.mark.parametrize("how", RESTORES)
+def test_a_restore_that_undid_only_trips_is_seen_too(app, start, stop, tmp_path, how):
+    backup, phone = shutil.copytree(app, tmp_path / "backup"), partial(start, stamp=app / "stamp")
+    add(phone(data := app / "data"), 55, 60, 65, segment=2)
+    stop()
+    later = (data / FILE_NAME).read_bytes()
+    restore(how, backup, app)
+    erase(phone(data), segments=[2])
+    stop()
+    replace_store(data, later)
+    assert list(shown(sharing(phone(data)))) == [ROAD]

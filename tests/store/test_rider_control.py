@@ -28,6 +28,7 @@ from tests.store.trips import (
     erase,
     files_limited_to,
     files_of,
+    full_disk,
     replace_store,
     sharing,
     shown,
@@ -35,8 +36,6 @@ from tests.store.trips import (
 )
 
 HOME = Area(x=1150, y=0, radius_m=100)  # holds one end of segment 1
-CONTROLS_FIT = 32_768
-"""A limit on files' size under which the controls can be overwritten, but no log can grow."""
 
 
 @pytest.fixture
@@ -108,7 +107,7 @@ def test_an_erase_that_waited_keeps_the_usual_spread(start, restarts, has_prior)
     if has_prior:
         store.renew_prior()
     before = shown(store)
-    with files_limited_to(CONTROLS_FIT):
+    with full_disk():
         assert erase(store, ids=[trip(70).id]).pending
     start() if restarts else store.tend(TODAY)
     assert shown(start()) == before
@@ -205,7 +204,7 @@ def test_an_erase_that_a_reader_holds_up_says_so_and_finishes_later(store, data)
 
 
 def test_an_erase_on_a_full_disk_withdraws_at_once_and_finishes_later(store, start, data):
-    with files_limited_to(CONTROLS_FIT):
+    with full_disk():
         erased = erase(store, ids=[trip(55).id])
         assert erased.erased == 1 and "full" in erased.pending
         assert list(shown(store)) == [OTHER_ROAD]
@@ -229,7 +228,7 @@ def test_many_areas_leave_room_for_an_erase_on_a_full_disk(store, start, data):
 
 @pytest.mark.xfail(strict=True, reason="known issue: a full disk has no room for so long a list")
 def test_an_erase_of_very_many_ids_on_a_full_disk_outlasts_a_restart(store, start):
-    with files_limited_to(CONTROLS_FIT), suppress(StoreUnwritable):
+    with full_disk(), suppress(StoreUnwritable):
         erase(store, ids=[trip(55).id, *(f"{n:040}" for n in range(1000))])
     assert start().count == 5
 
@@ -250,10 +249,10 @@ CONTROLS = {
 
 
 @pytest.mark.parametrize("name", ["no share", "private"])
-@pytest.mark.parametrize("room", [CONTROLS_FIT, 0])
+@pytest.mark.parametrize("room", [True, False])
 def test_controls_hold_on_a_full_disk_and_after_a_restart_on_it(store, start, name, room):
     control, left = CONTROLS[name]
-    with files_limited_to(room):
+    with full_disk() if room else files_limited_to(0):
         control(store)
         store.switch(Switches(suspended=True))
         assert list(shown(store)) == left
@@ -466,7 +465,7 @@ def test_publications_alone_keep_a_reader_in_step_with_the_disk(start, seed):
 
 def test_a_crash_before_a_controls_file_s_note_makes_no_erase_keep_its_filter(start, tmp_path):
     add(start(folder := tmp_path / "cut"), 60, 61, 62)
-    (folder / "controls.2.original").unlink()
+    next(folder.glob("controls.2.original*")).unlink()
     assert erase(start(folder), segments=[1]).erased == 3
     assert not list(folder.glob("erasure.*"))
 
@@ -480,7 +479,8 @@ def test_an_erase_outlasts_a_restore_that_skips_unchanged_files(start, stop, dat
     stop()
     later = (data / FILE_NAME).read_bytes()
     for path in backup.iterdir():
-        if path.name == lost or path.read_bytes() != (data / path.name).read_bytes():
+        present = data / path.name
+        if path.name == lost or not present.exists() or path.read_bytes() != present.read_bytes():
             os.utime(shutil.copy(path, data), (time.time() - 60,) * 2)
     gap_at = start(stamp=stamp).wishes.gap_at
     store = start(stamp=stamp)

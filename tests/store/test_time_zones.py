@@ -15,7 +15,7 @@ from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt
 from tests.store.commutes import STREET, drive
 from tests.store.test_clock_changes import sent
-from tests.store.trips import add, erase, files_limited_to, replace_store, shown
+from tests.store.trips import add, erase, full_disk, replace_store, shown
 
 ZONE, THIRD = ZoneInfo("Europe/Copenhagen"), ZoneInfo("Asia/Kathmandu")
 LONDON = ZoneInfo("Europe/London")
@@ -82,7 +82,7 @@ def test_trips_that_waited_for_a_step_go_on_waiting(start, observe):
 def test_a_correction_needs_no_room_and_a_waiting_erase_keeps_to_its_trips(start, observe):
     observe(store := start(), UTC)
     observe(store, UTC, "06:20:00Z")
-    with files_limited_to(32_768):
+    with full_disk():
         assert erase(store, since=datetime(2027, 1, 4, 7)).pending
         assert start(zone=ZONE).delay
     assert hours(start(zone=ZONE)) == {7: 3}

@@ -1,6 +1,7 @@
 import resource
 from contextlib import contextmanager
 from datetime import datetime
+from unittest.mock import patch
 
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.calendar import USUAL
@@ -55,6 +56,19 @@ def files_limited_to(size):
         yield
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+@contextmanager
+def full_disk():
+    """The controls can be overwritten in place, but no journal can grow."""
+
+    @contextmanager
+    def transaction(*args, transaction=Database.transaction, **named):
+        with files_limited_to(0), transaction(*args, **named):
+            yield
+
+    with files_limited_to(32_768), patch.object(Database, "transaction", transaction):
+        yield
 
 
 @contextmanager

@@ -1,32 +1,62 @@
 """Tells whether a file is the one that this node last wrote, or a copy from a backup.
 
-A copy can have the same content and modification time, but no tool can give it the same inode and
-change time. So a note beside the file keeps those two. A change of owner or mode also counts as a
-copy, and a rollback of a whole disk image does not.
+Each such file has a note beside it, which shows the two ways of restoring a folder:
+
+- The note holds its own inode and birth time, which no tool can give to a new file.
+- Its name changes with each write. So a tool that writes over the same files does not find the
+  backup's note among them, and has to make a new file of it.
+
+Neither changes with a file's owner, mode, attributes or links. Nor does either show the rollback of
+a whole disk image. See journal/restores.md.
 """
 
 import os
 import struct
+from contextlib import suppress
+from hashlib import blake2b
 from pathlib import Path
 from typing import Final
+
+from hivewise.pki.births import born_ns
+from hivewise.pki.disk import sync_folder
 
 _ROUNDING_S: Final = 3
 
 
-def note_original(path: Path) -> None:
+def note_original(path: Path, label: str = "") -> None:
     """Call it after each write or rename of the file, once that is synced. Raises OSError.
 
-    The note is overwritten in place, so only the first needs room on the disk.
+    `label` tells this write from others, as a digest of the file does by default.
+    Only the first note needs room on the disk.
     """
-    with open(os.open(_note(path), os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as note:
-        note.write(_identity(path))
-        os.fsync(note.fileno())
+    note = path.with_name(f"{path.name}.original.{label or _digest(path)}")
+    first, *others = sorted(_notes(path), key=note.__ne__) or [note]
+    for other in others:
+        other.unlink()
+    if first != note:
+        first.rename(note)
+    with open(os.open(note, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as file:
+        if file.read() != (identity := _identity(path, note)):
+            file.truncate(os.pwrite(file.fileno(), identity, 0))
+            os.fsync(file.fileno())
+    sync_folder(path.parent)
+
+
+def noted_label(path: Path) -> str | None:
+    """The last that `note_original` was given here. None if any note of the file is a copy."""
+    with suppress(OSError):
+        if len(notes := _notes(path)) == 1 and notes[0].read_bytes() == _identity(path, notes[0]):
+            return notes[0].suffix[1:]
+    return None
 
 
 def is_original(path: Path) -> bool:
     """False if the file or its note is missing, or if a crash came between writing the two."""
     try:
-        return _note(path).read_bytes() == _identity(path)
+        if _notes(path) == [former := path.with_name(f"{path.name}.original")]:
+            status = path.stat()  # releases 0.5.0 and 0.6.0 noted the file's own change time
+            return former.read_bytes() == _packed(status.st_ino, status.st_ctime_ns)
+        return noted_label(path) == _digest(path)
     except OSError:
         return False
 
@@ -53,15 +83,25 @@ def is_written_after(path: Path, time_us: int) -> bool:
 
 def has_note(path: Path) -> bool:
     try:
-        return _note(path).stat().st_size > 0
+        return any(note.stat().st_size for note in _notes(path))
     except OSError:
         return False
 
 
-def _note(path: Path) -> Path:
-    return path.with_name(f"{path.name}.original")
+def _notes(path: Path) -> list[Path]:
+    return list(path.parent.glob(f"{path.name}.original*"))
 
 
-def _identity(path: Path) -> bytes:
-    status = path.stat()
-    return struct.pack("<Qq", status.st_ino % 2**64, status.st_ctime_ns)
+def _digest(path: Path) -> str:
+    return blake2b(path.read_bytes(), digest_size=8).hexdigest()
+
+
+def _identity(path: Path, note: Path) -> bytes:
+    """A backup made of hard links has the same note, but in another folder."""
+    # Inodes are used again, so with no birth time any change to the file has to count as a copy.
+    own = _packed(note.stat().st_ino, born_ns(note) or path.stat().st_ctime_ns)
+    return own + _packed(note.parent.stat().st_ino, born_ns(note.parent))
+
+
+def _packed(inode: int, time_ns: int) -> bytes:
+    return struct.pack("<Qq", inode % 2**64, time_ns)

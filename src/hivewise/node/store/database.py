@@ -3,6 +3,9 @@
 A commit is in the file itself by the time it returns, so nothing acknowledged rests on a file
 beside it. The journal and its spare have content only during a commit. Formats 1 to 3 used a
 write-ahead log, which another program could delete, and which one bad bit cut short.
+
+A backup tool may turn that log on, and it cannot be turned off while the tool is connected. Each
+commit is then synced into the log, and moved into the file as soon as the tool allows.
 """
 
 import errno
@@ -20,30 +23,18 @@ import msgspec
 from hivewise.node.originals import is_as_written
 from hivewise.node.store import journal
 from hivewise.node.store.locking import readers_kept_out
+from hivewise.node.store.schema import FORMAT as FORMAT
+from hivewise.node.store.schema import KEY_TABLES as KEY_TABLES
+from hivewise.node.store.schema import SCHEMA
 from hivewise.node.store.scrub import scrub, written_free_pages
-from hivewise.node.store.spare_journal import SpareJournal
+from hivewise.node.store.spare_journal import SpareJournal, format_in
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
 FILE_NAME: Final = "observations.db"
-FORMAT: Final = 4
-KEY_TABLES: Final = ("keys_new", "keys_middle", "keys_old")
 READINGS: Final = 3
 """SQLite reports a failed read as damage, so damage is believed only if it is found this often."""
-SCHEMA: Final = (
-    "CREATE TABLE trips (number INTEGER PRIMARY KEY, sent_as INTEGER, time INTEGER,"
-    " weather INTEGER, seconds REAL, checksum INTEGER, id TEXT, repeat INTEGER, sent INTEGER,"
-    " generation INTEGER, copy INTEGER, clock INTEGER)",
-    *(
-        f"CREATE TABLE {name} (key INTEGER, number INTEGER, PRIMARY KEY (key, number))"
-        " WITHOUT ROWID"
-        for name in KEY_TABLES
-    ),
-    "CREATE TABLE roads (segment INTEGER, generation INTEGER, place BLOB,"
-    " PRIMARY KEY (segment, generation)) WITHOUT ROWID",
-    "CREATE TABLE last_map (digest TEXT, value BLOB)",
-    "CREATE TABLE cell_log (position INTEGER PRIMARY KEY, changes BLOB)",
-    "CREATE TABLE state (copy INTEGER PRIMARY KEY, value BLOB)",
-)
+PAGE_BYTES: Final = 1024
+"""The journal of a small commit then fits in one block of the disk. See journal/commits.md."""
 
 _APPLICATION: Final = 0x48495645
 _HEADER_BYTES: Final = 100
@@ -54,8 +45,8 @@ _NO_FILE: Final = 0, b""
 _ROWS_A_STATEMENT: Final = 1000  # SQLite gives up the interpreter's lock once for all of them
 _CHECKED_BYTES: Final = 64 << 20
 """A larger file's structure is not checked at each start, which would then take seconds."""
-_HELD_PAGES: Final = 16_384
-"""A commit that has changed more no longer keeps them all in memory."""
+_HELD_BYTES: Final = 64 << 20
+"""A commit that has changed more no longer keeps it all in memory."""
 _ALL_PAGES: Final = 2**31 - 1
 _READER_WAIT_S: Final = 0.5
 """A commit waits this long for other programs to finish reading, and is then refused."""
@@ -94,7 +85,8 @@ class StoreDamaged(StoreError):
 
 class Database:
     def __init__(self, folder: Path) -> None:
-        self.path = folder / FILE_NAME
+        self.path = Path(os.path.realpath(folder / FILE_NAME))
+        """Past any symbolic link, since SQLite keeps its journal beside the file itself."""
         self.log, self._index = Path(f"{self.path}-wal"), Path(f"{self.path}-shm")
         self._journal = Path(f"{self.path}-journal")
         self._spare = SpareJournal(self.path, self._journal)
@@ -104,6 +96,7 @@ class Database:
         self._stand_in: sqlite3.Connection | None = None
         self._as_left: tuple[int, bytes] | None = None
         self._believes_damage = True
+        self._uses_log = False
         self._untouched: tuple[BinaryIO, int] | None = None
         """The file and its page size, while a commit has all of its changes in memory."""
 
@@ -166,7 +159,8 @@ class Database:
                 if not (header := self._header()):  # SQLite would take it for a new database
                     raise StoreDamaged(self.path, "it is empty")
                 self._drop_what_is_not_its_own(header)
-                connection = _connect(self.path, int.from_bytes(header[_FORMAT_FIELD]) == FORMAT)
+                is_current = format_in(int.from_bytes(header[_FORMAT_FIELD])) == FORMAT
+                connection, self._uses_log = _connect(self.path, is_current)
             self.close()
             self._connection = connection
         return self._connection
@@ -187,6 +181,15 @@ class Database:
         if uses_log or journal.committed(self._journal, header) is None:
             _remove(self._journal)
 
+    @property
+    def warnings(self) -> list[str]:
+        if not self._uses_log:
+            return []
+        return [
+            f"another program keeps {self.path} in WAL mode, so the latest observations may be in"
+            f" {self.log.name} alone. Copy or remove the two files only together"
+        ]
+
     def is_restored_format_1(self) -> bool:
         """Call it first. Later formats have files of controls, which show a restore themselves."""
         with explained(self.path):
@@ -195,7 +198,7 @@ class Database:
 
     def check(self) -> int:
         """Raises unless the file is a sound store of a known format, which it returns."""
-        found: int = self.select("PRAGMA user_version")[0][0]
+        found = format_in(self.select("PRAGMA user_version")[0][0])
         if not 1 <= found <= FORMAT:
             raise StoreError(f"{self.path} has format {found}; this release reads 1 to {FORMAT}")
         # Other tools may add to them: ANALYZE its statistics, or a reader an index or a view.
@@ -290,10 +293,10 @@ class Database:
         if self._untouched is None:
             return
         file, page_bytes = self._untouched
-        if journal.size(self._journal) + more_bytes > _HELD_PAGES * page_bytes:
+        if journal.size(self._journal) + more_bytes > _HELD_BYTES:
             self._untouched = None
             if self._spare.keep_all(file, page_bytes):
-                _hold(self.connection, _HELD_PAGES)
+                _hold(self.connection, _HELD_BYTES // page_bytes)
 
     @contextmanager
     def transaction(
@@ -303,41 +306,56 @@ class Database:
 
         It is `on_any_file` if it writes nothing from memory, so that the file may have changed.
         """
+        if self._uses_log:
+            self.close()  # to leave that mode, if the other program has gone
         try:
+            if not on_any_file and self.has_changed():
+                raise StoreUnwritable(f"another program has changed {self.path}; try again")
             with (
                 self._doubting_damage(),
                 explained(self.path),
                 ExitStack() as lock,
                 self.open() as connection,
             ):
-                if not on_any_file and self.has_changed():
-                    raise StoreUnwritable(f"another program has changed {self.path}; try again")
                 connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
                 _hold(connection, _ALL_PAGES)
                 connection.execute("BEGIN EXCLUSIVE")
-                file = lock.enter_context(readers_kept_out(self.path))
-                lock.callback(self._spare.end)
-                self._untouched = file, connection.execute("PRAGMA page_size").fetchone()[0]
-                try:
+                if self._uses_log:
                     yield
-                finally:
-                    self._untouched = None
-                self._spare.keep(connection)
+                else:
+                    file = lock.enter_context(readers_kept_out(self.path))
+                    lock.callback(self._spare.end)
+                    self._untouched = file, connection.execute("PRAGMA page_size").fetchone()[0]
+                    yield
+                    self._spare.keep(connection)
         except StoreError:
             if self._connection is not None:
                 self.close()  # the next use starts from what is on the disk
             raise
+        finally:
+            self._untouched = None
+        with suppress(StoreError):  # the commit is safe in the log
+            self._empty_log(wait_s=0)
         if not on_any_file:
             with suppress(OSError):  # the commit stands, and would only be taken for another's
                 self._as_left = self._identity()
+
+    def _empty_log(self, wait_s: float) -> None:
+        if self._uses_log:
+            self.select(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
+            if self.select("PRAGMA wal_checkpoint(TRUNCATE)")[0][0]:
+                raise StoreUnwritable(f"another program is reading {self.log}")
 
     def scrub(self) -> None:
         """Blanks the file's unused bytes, which keep copies of deleted rows."""
         with explained(self.path), ExitStack() as lock:
             connection = self.open()
             lock.callback(self.close)  # its cache holds the same bytes, and would write them back
+            self._empty_log(_READER_WAIT_S)
             connection.execute(f"PRAGMA busy_timeout = {_READER_WAIT_S * 1000:.0f}")
             connection.execute("BEGIN EXCLUSIVE")  # or another program could reuse a free page
+            if journal.has_content(self.log):
+                raise StoreUnwritable(f"another program is writing {self.log}")
             lock.enter_context(readers_kept_out(self.path))
             file = lock.enter_context(self.path.open("r+b", buffering=1 << 20))
             page_bytes = connection.execute("PRAGMA page_size").fetchone()[0]
@@ -452,6 +470,7 @@ def _empty_store(uri: str) -> sqlite3.Connection:
     """Its transaction is left open."""
     connection = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
     connection.executescript(f"""
+        PRAGMA page_size = {PAGE_BYTES};
         PRAGMA journal_mode = OFF;
         PRAGMA synchronous = OFF;
         PRAGMA temp_store = MEMORY;
@@ -468,8 +487,11 @@ def _hold(connection: sqlite3.Connection, pages: int) -> None:
     connection.execute(f"PRAGMA cache_spill = {pages | 1}")
 
 
-def _connect(path: Path, is_current: bool) -> sqlite3.Connection:
-    """A store of another format is left in its own journal mode, and shared with no program."""
+def _connect(path: Path, is_current: bool) -> tuple[sqlite3.Connection, bool]:
+    """Also says whether another program keeps it in WAL mode.
+
+    A store of another format is left in its own journal mode, and shared with no program.
+    """
     connection = sqlite3.connect(
         path,
         timeout=_READER_WAIT_S,
@@ -477,16 +499,27 @@ def _connect(path: Path, is_current: bool) -> sqlite3.Connection:
         check_same_thread=False,
         cached_statements=16,
     )
-    try:
+    with ExitStack() as on_failure:
+        on_failure.callback(connection.close)
         connection.executescript(f"""
-            PRAGMA {"journal_mode = TRUNCATE" if is_current else "locking_mode = EXCLUSIVE"};
+            PRAGMA locking_mode = {"NORMAL" if is_current else "EXCLUSIVE"};
             PRAGMA synchronous = FULL;
             PRAGMA fullfsync = ON;
             PRAGMA secure_delete = ON;
             PRAGMA temp_store = MEMORY;  -- so that no trip is copied out of the data folder
             SELECT count(*) FROM sqlite_master;
         """)
-    except BaseException:
-        connection.close()
+        uses_log = is_current and not _takes_journal(connection)
+        on_failure.pop_all()
+    return connection, uses_log
+
+
+def _takes_journal(connection: sqlite3.Connection) -> bool:
+    try:
+        connection.execute("PRAGMA journal_mode = TRUNCATE").fetchall()
+    except sqlite3.OperationalError as error:
+        is_busy = error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_BUSY
+        if is_busy and connection.execute("PRAGMA journal_mode").fetchall() == [("wal",)]:
+            return False
         raise
-    return connection
+    return True

@@ -40,6 +40,6 @@ def readers_kept_out(path: Path) -> Iterator[BinaryIO]:
 
 
 def _set(descriptor: int, kind: int) -> None:
-    if sys.platform == "linux":
+    if sys.platform in ("linux", "android"):
         lock = struct.pack("hhqqi4x", kind, os.SEEK_SET, PENDING_BYTE, 1, 0)
         fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, lock)

@@ -22,10 +22,12 @@ from typing import BinaryIO, Final
 from zlib import crc32
 
 from hivewise.node.store import journal
+from hivewise.node.store.schema import FORMAT
 from hivewise.pki.disk import sync_folder
 
-_MARK_FIELD: Final = slice(40, 44)
-"""The schema's version. To other programs a new one means only that they read the schema again."""
+_MARKS: Final = 10**8
+"""The header has one field for an application's own use, `user_version`. Its last eight digits are
+the mark, and the store's format comes before them."""
 _AUTO_VACUUM_FIELD: Final = slice(52, 56)
 """If another program has set it, a commit changes further pages after the spare is made."""
 _ROOM_FOR_ALL: Final = 3
@@ -44,7 +46,7 @@ class SpareJournal:
         if not journal.has_content(self._original):
             return
         mark = self._mark_of_all or _new_mark()
-        connection.execute(f"PRAGMA schema_version = {mark}")
+        connection.execute(f"PRAGMA user_version = {mark}")
         if not self._mark_of_all:
             self._write(journal.as_synced(self._original), mark)
 
@@ -99,7 +101,7 @@ class SpareJournal:
         before = journal.committed(self.path, header)
         if before is None or journal.first_page(self.path) is None:
             return False
-        return header == before or header[_MARK_FIELD] == last[:4]
+        return header == before or last[:4] in header  # format 4 had its mark in another field
 
     def _empty(self) -> None:
         if journal.has_content(self.path):
@@ -115,5 +117,9 @@ class SpareJournal:
                     fcntl.fcntl(file, past_the_drives_cache)
 
 
+def format_in(user_version: int) -> int:
+    return user_version // _MARKS or user_version
+
+
 def _new_mark() -> int:
-    return 1 + secrets.randbelow(2**31 - 1)
+    return FORMAT * _MARKS + secrets.randbelow(_MARKS)

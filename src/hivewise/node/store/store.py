@@ -252,7 +252,7 @@ class Store:
             found.append(f"erased trips are withheld, but still on the disk: {self.delay}")
         if self.unsaved:
             found.append(f"the controls hold, but a restart would stop sharing: {self.unsaved}")
-        return found + self._tally.warnings + self._stored.roads.warnings
+        return found + self._database.warnings + self._tally.warnings + self._stored.roads.warnings
 
     def publish_to(self, reader: Callable[[Publication], None]) -> Snapshot:
         """A copy of all that is shared. The reader is given each change to it from now on."""
@@ -323,6 +323,7 @@ class Store:
         with suppress(StoreUnwritable):
             self._follow_file()
         self._tend(today, in_pieces=True)
+        self._tally.settle()
 
     def _tend(self, today: date, *, in_pieces: bool) -> None:
         self._controls.retry()
@@ -398,7 +399,7 @@ class Store:
         erasure = erasing.to_wait(meant, city, roads, wishes.pending)
         if erasure.everything:
             if self.erased_ids is not None:
-                self.erased_ids += stored_ids(self._database.path.parent)
+                self.erased_ids += stored_ids(self._tally.path.parent)
             emptied_at = max(wishes.emptied_at, wishes.erased_at, self._stored.state.changed_at)
             wishes = replace(past_the_gap(wishes), emptied_at=emptied_at)
             self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
@@ -429,6 +430,7 @@ class Store:
             ) from error
 
     def close(self) -> None:
+        self._tally.settle()
         self._database.close()
 
     def _follow_tally(self) -> bool:

@@ -8,12 +8,13 @@ import secrets
 import struct
 import time
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import Final
 
-from hivewise.node.originals import is_as_written
+from hivewise.node.originals import has_note, is_as_written, note_original, noted_label
 from hivewise.node.store.database import sealed, unsealed
-from hivewise.pki.disk import sync_folder
+from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
 
 WARNING_S: Final = 7 * 86_400
 """A phone restarts often, so a warning that ended at the next start might never be read."""
@@ -21,6 +22,10 @@ _RECORD: Final = struct.Struct("<qqd")
 """It is followed by how often everything had been erased, which earlier releases left out."""
 _LINE: Final = struct.Struct("<qq")
 """Then comes the store's line, and the total at which that began."""
+_WRITES: Final = struct.Struct("<q")
+"""Last, how often the file has been written. Its note may be behind that, but never ahead."""
+_SETTLES_S: Final = 10.0
+"""Of commits that follow each other closely, only one in this time has its count synced."""
 
 
 def new_line() -> int:
@@ -31,17 +36,24 @@ def new_line() -> int:
 class Tally:
     def __init__(self, folder: Path) -> None:
         self.path = folder / "acknowledged"
-        self.is_copy = os.path.exists(self.path) and not is_as_written(self.path)
-        """It then went back with the store, and cannot tell whether trips are gone."""
         self._total, self._missing, self._noticed_at = 0, 0, 0.0
         self._emptied: int | None = None
-        self._line = self._base = 0
+        self._line = self._base = self._writes = 0
+        self._settled_at, self._is_settled = -inf, True
         with suppress(OSError, struct.error):
             content = unsealed(self.path.read_bytes()) or b""
             self._total, self._missing, self._noticed_at = _RECORD.unpack_from(content)
             if emptied := content[_RECORD.size :][:8]:
                 self._emptied = int.from_bytes(emptied)
             self._line, self._base = _LINE.unpack_from(content, _RECORD.size + 8)
+            (self._writes,) = _WRITES.unpack_from(content, _RECORD.size + 8 + _LINE.size)
+        self.is_copy = self._went_back()
+        """It then went back with the store, and cannot tell whether trips are gone."""
+
+    def _went_back(self) -> bool:
+        if not has_note(self.path):
+            return os.path.exists(self.path) and not is_as_written(self.path)
+        return not (label := noted_label(self.path) or "").isdecimal() or int(label) > self._writes
 
     @property
     def warnings(self) -> list[str]:
@@ -69,17 +81,25 @@ class Tally:
             self._noticed_at = time.time()
         if is_loss or line != self._line:
             self._line, self._base = line, total
-        is_new, self._emptied, self._total = not self._total, emptied, total
-        record = _RECORD.pack(total, self._missing, self._noticed_at) + emptied.to_bytes(8)
-        record += _LINE.pack(self._line, self._base)
-        with suppress(OSError):  # the trips are stored all the same, and the next commit retries
-            descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                os.write(descriptor, sealed(record))
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
-            self.is_copy = False
-            if is_new:
-                sync_folder(self.path.parent)
+        self._emptied, self._total, self._writes = emptied, total, self._writes + 1
+        self._is_settled = False
+        with suppress(OSError):  # the trips are stored all the same, and `settle` tries again
+            self._write()
+        if is_loss or time.monotonic() > self._settled_at + _SETTLES_S:
+            self.settle()
         return is_loss
+
+    def settle(self) -> None:
+        """Until then the count outlasts a kill, but a power cut may leave it too low."""
+        if not self._is_settled:
+            with suppress(OSError):
+                self._write()
+                sync(self.path)
+                note_original(self.path, str(self._writes))
+                self.is_copy, self._is_settled, self._settled_at = False, True, time.monotonic()
+
+    def _write(self) -> None:
+        record = _RECORD.pack(self._total, self._missing, self._noticed_at)
+        record += (self._emptied or 0).to_bytes(8) + _LINE.pack(self._line, self._base)
+        with open(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+            file.write(sealed(record + _WRITES.pack(self._writes)))
