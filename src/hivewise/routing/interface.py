@@ -97,7 +97,6 @@ class Outcome(msgspec.Struct, gc=False):
     best_confidence: float | None = None
     """Beside a degraded answer: the highest offer that its keeper or its asker knows of."""
     nearby_disputed: bool = False
-    deposited: bool = False
 
 
 class AlreadyInitialised(Exception):
