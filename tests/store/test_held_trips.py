@@ -213,22 +213,50 @@ def test_erasing_most_of_a_trip_that_is_held_back_keeps_where_it_began(start, se
     assert not roads_of(store)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a long jam looks like the end of the trip")
+def under_way(legs):
+    return [replace(leg, ongoing=True) for leg in legs]
+
+
 def test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over(start, set_clock):
     set_clock(jammed := MORNING.replace(tzinfo=UTC).timestamp() + 450)
     store = start(city=STREET, freshness=Freshness(UTC))
     store.add([drive(range(10, 40), MORNING - timedelta(7 * n)) for n in range(1, 6)])
     before = shown(store)
-    store.add([drive(range(10, 25), MORNING, 31)])
+    store.add([under_way(drive(range(10, 25), MORNING, 31))])
     set_clock(jammed + 3000)
     store.tend(TODAY)
     assert shown(store) == before
-    store.add([drive([25], MORNING + timedelta(seconds=465), 2985)])
+    store.add([under_way(drive([25], MORNING + timedelta(seconds=465), 2985))])
     set_clock(jammed + 3450)
     store.add([drive(range(26, 40), MORNING + timedelta(seconds=3450))])
     set_clock(jammed + 3450 + 1200)
     store.tend(TODAY)
     assert not store.held_back
+
+
+@pytest.mark.parametrize("ended", [False, True], ids=["app died", "last leg sent again"])
+def test_an_ongoing_journey_outlasts_a_restart_and_comes_out_once_it_ends(start, set_clock, ended):
+    set_clock(now := MORNING.replace(tzinfo=UTC).timestamp() + 450)
+    legs = drive(range(10, 25), MORNING)
+    legs = [replace(leg, id=str(leg.segment), journey="to work") for leg in legs]
+    start(city=STREET, freshness=Freshness(UTC)).add([under_way(legs)])
+    set_clock(now := now + (1800 if ended else 7200))
+    store = start(city=STREET, freshness=Freshness(UTC))
+    store.add([legs[-1:] * ended])
+    for later_s, held in ((299, 15), (1200, 0)):
+        set_clock(now + later_s)
+        store.tend(TODAY)
+        assert store.held_back == held
+
+
+def test_the_legs_before_a_long_tunnel_wait_for_the_end_of_their_journey(start, set_clock):
+    legs = drive(range(10, 15), MORNING) + drive(range(45, 50), MORNING + timedelta(minutes=25))
+    set_clock(arrived := legs[-1].time.replace(tzinfo=UTC).timestamp() + 30)
+    store = start(city=STREET, freshness=Freshness(UTC))
+    store.add([[replace(leg, journey="to work") for leg in legs]])
+    set_clock(arrived + 299)
+    store.tend(TODAY)
+    assert store.held_back == 10
 
 
 def test_an_erased_leg_leaves_no_times_in_the_record_of_its_trip(start, set_clock, data):

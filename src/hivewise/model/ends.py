@@ -27,9 +27,10 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import junctions
 from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
+from hivewise.model.journeys import UNNAMED, find_journeys, journey_of
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
-from hivewise.model.trips import Driven, Trip, find_pieces
+from hivewise.model.pieces import Driven, Piece
 
 HOME_REACH_M: Final = 1000.0
 """The furthest that is hidden from a place that the rider leaves before noon, or reaches after."""
@@ -42,7 +43,7 @@ _NEAR_HOURS: Final = range(-2, 3)
 _SHIFT_CHANGES_S: Final = 1800.0
 """After midnight. No shift takes a leg at half past to another hour, so the change never shows."""
 _DAY_S: Final = 86_400
-_LEG: Final = struct.Struct("<dqd")
+_LEG: Final = struct.Struct("<dqdq")
 _SECOND: Final = timedelta(seconds=1)
 _LAST_DAY: Final = (datetime.max - datetime.min).days
 
@@ -55,7 +56,7 @@ class _End(NamedTuple):
 
     def on_any_day(self) -> "_End":
         """Without its times, so that the ends of a daily trip are equal."""
-        hidden = (tuple((0.0, leg[1], 0.0) for leg in legs) for legs in self[2:])
+        hidden = (tuple((0.0, leg[1], 0.0, UNNAMED) for leg in legs) for legs in self[2:])
         return _End(self.junction, self.may_be_home, *hidden)
 
 
@@ -64,7 +65,8 @@ def driven(o: Observation, zone: tzinfo = UTC) -> Driven:
     time = o.wall_time.replace(tzinfo=zone)
     if o.time.tzinfo is not None and o.time.utcoffset() != time.utcoffset():
         time = time.replace(fold=1)
-    return (o.wall_time - datetime.min) / _SECOND - _summer_s(time), o.segment, o.seconds
+    starts_s = (o.wall_time - datetime.min) / _SECOND - _summer_s(time)
+    return starts_s, o.segment, o.seconds, journey_of(o)
 
 
 def _summer_s(time: datetime) -> float:
@@ -127,7 +129,7 @@ class Ends:
         return {
             segment
             for hour in self.hours ^ after.hours
-            for starts_s, segment, _ in _LEG.iter_unpack(self._legs.get(hour, b""))
+            for starts_s, segment, *_ in _LEG.iter_unpack(self._legs.get(hour, b""))
             for wall_s in [self._wall_s(starts_s)]
             if (wall_s + self._shift_s(wall_s)) // HOUR_S != wall_s // HOUR_S
         }
@@ -150,11 +152,11 @@ class Ends:
     def _shift_s(self, wall_s: float) -> float:
         return _shift_s(self._secret, int((wall_s - _SHIFT_CHANGES_S) // _DAY_S))
 
-    def _pieces(self, hours: Iterable[int]) -> list[Trip]:
+    def _pieces(self, hours: Iterable[int]) -> list[Piece]:
         legs = chain.from_iterable(_LEG.iter_unpack(self._legs[hour]) for hour in hours)
-        return find_pieces(legs, self._city.segments)
+        return find_journeys(legs, self._city)
 
-    def _ends_of(self, pieces: Sequence[Trip]) -> Iterator[tuple[int, _End]]:
+    def _ends_of(self, pieces: Sequence[Piece]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""
         short = (piece for piece in pieces if len(piece.legs) < FEWEST_LEGS)
         loose = LooseLegs([leg for piece in short for leg in piece.legs], self._city)

@@ -28,6 +28,10 @@ STOP_S: Final = SOONEST_S
 """A stop this long ends a trip. It can be no longer, as the first steps may be due by then."""
 LONGEST_TRIP_S: Final = 7200.0
 """Or a vehicle that never stops would never publish."""
+ONGOING_S: Final = 7200.0
+"""A journey that was to go on is over if no leg begins for this long. Its app may have died."""
+LONGEST_JOURNEY_S: Final = 86_400.0
+"""In place of `LONGEST_TRIP_S`, while the app says that the journey goes on."""
 NEXT_PIECE_S: Final = 1.25
 """A piece of a trip that looks over waits this long for the next. It is due on offer in 2 s."""
 FEWEST_LEGS: Final = 3
@@ -47,6 +51,8 @@ class Leg(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How far it is moved before its hour is chosen, if it is part of a trip."""
     goes_on: bool = False
     """Whether the rider has always driven on from its road, so that more is likely to come."""
+    ongoing: bool = False
+    """Whether the app says that more of the journey follows."""
 
 
 class HeldTrip(msgspec.Struct, frozen=True, array_like=True):
@@ -113,6 +119,18 @@ class HoldBack:
             for trip in trips
         )
 
+    def is_ongoing(self) -> bool:
+        return any(trip.last.ongoing for trip in self.trips)
+
+    def end(self, last_starts: Container[float], now: float) -> None:
+        """The app now says that nothing follows the legs that began at these times."""
+        self.trips = tuple(
+            replace(trip, last=replace(trip.last, ongoing=False), waits_from=now)
+            if trip.last.ongoing and trip.last.starts_at in last_starts
+            else trip
+            for trip in self.trips
+        )
+
     def wait_together(self) -> None:
         """For when the app's times cannot tell where one trip ends and the next begins."""
         latest = max((trip.waits_from for trip in self.trips), default=0)
@@ -155,7 +173,7 @@ class HoldBack:
         """With no erased leg's times or zone, and due when it was."""
         last = trip.last
         starts_at, ends_at = trip.starts_at // STOP_S * STOP_S, -(-last.ends_at // STOP_S) * STOP_S
-        last = Leg(-1, -1, ends_at, ends_at, goes_on=last.goes_on)
+        last = Leg(-1, -1, ends_at, ends_at, goes_on=last.goes_on, ongoing=last.ongoing)
         blurred = replace(trip, starts_at=starts_at, last=last)
         return replace(
             blurred, waits_from=trip.waits_from + self._over_at(trip) - self._over_at(blurred)
@@ -163,7 +181,7 @@ class HoldBack:
 
     def _over_at(self, trip: HeldTrip) -> float:
         share = secret_share(self._secret, b"trip", trip.starts_at)
-        return trip.waits_from + SOONEST_S + _wait_s(trip, share)
+        return trip.waits_from + ONGOING_S * trip.last.ongoing + SOONEST_S + _wait_s(trip, share)
 
     def _due_at(self, trip: HeldTrip) -> dict[int, float]:
         secret, name, at = self._secret, trip.starts_at, self._over_at(trip)
@@ -189,7 +207,7 @@ def _joined(parts: list[HeldTrip]) -> HeldTrip:
     for part in parts:
         for zone, some in part.keys.items():
             keys[zone] += some
-    last = max(parts, key=lambda part: part.last.ends_at)
+    last = max(parts, key=lambda part: _lateness(part.last))
     size, waits_from = sum(p.size for p in parts), max(p.waits_from for p in parts)
     return HeldTrip(dict(keys), size, parts[0].starts_at, last.last, waits_from, last.not_before)
 
@@ -212,13 +230,20 @@ def _wait_s(trip: HeldTrip, share: float) -> float:
 
 def _in_trips(parts: list[HeldTrip]) -> list[list[HeldTrip]]:
     groups: list[list[HeldTrip]] = []
-    ends_at = -inf
+    last = Leg(-1, -1, -inf, -inf)
     for part in sorted(parts, key=lambda part: part.starts_at):
-        follows = part.starts_at < ends_at + STOP_S
-        if follows and part.last.ends_at - groups[-1][0].starts_at <= LONGEST_TRIP_S:
+        stop_s = ONGOING_S if last.ongoing else STOP_S
+        longest_s = LONGEST_JOURNEY_S if last.ongoing else LONGEST_TRIP_S
+        follows = part.starts_at < last.ends_at + stop_s
+        if follows and part.last.ends_at - groups[-1][0].starts_at <= longest_s:
             groups[-1].append(part)
-            ends_at = max(ends_at, part.last.ends_at)
+            last = max(last, part.last, key=_lateness)
         else:
             groups.append([part])
-            ends_at = part.last.ends_at
+            last = part.last
     return groups
+
+
+def _lateness(leg: Leg) -> tuple[float, bool]:
+    """Legs that all carry the time of departure end together. The last is not ongoing."""
+    return leg.ends_at, not leg.ongoing

@@ -10,11 +10,11 @@ from operator import itemgetter
 from typing import Final, Protocol, TypeAlias
 
 from hivewise.model.citymap import Segment
-from hivewise.model.trips import LONGEST_LEG_S, Driven
+from hivewise.model.pieces import LONGEST_LEG_S, Driven
 
 _GAP_S: Final = 900.0
 """A lost signal may part a trip from its real end for this long."""
-_FASTEST_M_S: Final = 200 / 3.6
+FASTEST_M_S: Final = 200 / 3.6
 _MOST_IN_A_BOX: Final = 8
 _LEAST_SCALE: Final = 0.8
 """A map in degrees has no one scale, so a leg may be a little nearer than its box seems."""
@@ -65,7 +65,7 @@ class LooseLegs:
         self._city = city
         roads = [(leg, city.segments[leg[1]]) for leg in legs]
         points = [
-            (leg[0] * _FASTEST_M_S, abs(road.x), road.y, road.length_m, _until_s(leg), leg)
+            (leg[0] * FASTEST_M_S, abs(road.x), road.y, road.length_m, _until_s(leg), leg)
             for leg, road in roads
         ]
         self._all = [_Box(points)] if points else []
@@ -137,19 +137,23 @@ class LooseLegs:
         if not leg[0] < next_leg[0] < _until_s(leg):
             return False
         city, apart_s = self._city, next_leg[0] - leg[0]
-        road, next_road = city.segments[leg[1]], city.segments[next_leg[1]]
-        between_m = city.distance_m(next_road, road.x, road.y) - next_road.length_m / 2
-        is_another = road.segment != next_road.segment
-        return is_another and between_m - road.length_m / 2 <= _FASTEST_M_S * apart_s
+        is_another = city.segments[leg[1]].segment != city.segments[next_leg[1]].segment
+        return is_another and between_m(city, leg, next_leg) <= FASTEST_M_S * apart_s
 
     def _in_reach(self, box: _Box, end: Driven, apart_s: float) -> bool:
         halves_m = (box.longest_m + self._city.segments[end[1]].length_m) / 2
-        return apart_s > 0 and self._least_m(box, end) - halves_m <= _FASTEST_M_S * apart_s
+        return apart_s > 0 and self._least_m(box, end) - halves_m <= FASTEST_M_S * apart_s
 
     def _least_m(self, box: _Box, end: Driven) -> float:
         road = self._city.segments[end[1]]
         x = copysign(min(max(abs(road.x), box.xs[0]), box.xs[1]), road.x)
         return _LEAST_SCALE * self._city.distance_m(road, x, min(max(road.y, box.ys[0]), box.ys[1]))
+
+
+def between_m(city: Streets, leg: Driven, later: Driven) -> float:
+    """At least, from the end of one's road to the start of the other's."""
+    road, next_road = city.segments[leg[1]], city.segments[later[1]]
+    return city.distance_m(next_road, road.x, road.y) - next_road.length_m / 2 - road.length_m / 2
 
 
 def away_m(city: Streets, leg: Driven, end: Driven) -> float:

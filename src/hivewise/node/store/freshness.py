@@ -2,8 +2,9 @@
 
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import date, datetime, tzinfo
+from itertools import pairwise
 from math import inf
 from typing import Final
 
@@ -13,8 +14,8 @@ from msgspec import msgpack
 from hivewise.model.citymap import CityMap
 from hivewise.model.ends import driven
 from hivewise.model.holdback import FEWEST_LEGS, LATEST_S, LONGEST_TRIP_S, HeldTrip, HoldBack, Leg
-from hivewise.model.observation import MAX_SECONDS
-from hivewise.model.trips import Driven, find_pieces
+from hivewise.model.observation import MAX_SECONDS, Observation
+from hivewise.model.pieces import LONGEST_LEG_S, Driven, find_pieces
 from hivewise.node.store.trip_ends import TripEnds
 from hivewise.node.store.trip_table import Numbered
 
@@ -77,6 +78,7 @@ class Freshness:
         recent = datetime.fromtimestamp(app_now - MAX_SECONDS - _DAY_S, self.zone)
         recent = recent.replace(tzinfo=None)
         lasts_s = _untimed_trips([driven(o) for _, o in new if o.wall_time > recent], city)
+        followed = _followed([(n, o) for n, o in new if o.journey and o.wall_time > recent])
         for number, o in new:
             span = None
             if self._time_lapse or o.wall_time > recent:
@@ -86,17 +88,25 @@ class Freshness:
                 old.append((number, o))
                 continue
             leg = number, city.zone_of.get(o.segment, -1), *span
+            ongoing = o.ongoing or number in followed
             if self._time_lapse:
-                legs.append(Leg(*leg))
+                legs.append(Leg(*leg, ongoing=ongoing))
             else:
                 hour_at = span[0] - 60 * o.time.minute - o.time.second
                 shift_s = ends.found.shift_s(o)
-                legs.append(Leg(*leg, hour_at, shift_s, ends.passes_through(o.segment)))
+                legs.append(Leg(*leg, hour_at, shift_s, ends.passes_through(o.segment), ongoing))
         if legs:
             held.add(legs, now, None if self._time_lapse else app_now)
             if most_s - least_s > _LARGE_STEP_S:
                 held.wait_together()
         return old
+
+    def end_journeys(self, sent: Iterable[Observation], held: HoldBack) -> None:
+        """An app ends a journey after the fact by sending its last leg again, as not ongoing."""
+        if held.is_ongoing():
+            times = (o.time for o in sent if not o.ongoing)
+            starts = {time.replace(tzinfo=time.tzinfo or self.zone).timestamp() for time in times}
+            held.end(starts, uptime_s())
 
     def _span(
         self, time: datetime, seconds: float, app_now: float, latest_now: float
@@ -112,13 +122,23 @@ class Freshness:
         return None if replayed or ends_at < app_now - _FRESH_S else (first, ends_at)
 
 
+def _followed(named: Sequence[Numbered]) -> set[int]:
+    """The numbers of the legs that came with a later one of their journey, whatever the gap."""
+    legs = sorted((leg[3], leg[0], number) for number, o in named for leg in [driven(o)])
+    return {
+        number
+        for (journey, starts_s, number), (its, later_s, _) in pairwise(legs)
+        if its == journey and later_s - starts_s < LONGEST_LEG_S
+    }
+
+
 def _untimed_trips(legs: list[Driven], city: CityMap) -> dict[Driven, float]:
     """For each leg of a trip that gives only its time of departure, how long the trip lasted."""
     return {
         leg: lasts_s
         for trip in find_pieces(legs, city.segments)
         if len(trip.legs) >= FEWEST_LEGS and not trip.is_timed
-        for lasts_s in [sum(seconds for _, _, seconds in trip.legs)]
+        for lasts_s in [sum(leg[2] for leg in trip.legs)]
         for leg in trip.legs
     }
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hivewise.model.citymap import Segment, distance_m
 from hivewise.model.ends import Ends, driven
-from hivewise.model.trips import Driven
+from hivewise.model.pieces import Driven
 from hivewise.node.store.roads import RoadKey, Roads
 from hivewise.node.store.trip_table import Trip
 
@@ -48,8 +48,8 @@ class _AsDriven:
                     self.segments[id] = road = replace(row.road, segment=name)
                     self._in_degrees |= {road} if row.geographic else set()
         for id, trip in sound:
-            starts_s, _, seconds = driven(trip.observation(), self._zone)
-            yield trip.number, (starts_s, id, seconds)
+            starts_s, _, seconds, journey = driven(trip.observation(), self._zone)
+            yield trip.number, (starts_s, id, seconds, journey)
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
         found = (self._roads.now(self._keys[id]) for id in ids)
