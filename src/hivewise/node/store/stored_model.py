@@ -191,6 +191,7 @@ class StoredModel:
                 zones = self._zones() if any(o.time.tzinfo for _, o in new) else self.state.zones
                 if self._freshness is not None:
                     new = self._freshness.hold(new, held, self.city, ends)
+                    self._freshness.end_journeys((o for some in batches for o in some), held)
                     free, ended = held.release(uptime_s())
                     legs = self.table.numbered([number for number, _ in new] + ended)
                     self._follow_ends(ends.plus([legs]), first)
