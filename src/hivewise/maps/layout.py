@@ -49,6 +49,28 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     revisions: list[RevisionName]
 
 
+class Totals(msgspec.Struct, array_like=True):
+    """Of the open roads: all that a node would otherwise have to go through them for."""
+
+    count: int = 0
+    traits: set[int] = set()
+    outline: list[tuple[float, int]] = []
+    """How far west, south, east and north they reach, each with that road's id."""
+
+    def add(self, rows: bytes) -> None:
+        if any(rows[RETIRED_AT :: ROW.size]):
+            each = (rows[at : at + ROW.size] for at in range(0, len(rows), ROW.size))
+            rows = b"".join(row for row in each if not row[RETIRED_AT])
+        ids, measures = array("q", rows)[::WORDS], array("d", rows)
+        self.count += len(ids)
+        self.traits.update(rows[RETIRED_AT - 1 :: ROW.size])
+        if ids:
+            columns = measures[3::WORDS], measures[4::WORDS]
+            sides = [(-min(c), ids[c.index(min(c))]) for c in columns]
+            sides += [(max(c), ids[c.index(max(c))]) for c in columns]
+            self.outline = [max(both) for both in zip(sides, self.outline or sides, strict=True)]
+
+
 class ZonePart(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Some or all of a zone's roads."""
 
@@ -117,14 +139,14 @@ def _sections(
 ) -> Iterator[Iterable[bytes]]:
     """In the order in which `MapFile` reads them.
 
-    The table has each zone, its place, its first row and its first byte. A last entry has the
-    number of open roads, nothing, and where another zone would start.
+    The table has each zone, its place, its first row and its first byte. A last entry says
+    where another zone would start.
     """
     table, ids, starts, ends = (array("q") for _ in range(4))
-    extents = array("d")
+    extents, totals = array("d"), Totals()
 
     def roads() -> Iterator[bytes]:
-        at = open_roads = 0
+        at = 0
         for part in zones:
             table.extend((part.zone, part.place, len(ids), at))
             words, measures = array("q", part.rows), array("d", part.rows)
@@ -132,13 +154,14 @@ def _sections(
                 column.extend(words[word::WORDS])
             xs, ys, lengths = (measures[word::WORDS] for word in (3, 4, 5))
             extents.extend(extent_of(xs, ys, max(lengths), head.geographic))
-            open_roads += part.rows[RETIRED_AT :: ROW.size].count(0)
+            totals.add(part.rows)
             block = part.rows + part.details + bytes(-len(part.details) % 8)
             at += len(block)
             yield block
-        table.extend((open_roads, 0, len(ids), at))
+        table.extend((0, 0, len(ids), at))
 
     yield roads()
+    yield [msgspec.msgpack.encode(totals, order="deterministic")]
     yield [table.tobytes()]
     yield [extents.tobytes()]
     yield [index_of(ids)]

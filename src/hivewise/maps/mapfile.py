@@ -22,6 +22,7 @@ from hivewise.maps.layout import (
     Details,
     Head,
     RevisionName,
+    Totals,
     ZonePart,
     row_of,
     write_parts,
@@ -53,10 +54,11 @@ class MapFile(CityMap):
         for size in sizes:
             sections.append(data[at : at + size])
             at += size + -size % 8
-        blocks, table, extents, *indexes = sections[:6]
+        blocks, totals, table, extents, *indexes = sections[:7]
+        self._totals = msgspec.msgpack.decode(totals, type=Totals)
         self._rows = rows = _Rows(blocks, table.cast("q"), indexes)
         self._edges = extents.cast("d")
-        self._lists = [sections[first : first + 4] for first in range(6, len(sections), 4)]
+        self._lists = [sections[first : first + 4] for first in range(7, len(sections), 4)]
 
         self.path, self.geographic, self.frame = path, self.head.geographic, self.head.frame
         self.revisions = [
@@ -65,10 +67,18 @@ class MapFile(CityMap):
         ]
         self.digest = self.revisions[-1].digest
         self.name = MapName(self.register, self.digest, checksum, len(data))
-        self.segments = _Lookup(rows.segment, rows.open_ids, rows.open)
-        self.zone_of = _Lookup(rows.zone_of, rows.open_ids, rows.open)
-        self.retired = _Lookup(rows.retired, rows.retired_ids, rows.count - rows.open)
+        self.segments = _Lookup(rows.segment, rows.open_ids, self._totals.count)
+        self.zone_of = _Lookup(rows.zone_of, rows.open_ids, self._totals.count)
+        self.retired = _Lookup(rows.retired, rows.retired_ids, rows.count - self._totals.count)
         self.lay_out(dict(zip(rows.zones, rows.places, strict=True)))
+
+    @cached_property
+    def outline(self) -> Sequence[Segment]:
+        return [self.segments[id] for _, id in self._totals.outline]
+
+    @cached_property
+    def marks_stops(self) -> bool:
+        return any(any(traits_in(bits)[:2]) for bits in self._totals.traits)
 
     def in_zone(self, zone: int) -> Sequence[Segment]:
         if zone not in self.place_of:
@@ -200,7 +210,7 @@ class _Rows:
 
     def __init__(self, blocks: memoryview, table: Sequence[int], indexes: list[memoryview]) -> None:
         self.zones, self.places = table[0:-4:4], table[1:-4:4]
-        self.open, _, self.count, _ = table[-4:]
+        self.count = table[-2]
         firsts, starts, words = list(table[2::4]), table[3::4], blocks.cast("q")
 
         def start_of(row: int) -> int:

@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from functools import cached_property, lru_cache
 from hashlib import blake2s
+from itertools import islice
 from math import asinh, atan, cos, cosh, degrees, hypot, pi, radians, remainder, sinh, tan
 from operator import attrgetter
 from typing import Final, NamedTuple, Self
@@ -36,6 +37,7 @@ _ROAD: Final = struct.Struct("<3q4d")
 CORNERS: Final = (1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j)
 _COLUMN: Final = 512
 _X: Final = attrgetter("x")
+_Y: Final = attrgetter("y")
 _LENGTH: Final = attrgetter("length_m")
 
 
@@ -117,7 +119,7 @@ def unproject(x: float, y: float) -> tuple[float, float]:
 
 
 def units_per_m(y: float, geographic: bool) -> float:
-    return _TRUE_AT * cosh(y / _RADIUS) if geographic else 1.0
+    return _TRUE_AT * cosh(min(abs(y) / _RADIUS, pi)) if geographic else 1.0
 
 
 def zone_at(x: float, y: float) -> int:
@@ -285,6 +287,15 @@ class CityMap:
                 meeting.setdefault(junction, []).append(segment)
         return meeting
 
+    @cached_property
+    def outline(self) -> Sequence[Segment]:
+        return outline_of(self.segments.values())
+
+    @cached_property
+    def marks_stops(self) -> bool:
+        """Whether any road has a signal or a crossing. If so, the others are taken to have none."""
+        return any(road.signal or road.crossing for road in self.segments.values())
+
     def in_zone(self, zone: int) -> Sequence[Segment]:
         return self._by_zone.get(zone, ())
 
@@ -340,12 +351,12 @@ def distance_m(segment: Segment, x: float, y: float, geographic: bool) -> float:
     if not geographic:
         return hypot(segment.x - x, segment.y - y)
     east = remainder(segment.x - x, 2 * pi * _RADIUS)  # the shorter way round the Earth
-    return hypot(east, segment.y - y) / (_TRUE_AT * cosh((segment.y + y) / (2 * _RADIUS)))
+    return hypot(east, segment.y - y) / units_per_m((segment.y + y) / 2, geographic)
 
 
 def _span(y: float, reach_m: float, geographic: bool) -> float:
     """The most units that so many metres can take. The scale grows towards the poles."""
-    poleward = min(abs(y) + 2 * reach_m * units_per_m(y, geographic), pi * _RADIUS)
+    poleward = abs(y) + 2 * reach_m * units_per_m(y, geographic)
     return reach_m * units_per_m(poleward, geographic)
 
 
@@ -353,6 +364,16 @@ def extent_of(xs: Sequence[float], ys: Sequence[float], longest_m: float, geogra
     """Holds all of each road with such a midpoint. Whole units hide machines' last digits."""
     radius = _span(max(max(ys), -min(ys)), longest_m / 2, geographic) // 1 + 1
     return Box(min(xs) - radius, min(ys) - radius, max(xs) + radius, max(ys) + radius)
+
+
+def outline_of(roads: Iterable[Segment]) -> list[Segment]:
+    """Those that lie farthest west, south, east and north."""
+    outline: list[Segment] = []
+    rest = iter(roads)
+    while some := list(islice(rest, 4096)):  # one long call would hold up other threads
+        some = outline + some
+        outline = [min(some, key=_X), min(some, key=_Y), max(some, key=_X), max(some, key=_Y)]
+    return outline
 
 
 def junctions(road: Segment) -> tuple[int, int]:

@@ -7,9 +7,10 @@ from itertools import groupby
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
+from hivewise.model.carrying import RESURVEY_M, STAYS, Carry
 from hivewise.model.citymap import LINE, CityMap, Renaming, Retired, Revision, Segment, Successor
-from hivewise.model.comparing import RESURVEY_M
 
 _RENAMINGS: Final = 3
 """So many source files' tables are kept. Each may be as long as the map."""
@@ -24,11 +25,13 @@ def revise(
     *,
     source: CityMap | None = None,
     permanent: Mapping[int, int] | None = None,
+    carry: Carry = STAYS,
     edition: int = 0,
 ) -> CityMap:
     """`roads` are all that are open, in permanent ids. Any other road of `old` is retired.
 
     `source` is the same roads in their file's own ids, which `permanent` translates.
+    `carry` brings the retired roads along to new coordinates.
     An `edition` makes it as if it had been published, which simulations need.
     """
     new = CityMap(roads, geographic=(source or old).geographic)
@@ -39,6 +42,8 @@ def revise(
         if id not in new.segments
     }
     new.retired = {id: was for id, was in old.retired.items() if id not in new.segments} | gone
+    if has_moved := _has_moved(old, new, kept):
+        new.retired = {id: replace(was, road=carry(was.road)) for id, was in new.retired.items()}
     new.zone_of = _zones(old, new, kept)
     new.lay_out(_places(old, set(new.zone_of.values())))
 
@@ -48,7 +53,7 @@ def revise(
     turnover = sorted(gone.keys() | (new.segments.keys() - kept))
     revision = Revision(new.digest, source_digest, renaming, turnover)
     new.revisions = _with_few_tables([*old.revisions, revision])
-    new.frame = new.digest if _has_moved(old, new, kept) else old.frame
+    new.frame = new.digest if has_moved else old.frame
     return new.as_edition(edition, publishing(new, edition, old.published)) if edition else new
 
 
