@@ -9,10 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.files.table import FileError
-from hivewise.maps.body import install, signed_in, write_body
+from hivewise.maps.body import install, write_body
 from hivewise.maps.mapfile import MapFile, write_map
 from hivewise.model.citymap import CityMap, Segment, Successor, project
 from hivewise.model.revising import revise
+from hivewise.pki.edition import signed_in
 from tests.maps.towns import streets
 
 

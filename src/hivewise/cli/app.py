@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import typer
 
 import hivewise
-from hivewise.cli import ask, ca, demo, lab, observe, rider, status
+from hivewise.cli import ask, ca, demo, lab, map, observe, rider, status
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -51,4 +51,5 @@ for panel, commands in _PANELS.items():
         strict = rider.Strict if command in (rider.private, rider.erase, rider.control) else None
         app.command(cls=strict, rich_help_panel=panel, context_settings=settings)(command)
 app.add_typer(ca.app, name="ca", no_args_is_help=True, rich_help_panel="Operate")
+app.add_typer(map.app, name="map", no_args_is_help=True, rich_help_panel="Operate")
 app.add_typer(lab.app, name="lab", no_args_is_help=True, rich_help_panel="Try it")

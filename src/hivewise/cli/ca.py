@@ -6,22 +6,27 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import product
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Annotated, Final
 
 import typer
 
 from hivewise.api.errors import BadRequest, HivewiseError, Unavailable
 from hivewise.cli.batches import OFF_S, Plan, plan_new_map, plan_restart
+from hivewise.cli.calendars import read_calendar
 from hivewise.cli.local import find_config
-from hivewise.files.maps import read_map
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.table import FileError
+from hivewise.maps import publishing
+from hivewise.maps.sources import import_map, open_map
 from hivewise.model.aliases import ALIAS_MARK, alias
+from hivewise.model.calendar import DAY_NAMES
 from hivewise.node.config import load_config
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import make_folder, write_new
+from hivewise.pki.edition import EDITION_FILE, Edition, edition_in
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
     KEY_FILE,
@@ -46,13 +51,17 @@ Name = Annotated[str, typer.Argument(help="The device's name: up to 64 bytes, wi
 _ROLE_HELP: Final = "fog for a fog box; relay for a phone that may serve as a hub."
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 MapDecimal = Annotated[
-    DecimalMark | None, typer.Option(help="The map's decimal mark, if its numbers leave doubt.")
+    DecimalMark | None,
+    typer.Option("--map-decimal", "--decimal", help="The map's decimal mark, if it is in doubt."),
+]
+Ragged = Annotated[
+    bool, typer.Option("--ragged", help="The map's rows may omit or add empty last cells.")
 ]
 Days = Annotated[int, typer.Option(min=1, max=ca.MAX_DAYS, help="How long it stays valid.")]
 
 
 @contextmanager
-def _errors_reported() -> Iterator[None]:
+def errors_reported() -> Iterator[None]:
     try:
         yield
     except (CertificateError, HivewiseError, FileError, OSError) as error:
@@ -62,7 +71,7 @@ def _errors_reported() -> Iterator[None]:
 
 @contextmanager
 def _authority(folder: Path) -> Iterator[ca.Authority]:
-    with _errors_reported():
+    with errors_reported():
         authority = ca.Authority(folder)
         yield authority
         for warning in authority.warnings():
@@ -82,7 +91,7 @@ def create(
     ] = None,
 ) -> None:
     """Create an authority. Whoever can read its folder can enrol devices."""
-    with _errors_reported():
+    with errors_reported():
         old = None if replaces is None else ca.Authority(replaces)
         made = ca.Authority.create(authority, days=days, replaces=old).identity
     typer.echo(f"Created {made.name} in {authority}, valid until {date_text(made.expires_at)}.")
@@ -94,7 +103,7 @@ def request(
     credentials: Annotated[Path, typer.Argument(help="The device's credentials folder.")],
 ) -> None:
     """On the device: make its private key, and a request to send to the authority."""
-    with _errors_reported():
+    with errors_reported():
         ca.refuse_existing(credentials, KEY_FILE, REQUEST_FILE)
         key = ca.new_key()
         signing_request = ca.make_request(key, name)
@@ -222,15 +231,16 @@ def batches(
         list[str] | None, typer.Option(help="A listed box that is not running. Repeat for each.")
     ] = None,
     map_decimal: MapDecimal = None,
+    ragged: Ragged = False,
     as_json: AsJson = False,
 ) -> None:
     """Work out which hubs may restart, or load a new map, together: a line for each batch."""
     with _authority(authority) as signer:
-        city, listed = read_map(map, map_decimal), signer.hubs()
+        city, listed = open_map(map, map_decimal, ragged), signer.hubs()
         if new_map is None:
             plan = plan_restart(city, listed, down or ())
         else:
-            plan = plan_new_map(city, read_map(new_map, map_decimal), listed, down or ())
+            plan = plan_new_map(city, open_map(new_map, map_decimal, ragged), listed, down or ())
     if as_json:
         return typer.echo(json.dumps(plan._asdict(), indent=2))
     for batch in plan.batches:
@@ -263,6 +273,18 @@ def _advice(plan: Plan) -> str:
 @app.command()
 def publish(
     authority: AuthorityFolder,
+    map: Annotated[
+        Path | None, typer.Option(help="From `map build`. The first may also be a segments CSV.")
+    ] = None,
+    calendar: Annotated[
+        Path | None, typer.Option(help="A TOML file with time_zone, weekend and holidays.")
+    ] = None,
+    new_register: Annotated[
+        bool,
+        typer.Option("--new-register", help="Allow a map that was not built after the last one."),
+    ] = False,
+    map_decimal: MapDecimal = None,
+    ragged: Ragged = False,
     phones_know: Annotated[
         bool,
         typer.Option(
@@ -271,12 +293,32 @@ def publish(
         ),
     ] = False,
 ) -> None:
-    """Sign revoked.pem anew, without expired certificates and old lists of hubs."""
-    with _authority(authority) as signer:
+    """Sign a new edition of the city's map or calendar, if one is given. In any case sign
+    revoked.pem anew, without expired certificates and old lists of hubs."""
+    with _authority(authority) as signer, TemporaryDirectory() as folder:
+        if map or calendar:
+            days = read_calendar(calendar) if calendar else None
+            city = import_map(map, Path(folder, "map"), map_decimal, ragged) if map else None
+            edition = publishing.publish(signer, city, days, new_register=new_register)
+            typer.echo(_described(edition))
+            typer.echo(
+                f"Copy {authority / EDITION_FILE} into any hub's credentials folder and reload it."
+                " It spreads from there."
+            )
         if phones_know:
             signer.forget_earlier_lists()
         signer.revoke()
     typer.echo(f"Wrote {authority / REVOKED_FILE}.")
+
+
+def _described(edition: Edition) -> str:
+    map, calendar = edition.map.digest if edition.map else "the boxes' own", "the boxes' own"
+    if days := edition.calendar:
+        weekend = " ".join(DAY_NAMES[day] for day in sorted(days.weekend)) or "none"
+        now = days.local(time.time())
+        calendar = f"{days.zone} (now {now:%H:%M, UTC%z}), weekend {weekend}"
+        calendar += f", holidays {len(days.holidays)}"
+    return f"Signed edition {edition.number}.\n  map       {map}\n  calendar  {calendar}"
 
 
 @app.command()
@@ -307,7 +349,7 @@ def show(
     """List what an authority has signed, or check a device's credentials (exit 1 if unusable)."""
     now = time.time()
     fault = None
-    with _errors_reported():
+    with errors_reported():
         if (folder / LEDGER_FILE).exists():
             devices = ca.Authority(folder).issued()
         else:
@@ -335,15 +377,17 @@ def resolve(
         int | None, typer.Option(help="What the reply was about. Otherwise every zone is tried.")
     ] = None,
     map: Annotated[
-        Path | None, typer.Option(help="The city's map. By default that of this machine's node.")
+        Path | None, typer.Option(help="By default the last edition's, or this machine's node's.")
     ] = None,
     map_decimal: MapDecimal = None,
+    ragged: Ragged = False,
 ) -> None:
     """Print the device behind each alias, even if it has since been renewed or revoked."""
     wanted = [ALIAS_MARK + each.removeprefix(ALIAS_MARK).lower() for each in aliases]
     found: dict[str, str] = {}
-    with _errors_reported():
-        keys, zones = dict(ca.Authority(authority).alias_keys()), _zones(map, map_decimal, segment)
+    with errors_reported():
+        keys = dict(ca.Authority(authority).alias_keys())
+        zones = _zones(authority / EDITION_FILE, map, map_decimal, ragged, segment)
         if len(keys) * len(zones) > _MAX_GUESSES and segment is None:
             raise BadRequest("this city is too large to try every zone; give --segment")
     unknown = set(wanted)
@@ -364,16 +408,22 @@ def resolve(
         raise typer.Exit(1)
 
 
-def _zones(map: Path | None, decimal: DecimalMark | None, segment: int | None) -> list[int]:
-    if map is None:
+def _zones(
+    edition: Path, map: Path | None, decimal: DecimalMark | None, ragged: bool, segment: int | None
+) -> list[int]:
+    if map is None and edition_in(edition).map:
+        map = edition
+    elif map is None:
         try:
             config = load_config(find_config())
         except Unavailable:
             raise BadRequest("an alias depends on the zone, so give the city's --map") from None
         map, decimal = config.map, decimal or config.map_decimal
-    city = read_map(map, decimal)
+    city = open_map(map, decimal, ragged)
     if segment is None:
         return city.zones
+    if segment in city.retired:
+        return [city.retired[segment].zone]
     if segment not in city.zone_of:
         raise BadRequest(f"segment {segment} is not in {map}")
     return [city.zone_of[segment]]

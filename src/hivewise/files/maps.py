@@ -1,22 +1,31 @@
-"""Reads the public map."""
+"""Reads a segments CSV."""
 
-from collections.abc import Collection
+import re
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from hashlib import file_digest
+from math import inf, isfinite
 from pathlib import Path
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.files.numbers import DecimalMark, integer, number
 from hivewise.files.table import FileError, read_header, read_table
-from hivewise.model.citymap import CityMap, Segment, project
+from hivewise.model.citymap import MAX_ROADS, CityMap, Segment, project
+from hivewise.model.context import MODES, Mode
 
 _IDS: Final = ("segment", "from_node", "to_node")
 _SIZES: Final = ("length_m", "free_flow_s")
 COLUMNS: Final = (*_IDS, "x", "y", *_SIZES)
 _IN_DEGREES: Final = (*_IDS, "lon", "lat", *_SIZES)
+TRAITS: Final = ("signal", "crossing", "ferry", "modes")
+_MARKS: Final = dict.fromkeys(("1", "1.0", "true", "t", "yes", "y"), True)
+_MARKS.update(dict.fromkeys(("", "0", "0.0", "false", "f", "no", "n"), False))
+_LIMIT: Final = 2**63
 
 
-def read_map(path: Path | str, decimal: DecimalMark | None = None) -> CityMap:
+def read_map(path: Path | str, decimal: DecimalMark | None = None, ragged: bool = False) -> CityMap:
     """Raises `FileError`. An unchanged file is read once, so forked nodes can share one map."""
     path = Path(path)
     try:
@@ -25,50 +34,112 @@ def read_map(path: Path | str, decimal: DecimalMark | None = None) -> CityMap:
             state = file_digest(file, "sha256").digest(), path.stat().st_ctime_ns
     except OSError as error:
         raise FileError(path, None, error.strerror or str(error)) from None
-    return _read(path.resolve(), decimal, state)
+    return _read(path.resolve(), decimal, ragged, state)
 
 
-@lru_cache(maxsize=1)  # any more would keep the maps that a node has left behind
-def _read(path: Path, decimal: DecimalMark | None, state: tuple[bytes, int]) -> CityMap:
-    columns = _columns(path)
-    # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.
-    measures = _SIZES if columns is _IN_DEGREES else columns[3:]
-    segments: dict[int, Segment] = {}
-    for line, cells in read_table(path, columns, measures=measures, decimal=decimal, may_slip=True):
-        try:
-            segment = _segment(cells, columns)
-        except ValueError as error:
-            raise FileError(path, line, str(error)) from None
+@lru_cache(maxsize=1)  # any more would keep the maps that a process has left behind
+def _read(path: Path, decimal: DecimalMark | None, ragged: bool, _: tuple[bytes, int]) -> CityMap:
+    table, segments = SegmentTable(path, decimal, ragged), dict[int, Segment]()
+    for line, segment in table:
         if segments.setdefault(segment.segment, segment) != segment:
-            raise FileError(path, line, f"segment {segment.segment} is already on the map")
-    if not segments:
-        raise FileError(path, None, "the map has no segments")
-    if columns is COLUMNS and _plainly_degrees(segments.values()):
-        cause = "x and y look like degrees, not metres; name those columns lon and lat"
-        raise FileError(path, None, cause)
-    return CityMap(segments.values(), geographic=columns is _IN_DEGREES)
+            raise table.repeated(line, segment.segment)
+    return CityMap(segments.values(), geographic=table.geographic)
 
 
-def _columns(path: Path) -> tuple[str, ...]:
-    header = set(read_header(path, (*_IDS, *_SIZES)))
-    for columns in (COLUMNS, _IN_DEGREES):
-        if header.issuperset(columns):
-            return columns
-    raise FileError(path, None, "the header must name x and y, or lon and lat")
+class SegmentTable:
+    """Yields each row's line and segment, and keeps none of them. Raises `FileError`."""
+
+    def __init__(self, path: Path, decimal: DecimalMark | None = None, ragged: bool = False):
+        self._path, self._decimal, self._ragged = path, decimal, ragged
+        header = read_header(path, (*_IDS, *_SIZES))
+        self.geographic = not set(header).issuperset(COLUMNS)
+        if self.geographic and not set(header).issuperset(_IN_DEGREES):
+            raise FileError(path, None, "the header must name x and y, or lon and lat")
+        self.traits = [name for name in TRAITS if header.count(name) == 1]
+        self.on_unread: Callable[[str, FileError], object] = lambda column, error: None
+        """For a trait that is not understood. The column may be the map's own, so it is no error."""
+
+    def __iter__(self) -> Iterator[tuple[int, Segment]]:
+        path, columns = self._path, _IN_DEGREES if self.geographic else COLUMNS
+        # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.
+        measures = _SIZES if self.geographic else columns[3:]
+        rows = read_table(
+            path,
+            columns,
+            self.traits,
+            measures=measures,
+            decimal=self._decimal,
+            ragged=self._ragged,
+        )
+        spread, count = _Spread(), 0
+        for count, (line, cells) in enumerate(rows, 1):
+            try:
+                segment = _segment(cells[: len(columns)], self.geographic)
+            except ValueError as error:
+                raise FileError(path, line, str(error)) from None
+            if count > MAX_ROADS:
+                raise FileError(path, line, f"a map may have at most {MAX_ROADS:,} segments")
+            if spread.is_small and not self.geographic:
+                spread.add(segment)
+            yield line, self._marked(segment, line, cells) if self.traits else segment
+        if not count:
+            raise FileError(path, None, "the map has no segments")
+        if spread.is_plainly_degrees:
+            cause = "x and y look like degrees, not metres; name those columns lon and lat"
+            raise FileError(path, None, cause)
+
+    def repeated(self, line: int, segment: int) -> FileError:
+        return FileError(self._path, line, f"segment {segment} is already on the map")
+
+    def _marked(self, segment: Segment, line: int, cells: list[str]) -> Segment:
+        traits = {}
+        for name, cell in zip(self.traits, cells[len(COLUMNS) :], strict=True):
+            if (value := (_modes if name == "modes" else _MARKS.get)(cell.lower())) is not None:
+                traits[name] = value
+            else:
+                usual = f"some of {' '.join(MODES)}" if name == "modes" else "1 or 0"
+                cause = f"{name} {cell[:40]!r} is ignored, since it is not {usual}"
+                self.on_unread(name, FileError(self._path, line, cause))
+        return replace(segment, **traits)
 
 
-def _segment(cells: list[str], columns: tuple[str, ...]) -> Segment:
-    segment, from_node, to_node = ids = list(map(integer, cells, _IDS))
-    for name, id in zip(_IDS, ids, strict=True):
-        if not -(2**63) <= id < 2**63:
+@lru_cache(maxsize=256)
+def _modes(cell: str) -> tuple[Mode, ...] | None:
+    words = set(re.findall(r"\w+", cell)) or set(MODES)
+    return tuple(mode for mode in MODES if mode in words) if words.issubset(MODES) else None
+
+
+def _segment(cells: list[str], geographic: bool) -> Segment:
+    road = _plain(cells) or _written(cells, geographic)
+    for name, id in zip(_IDS, (road.segment, road.from_node, road.to_node), strict=True):
+        if not -_LIMIT <= id < _LIMIT:
             raise ValueError(f"{name} {id} does not fit in 64 bits with a sign")
-    if columns is _IN_DEGREES:
-        x, y = project(_degrees(cells[3], "lon"), _degrees(cells[4], "lat"))
+    if geographic:
+        x, y = project(road.x, road.y)
+        road = replace(road, x=x, y=y)
+    if road.length_m < 0 or road.free_flow_s < 0:
+        raise ValueError("length_m and free_flow_s cannot be negative")
+    return road
+
+
+def _plain(cells: list[str]) -> Segment | None:
+    """As a program writes it. A node's first start waits for a whole city of these."""
+    id, start, end, x, y, length_m, free_flow_s = cells
+    try:
+        measures = float(x), float(y), float(length_m), float(free_flow_s)
+        road = Segment(int(id), int(start), int(end), *measures)
+    except ValueError:
+        return None
+    return road if isfinite(sum(measures)) and "_" not in "".join(cells) else None
+
+
+def _written(cells: list[str], geographic: bool) -> Segment:
+    segment, from_node, to_node = map(integer, cells, _IDS)
+    if geographic:
+        x, y = _degrees(cells[3], "lon"), _degrees(cells[4], "lat")
     else:
         x, y = number(cells[3], "x"), number(cells[4], "y")
     length_m, free_flow_s = map(number, cells[5:], _SIZES)
-    if length_m < 0 or free_flow_s < 0:
-        raise ValueError("length_m and free_flow_s cannot be negative")
     return Segment(segment, from_node, to_node, x, y, length_m, free_flow_s)
 
 
@@ -76,12 +147,23 @@ def _degrees(text: str, name: str) -> float:
     return number(text.replace(",", ".").removesuffix("\N{DEGREE SIGN}"), name)
 
 
-def _plainly_degrees(segments: Collection[Segment]) -> bool:
-    """Fractions within 180 of zero, which as metres would crowd every road into one spot."""
-    xs, ys = [s.x for s in segments], [s.y for s in segments]
-    span = max(max(xs) - min(xs), max(ys) - min(ys))
-    return (
-        0 < 1000 * span < sum(s.length_m for s in segments)
-        and all(abs(value) <= 180 for value in xs + ys)
-        and any(value % 1 for value in xs + ys)
-    )
+class _Spread:
+    """Of midpoints that are all within 180 of zero."""
+
+    def __init__(self) -> None:
+        self.is_small, self._has_fractions, self._length_m = True, False, 0.0
+        self._least, self._most = [inf, inf], [-inf, -inf]
+
+    def add(self, road: Segment) -> None:
+        self._length_m += road.length_m
+        for axis, value in enumerate((road.x, road.y)):
+            self.is_small &= abs(value) <= 180
+            self._has_fractions |= bool(value % 1)
+            self._least[axis] = min(self._least[axis], value)
+            self._most[axis] = max(self._most[axis], value)
+
+    @property
+    def is_plainly_degrees(self) -> bool:
+        """Fractions which, as metres, would crowd every road into one spot."""
+        span = max(most - least for least, most in zip(self._least, self._most, strict=True))
+        return self.is_small and self._has_fractions and 0 < 1000 * span < self._length_m

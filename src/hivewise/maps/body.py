@@ -1,13 +1,12 @@
 """A map as it travels: all of it, or only what has changed since an earlier revision.
 
-    MAGIC, a frame with the signed header (if any), then gzip: frames of `_Start`, zones and lists
+    an edition's header, which may be empty, and then in gzip: frames of `_Start`, zones and lists
 
 Indexes do not travel. The receiver builds them, and checks the whole result against the map's name.
 So a body may be cut into pieces anywhere, and come from anyone.
 """
 
 import gzip
-import shutil
 import struct
 import zlib
 from collections.abc import Iterator
@@ -15,7 +14,7 @@ from heapq import merge
 from itertools import groupby, islice
 from operator import attrgetter
 from pathlib import Path
-from typing import IO, Final
+from typing import Final
 
 import msgspec
 
@@ -23,12 +22,9 @@ from hivewise.files.table import FileError
 from hivewise.maps.layout import Head, ZonePart, write_parts
 from hivewise.maps.mapfile import MapFile
 from hivewise.pki.disk import replacing
-from hivewise.pki.edition import MapName
+from hivewise.pki.edition import MapName, file_header, read_header
 
-EDITION_FILE: Final = "edition"
-_MAGIC: Final = b"hivewise edition 1\n\0"
 _SIZE: Final = struct.Struct("<I")
-_MAX_HEADER: Final = 1 << 16
 _ZONE: Final = attrgetter("zone")
 _BROKEN: Final = (EOFError, struct.error, zlib.error, gzip.BadGzipFile, msgspec.DecodeError)
 
@@ -43,7 +39,7 @@ class _Start(msgspec.Struct, frozen=True, array_like=True):
 def write_body(city: MapFile | None, path: Path, *, since: str = "", signed: bytes = b"") -> None:
     """`since` is the digest of the receiver's map. Unless this was built after it, all is sent."""
     with replacing(path) as file:
-        file.write(_MAGIC + _SIZE.pack(len(signed)) + signed)
+        file.write(file_header(signed))
         if city is not None:
             with gzip.GzipFile("", "wb", 4, file, mtime=0) as packed:
                 for frame in _frames(city, since):
@@ -60,22 +56,6 @@ def _frames(city: MapFile, since: str) -> Iterator[bytes]:
         yield from city.lists_of(revision)
 
 
-def signed_in(path: Path) -> bytes | None:
-    """Its header, which is yet to be verified. None if it is no such file. Raises OSError."""
-    with path.open("rb") as file:
-        try:
-            return _header(file)
-        except ValueError:
-            return None
-
-
-def replace_header(path: Path, signed: bytes) -> None:
-    with path.open("rb") as old, replacing(path) as file:
-        _header(old)
-        file.write(_MAGIC + _SIZE.pack(len(signed)) + signed)
-        shutil.copyfileobj(old, file)
-
-
 def install(body: Path, name: MapName, path: Path, base: MapFile | None = None) -> MapFile:
     """Builds the map of that name. `base` is the one that a body of changes was made for.
 
@@ -83,7 +63,8 @@ def install(body: Path, name: MapName, path: Path, base: MapFile | None = None) 
     """
     with body.open("rb") as file:
         try:
-            _header(file)
+            if read_header(file) is None:
+                raise ValueError("it is no edition")
             with gzip.GzipFile(fileobj=file) as packed:
                 _rebuild(_read_frames(packed, 2 * name.size), name, path, base)
         except (ValueError, LookupError, ArithmeticError, *_BROKEN) as error:
@@ -116,13 +97,7 @@ def _rebuild(frames: Iterator[bytes], name: MapName, path: Path, base: MapFile |
     write_parts(path, start.head, zones(), lists(), name.checksum)
 
 
-def _header(file: IO[bytes]) -> bytes:
-    if file.read(len(_MAGIC)) != _MAGIC:
-        raise ValueError("it is no edition")
-    return next(_read_frames(file, _MAX_HEADER))
-
-
-def _read_frames(file: IO[bytes] | gzip.GzipFile, most: int) -> Iterator[bytes]:
+def _read_frames(file: gzip.GzipFile, most: int) -> Iterator[bytes]:
     """Never ends but with a ValueError. `most` is for all frames together."""
     while len(prefix := file.read(_SIZE.size)) == _SIZE.size:
         (size,) = _SIZE.unpack(prefix)

@@ -11,7 +11,6 @@ from itertools import count
 from math import isqrt
 from typing import Final
 
-MAX_KEYS: Final = (1 << 24) - 1
 _TAGS: Final = 251
 
 

@@ -18,7 +18,7 @@ from typing import Final
 import msgspec
 
 from hivewise.maps.hashindex import index_of
-from hivewise.model.citymap import Segment, Successor, extent_of, traits_of
+from hivewise.model.citymap import Segment, Successor, extent_of
 from hivewise.pki.disk import replacing
 
 MAGIC: Final = b"hivewise map 1\n\0"
@@ -26,8 +26,10 @@ ROW: Final = struct.Struct("<3q4dB?HI")
 """A segment's ids and measures, its traits, whether it is retired, the index of the revision that
 last changed it, and the size of its details."""
 WORDS: Final = ROW.size // 8
+TRAITS_AT: Final = 56
 RETIRED_AT: Final = 57
 CHANGED: Final = slice(58, 60)
+_STATE: Final = struct.Struct("<?HI")
 END: Final = struct.Struct("<Q32s")
 
 
@@ -63,7 +65,7 @@ class Totals(msgspec.Struct, array_like=True):
             rows = b"".join(row for row in each if not row[RETIRED_AT])
         ids, measures = array("q", rows)[::WORDS], array("d", rows)
         self.count += len(ids)
-        self.traits.update(rows[RETIRED_AT - 1 :: ROW.size])
+        self.traits.update(rows[TRAITS_AT :: ROW.size])
         if ids:
             columns = measures[3::WORDS], measures[4::WORDS]
             sides = [(-min(c), ids[c.index(min(c))]) for c in columns]
@@ -100,9 +102,7 @@ class ZonePart(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def row_of(s: Segment, is_retired: bool = False, changed_in: int = 0, details: int = 0) -> bytes:
-    measures = s.x + 0.0, s.y + 0.0, s.length_m + 0.0, s.free_flow_s + 0.0  # -0.0 becomes 0.0
-    ids = s.segment, s.from_node, s.to_node
-    return ROW.pack(*ids, *measures, traits_of(s), is_retired, changed_in, details)
+    return spelling(s).ljust(RETIRED_AT, b"\0") + _STATE.pack(is_retired, changed_in, details)
 
 
 def write_parts(

@@ -14,7 +14,7 @@ from copy import copy
 from functools import cached_property, lru_cache
 from hashlib import blake2s
 from itertools import islice
-from math import asinh, atan, cos, cosh, degrees, hypot, pi, radians, remainder, sinh, tan
+from math import asin, asinh, cos, cosh, degrees, hypot, pi, radians, remainder, tan, tanh
 from operator import attrgetter
 from typing import Final, NamedTuple, Self
 from zlib import crc32
@@ -30,6 +30,8 @@ ZONES: Final = _SIDE * _SIDE
 LINE: Final = 1 << 32
 """Places on the line are integers below this. The line's ends are joined."""
 
+MAX_ROADS: Final = 16_000_000
+"""Retired ones included. A built map's indexes number its roads in 24 bits."""
 MAX_LATITUDE: Final = 85
 _TRUE_AT: Final = cos(radians(45))
 _RADIUS: Final = 6_371_009 * _TRUE_AT
@@ -115,7 +117,7 @@ def project(lon: float, lat: float) -> tuple[float, float]:
 
 def unproject(x: float, y: float) -> tuple[float, float]:
     """The longitude and the latitude."""
-    return degrees(x / _RADIUS), degrees(atan(sinh(y / _RADIUS)))
+    return degrees(x / _RADIUS), degrees(asin(tanh(y / _RADIUS)))
 
 
 def units_per_m(y: float, geographic: bool) -> float:
@@ -129,7 +131,7 @@ def zone_at(x: float, y: float) -> int:
     )
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=1 << 15)
 def _hilbert(column: int, row: int) -> int:
     index = 0
     for level in reversed(range(_SIDE.bit_length() - 1)):
@@ -138,6 +140,15 @@ def _hilbert(column: int, row: int) -> int:
         if not north:
             column, row = (~row, ~column) if east else (row, column)
     return index
+
+
+def first_places(sizes: Mapping[int, int]) -> dict[int, int]:
+    """Each zone takes up as much of the line as it has segments, so empty land takes none."""
+    places, before, total = {}, 0, sum(sizes.values())
+    for zone in sorted(sizes):
+        places[zone] = (2 * before + sizes[zone]) * LINE // (2 * total)
+        before += sizes[zone]
+    return places
 
 
 def between(zones: list[int], first: int, end: int) -> list[int]:
@@ -197,27 +208,19 @@ class CityMap:
     """For the latest revisions that were published: the first edition with each, and its index."""
 
     def __init__(self, segments: Iterable[Segment], *, geographic: bool = False) -> None:
-        """The first map of a register. `revising.revise` makes the later ones.
-
-        Each zone takes up as much of the line as it has segments, so empty land takes none.
-        """
+        """The first map of a register. `revising.revise` makes the later ones."""
         self.segments: Mapping[int, Segment] = {s.segment: s for s in segments}
         self.retired: Mapping[int, Retired] = {}
         """These are in neither `segments` nor `zone_of`. A road that reopens leaves it again."""
         self.geographic = geographic
         """Whether x and y came from `project`, so that a longitude and latitude can be found."""
-        self.digest = digest_of(self.segments)
+        self.digest = digest_of(spelling(self.segments[id]) for id in sorted(self.segments))
         """Twelve hex digits: equal for the same roads, however a file orders or spells them."""
         self.frame = self.digest
         """Within a register it changes only if the coordinates do, as with a new origin."""
         self.revisions: Sequence[Revision] = [Revision(self.digest, self.digest)]
         self.zone_of: Mapping[int, int] = {n: zone_at(s.x, s.y) for n, s in self.segments.items()}
-        sizes, before = Counter(self.zone_of.values()), 0
-        places = {}
-        for zone in sorted(sizes):
-            places[zone] = (2 * before + sizes[zone]) * LINE // (2 * len(self.zone_of))
-            before += sizes[zone]
-        self.lay_out(places)
+        self.lay_out(first_places(Counter(self.zone_of.values())))
 
     def lay_out(self, places: dict[int, int]) -> None:
         """For whatever makes a map. The zones are in order, and so are their places."""
@@ -399,15 +402,15 @@ def traits_in(bits: int) -> tuple[bool, bool, bool, tuple[Mode, ...]]:
     return bool(bits & 1), bool(bits & 2), bool(bits & 4), modes
 
 
-def digest_of(segments: Mapping[int, Segment]) -> str:
-    """Stores of every format hold this, so a road with no traits must add no bytes for them."""
+def digest_of(spellings: Iterable[bytes | bytearray]) -> str:
     digest = blake2s(digest_size=6)
-    for id in sorted(segments):
-        digest.update(spelling(segments[id]))
+    for road in spellings:
+        digest.update(road)
     return digest.hexdigest()
 
 
 def spelling(s: Segment) -> bytes:
+    """Stores of every format hold a map's digest, so a road with no traits has no byte for them."""
     measures = s.x + 0.0, s.y + 0.0, s.length_m + 0.0, s.free_flow_s + 0.0  # -0.0 becomes 0.0
     plain = _ROAD.pack(s.segment, s.from_node, s.to_node, *measures)
     return plain + bytes([traits]) if (traits := traits_of(s)) else plain

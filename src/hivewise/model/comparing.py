@@ -140,7 +140,9 @@ class _Comparing:
         self._leads_to: dict[int, list[tuple[int, set[int]]]] = {}
         """For each road at an old junction: its other end, and what this one may have become."""
 
-    def judge(self, roads: list[Segment], around: list[Segment], kept: dict[int, int]) -> Comparison:
+    def judge(
+        self, roads: list[Segment], around: list[Segment], kept: dict[int, int]
+    ) -> Comparison:
         """`around` has the `roads` and all at their ends."""
         there = {road.segment: self._candidates(road) for road in around}
         for road in around:
@@ -156,7 +158,9 @@ class _Comparing:
         kept.update(self._winners([pair for pair in pairs if not self._leads_elsewhere(pair)]))
 
         lost, taken = [road for road in roads if road.segment not in kept], set(kept.values())
-        carried, junction_of = list(map(self._carry, lost)), self._junctions(around, kept)
+        copied = {pair.was for pair in pairs if pair.is_copy and pair.now.segment not in taken}
+        carried = [self._carry(road) for road in lost if road not in copied]
+        junction_of = self._junctions(around, kept)
         successors = find_successors(carried, self._city, junction_of, taken, self._carry.slack_m)
         doubts = {}
         for road in lost:

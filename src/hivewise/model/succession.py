@@ -80,7 +80,10 @@ def _shares(
                 if apart_m(city, road, heir) > along_m + reach_of(road) + slack_m:
                     return {}
                 parts = round(both / (end - start), 6), round(both / (last - first), 6)
-                shares[road.segment] = (*shares.get(road.segment, ()), Successor(heir.segment, *parts))
+                shares[road.segment] = (
+                    *shares.get(road.segment, ()),
+                    Successor(heir.segment, *parts),
+                )
     return shares
 
 

@@ -23,6 +23,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 from hivewise.model.aliases import ALIAS_MARK
 from hivewise.pki.bulletin import Bulletin, Signer
 from hivewise.pki.disk import make_folder, sync_folder, write_new
+from hivewise.pki.edition import EDITION_FILE
 from hivewise.pki.hublist import HubList
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
@@ -50,6 +51,7 @@ from hivewise.pki.identity import (
 from hivewise.pki.ledger import LEDGER_FILE, Ledger, create_ledger, open_ledger
 from hivewise.pki.roles import Role
 from hivewise.pki.seating import Seating
+from hivewise.pki.series import Series
 
 AUTHORITY_DAYS: Final = 20 * 365
 DEVICE_DAYS: Final = 365
@@ -59,7 +61,14 @@ SIGNING_KEY_FILE: Final = "authority.key"
 HANDED_OVER: Final = (CERTIFICATE_FILE, AUTHORITY_FILE, REVOKED_FILE)
 
 _WAITING_KEY_FILE: Final = "authority.key.waiting"
-_MADE: Final = (SIGNING_KEY_FILE, REVOKED_FILE, LEDGER_FILE, AUTHORITY_FILE, _WAITING_KEY_FILE)
+_MADE: Final = (
+    SIGNING_KEY_FILE,
+    REVOKED_FILE,
+    EDITION_FILE,
+    LEDGER_FILE,
+    AUTHORITY_FILE,
+    _WAITING_KEY_FILE,
+)
 _PEM: Final = serialization.Encoding.PEM
 
 
@@ -162,10 +171,12 @@ class Authority:
         """The key waits until the old ledger names this one, so a half-made one signs nothing."""
         with nullcontext() if replaces is None else replaces._open() as replaced:
             with self._open(new=True) as ledger:
-                if replaced is not None:
+                if replaces is not None and replaced is not None:
                     ledger.inherit(Seating(replaced).to_hand_on())
                     ledger.bar(replaced.marks())
                     replaced.carry(ledger)
+                    ledger.may_lack_an_edition = replaced.may_lack_an_edition
+                    self._series(ledger).keep_up_with(replaces._series(replaced))
             write_new(self.folder / _WAITING_KEY_FILE, key, secret=True)
             if replaces is not None and replaced is not None:
                 way = os.path.relpath(self.folder.resolve(), replaces.folder.resolve())
@@ -304,6 +315,31 @@ class Authority:
                     heir.revoke_marked(marks)
                     heir.sign_anew()
                     ledger.carry(heir)
+
+    @contextmanager
+    def editions(self, *, recovering: bool = False) -> Iterator[Series]:
+        """For `maps.publishing`. It holds off all other users of the folder meanwhile."""
+        with self._open() as ledger:
+            ledger.refuse_if_restored("publish an edition")
+            if recovering:
+                ledger.may_lack_an_edition = False
+            elif ledger.may_lack_an_edition:
+                raise CertificateError(
+                    "cannot publish an edition: this authority was restored, and may have signed "
+                    "one since its backup. Run `hivewise ca recover CA DATA` with a hub's data "
+                    "folder, or with --nothing-lost if you know that it has not"
+                )
+            own = self._series(ledger)
+            if (successor := self._successor(ledger)) is None:
+                yield own
+                return
+            with successor._open() as heir:
+                own.keep_up_with(heirs := successor._series(heir))
+                yield own
+                heirs.keep_up_with(own)
+
+    def _series(self, ledger: Ledger) -> Series:
+        return Series(ledger, self.folder, self._key)
 
     def warnings(self) -> list[str]:
         """What the operator has yet to do."""

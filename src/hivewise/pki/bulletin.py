@@ -9,14 +9,12 @@ successor's lists, so that nodes have those when they drop its own.
 import base64
 import hashlib
 import re
-import zlib
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Final, NamedTuple, Self
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
@@ -31,6 +29,7 @@ from hivewise.pki.identity import (
     parsing,
     subject_of,
 )
+from hivewise.pki.statements import is_signed_by, sign, unpack
 
 LIST_ENTRIES: Final = 20
 """So that a revocation list fits one packet, and one more entry costs each node little."""
@@ -43,9 +42,7 @@ _CRL: Final = b"X509 CRL"
 _HUBS: Final = b"HIVEWISE HUBS"
 _CARRIED: Final = b"HIVEWISE SUCCESSOR CRL"
 _BLOCK: Final = re.compile(rb"-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END \1-----")
-_HUBS_PREFIX: Final = b"hivewise list of hubs\0"
-"""Signed with the list, so that the signature can pass for nothing else."""
-_ECDSA: Final = ec.ECDSA(hashes.SHA256())
+_PURPOSE: Final = b"hivewise list of hubs\0"
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True):
@@ -145,20 +142,12 @@ def verify_hubs(authorities: Roots, signed: bytes) -> HubList | None:
 
 @lru_cache(maxsize=8)
 def _verify_hubs(roots: tuple[x509.Certificate, ...], signed: bytes) -> HubList | None:
-    for root in roots:
-        try:
-            signature, packed = msgspec.msgpack.decode(signed, type=tuple[bytes, bytes])
-            check_public_key(root.public_key()).verify(signature, _HUBS_PREFIX + packed, _ECDSA)
-        except (msgspec.DecodeError, InvalidSignature):
-            continue
-        return HubList(unpack_hubs(signed), signed)
-    return None
+    return HubList(unpack_hubs(signed), signed) if is_signed_by(roots, _PURPOSE, signed) else None
 
 
 def unpack_hubs(signed: bytes) -> Contents:
     """Only for bytes that are known to be the authority's."""
-    _, packed = msgspec.msgpack.decode(signed, type=tuple[bytes, bytes])
-    return msgspec.msgpack.decode(zlib.decompress(packed), type=Contents)
+    return unpack(signed, Contents)
 
 
 class Signer:
@@ -168,8 +157,7 @@ class Signer:
         self._key, self.authority = key, authority
 
     def hubs(self, contents: Contents) -> bytes:
-        packed = zlib.compress(msgspec.msgpack.encode(contents), level=1)
-        return msgspec.msgpack.encode((self._key.sign(_HUBS_PREFIX + packed, _ECDSA), packed))
+        return sign(self._key, _PURPOSE, contents)
 
     def series(self, of_hubs: bool, until: float, entries: list[tuple[int, float]]) -> list[bytes]:
         """Each entry is a serial number or a mark, and when it was revoked."""

@@ -1,21 +1,29 @@
-"""An edition's header: the map and calendar of a city. The authority numbers and signs it."""
+"""An edition's header: the map and calendar of a city. The authority numbers and signs it.
 
+An edition's file starts with the signed header. `maps/body.py` has the rest, which is the map.
+"""
+
+import shutil
+import struct
 import zlib
+from contextlib import suppress
 from functools import lru_cache
-from typing import Final
+from pathlib import Path
+from typing import IO, Final
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hivewise.model.calendar import Calendar
-from hivewise.pki.identity import Roots, check_public_key
+from hivewise.pki.disk import replacing
+from hivewise.pki.identity import Roots
+from hivewise.pki.statements import is_signed_by, sign, unpack
 
-_PREFIX: Final = b"hivewise edition\0"
-"""Signed with the header, so that the signature can pass for nothing else."""
-_ECDSA: Final = ec.ECDSA(hashes.SHA256())
+EDITION_FILE: Final = "edition"
+_MAGIC: Final = b"hivewise edition 1\n\0"
+_SIZE: Final = struct.Struct("<H")
+_PURPOSE: Final = b"hivewise edition\0"
 
 
 class MapName(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -37,9 +45,11 @@ class Edition(msgspec.Struct, frozen=True, array_like=True):
     """See `CityMap.published`."""
 
 
+NO_EDITION: Final = Edition(0, None, None)
+
+
 def sign_edition(key: ec.EllipticCurvePrivateKey, edition: Edition) -> bytes:
-    packed = zlib.compress(msgspec.msgpack.encode(edition, order="deterministic"))
-    return msgspec.msgpack.encode((key.sign(_PREFIX + packed, _ECDSA), packed))
+    return sign(key, _PURPOSE, edition)
 
 
 def verify_edition(authorities: Roots, signed: bytes) -> Edition | None:
@@ -49,11 +59,41 @@ def verify_edition(authorities: Roots, signed: bytes) -> Edition | None:
 
 @lru_cache(maxsize=8)
 def _verify(roots: tuple[x509.Certificate, ...], signed: bytes) -> Edition | None:
-    for root in roots:
-        try:
-            signature, packed = msgspec.msgpack.decode(signed, type=tuple[bytes, bytes])
-            check_public_key(root.public_key()).verify(signature, _PREFIX + packed, _ECDSA)
-        except (msgspec.DecodeError, InvalidSignature):
-            continue
-        return msgspec.msgpack.decode(zlib.decompress(packed), type=Edition)
+    return unpack_edition(signed) if is_signed_by(roots, _PURPOSE, signed) else None
+
+
+def unpack_edition(signed: bytes) -> Edition | None:
+    """Whoever signed it. None if it is no edition."""
+    with suppress(msgspec.DecodeError, zlib.error):
+        return unpack(signed, Edition)
     return None
+
+
+def file_header(signed: bytes) -> bytes:
+    return _MAGIC + _SIZE.pack(len(signed)) + signed
+
+
+def read_header(file: IO[bytes]) -> bytes | None:
+    """It is yet to be verified. None if the file is no edition."""
+    if file.read(len(_MAGIC)) != _MAGIC:
+        return None
+    return file.read(int.from_bytes(file.read(_SIZE.size), "little"))
+
+
+def signed_in(path: Path) -> bytes | None:
+    with path.open("rb") as file:
+        return read_header(file)
+
+
+def edition_in(path: Path) -> Edition:
+    """Whoever signed it. A missing or damaged file has `NO_EDITION`."""
+    with suppress(FileNotFoundError):
+        return unpack_edition(signed_in(path) or b"") or NO_EDITION
+    return NO_EDITION
+
+
+def copy_with_header(source: Path, path: Path, signed: bytes) -> None:
+    with source.open("rb") as old, replacing(path) as file:
+        read_header(old)
+        file.write(file_header(signed))
+        shutil.copyfileobj(old, file)

@@ -409,6 +409,26 @@ class Ledger:
         """The number of the last list that was signed by then."""
         return self._one("SELECT max(number) FROM lists WHERE signed_at <= ?", unix_s) or 0
 
+    # Editions
+
+    @property
+    def edition(self) -> bytes:
+        """The last header that was signed."""
+        return self._get("edition") or b""
+
+    @edition.setter
+    def edition(self, signed: bytes) -> None:
+        self._set(edition=signed)
+
+    @property
+    def may_lack_an_edition(self) -> bool:
+        """Whether it was recovered from a `revoked.pem` alone, which says nothing of editions."""
+        return bool(self._get("may_lack_an_edition"))
+
+    @may_lack_an_edition.setter
+    def may_lack_an_edition(self, may: bool) -> None:
+        self._set(may_lack_an_edition=may)
+
     # Restores
 
     def refuse_if_restored(self, action: str) -> None:
@@ -419,7 +439,7 @@ class Ledger:
         return [_RESTORED] * self.restored
 
     def recover(self, bulletins: Sequence[Bulletin]) -> None:
-        self.restored = False
+        self.restored, self.may_lack_an_edition = False, bool(bulletins)
         if bulletins:
             ends = [each.summary.dropped_until for b in bulletins for each in b.lists]
             self._set(has_gap=1, forgotten_until=max([self._get("forgotten_until") or 0, *ends]))
