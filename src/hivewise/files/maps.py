@@ -57,7 +57,7 @@ class SegmentTable:
             raise FileError(path, None, "the header must name x and y, or lon and lat")
         self.traits = [name for name in TRAITS if header.count(name) == 1]
         self.on_unread: Callable[[str, FileError], object] = lambda column, error: None
-        """For a trait that is not understood. The column may be the map's own, so it is no error."""
+        """For a trait that is not understood. That is no error: the column may be the map's own."""
 
     def __iter__(self) -> Iterator[tuple[int, Segment]]:
         path, columns = self._path, _IN_DEGREES if self.geographic else COLUMNS

@@ -15,7 +15,8 @@ def geojson_lines(city: CityMap) -> Iterator[bytes]:
     yield b'{"type":"FeatureCollection","features":['
     for rank, road in enumerate(city.segments.values(), 1):
         about = msgspec.structs.asdict(road) | {"zone": city.zone_of[road.segment], "osm_ways": []}
-        x, y = about.pop("x"), about.pop("y")
+        del about["x"], about["y"]
+        x, y = road.x, road.y
         point = [round(degrees, 6) for degrees in unproject(x, y)] if city.geographic else [x, y]
         geometry = {"type": "Point", "coordinates": point}
         feature = {"type": "Feature", "geometry": geometry, "properties": about}

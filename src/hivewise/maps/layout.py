@@ -18,7 +18,7 @@ from typing import Final
 import msgspec
 
 from hivewise.maps.hashindex import index_of
-from hivewise.model.citymap import Segment, Successor, extent_of
+from hivewise.model.citymap import Segment, Successor, extent_of, spelling
 from hivewise.pki.disk import replacing
 
 MAGIC: Final = b"hivewise map 1\n\0"

@@ -1,4 +1,4 @@
-"""The authority's side of an edition: what may follow the last one, and the file that carries it."""
+"""The authority's side of an edition: what may follow the last one, and its file."""
 
 from hivewise.maps.body import write_body
 from hivewise.maps.mapfile import MapFile

@@ -95,7 +95,7 @@ def find_carry(
         if 2 * len(there) > len(sample) and _places(there) >= _LEAST_PLACES:
             fits.insert(0, (Carry(shift=_middle(_point(b) - _point(a) for a, b in there)), there))
     for carry, _ in fits:
-        if _has_outline(map(carry, roads), city, carry.slack_m):
+        if _has_outline((carry(road) for road in roads), city, carry.slack_m):
             return carry
     # Roads of another length are no rivals to those that have kept theirs.
     least_m = min([_length_error_m(pairs) for _, pairs in fits], default=0)

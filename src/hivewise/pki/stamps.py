@@ -1,6 +1,6 @@
 """Tells the authority's ledger from a copy of it, however that was put back.
 
-No tool can give a copy of a file the same inode and change time. So each change to the ledger
+No tool can give a copy of a file the same inode and birth time. So each change to the ledger
 makes a new empty file, and records those two. The file before it goes only after the commit: a
 crash at any point leaves the one that the ledger names, and an older ledger names one that is gone.
 """
@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Final
 from uuid import uuid4
 
+from hivewise.pki.births import born_ns
 from hivewise.pki.disk import sync_folder, write_new
 
 _PREFIX: Final = "stamp-"
@@ -22,6 +23,12 @@ def stamp_of(file: Path) -> str:
         found = file.stat()
         return f"{found.st_ino} {found.st_ctime_ns}"
     return ""
+
+
+def birth_of(file: Path) -> str:
+    """As `stamp_of`, but a change of owner, mode or attributes leaves it as it was."""
+    born = born_ns(file) if file.exists() else 0
+    return f"{file.stat().st_ino} born {born} in {born_ns(file.parent)}" if born else stamp_of(file)
 
 
 def new_stamp(folder: Path, keep: str) -> str:
