@@ -23,6 +23,13 @@ def test_the_clock_agrees_with_the_zone_both_ways(name: str) -> None:
         assert calendar.unix_s(shown.replace(tzinfo=None)) == moment.timestamp()
 
 
+@pytest.mark.parametrize("name", ["Europe/Copenhagen", "Australia/Lord_Howe", "Asia/Almaty"])
+def test_summer_time_is_known_as_such(name: str) -> None:
+    clock = Calendar.of(zone=name).clock
+    for day in (datetime(2027, 1, 4), datetime(2027, 7, 4)):
+        assert clock.dst(day) == ZoneInfo(name).dst(day)
+
+
 def test_calendars_differ_by_what_they_do_and_not_by_name() -> None:
     assert Calendar.of() == USUAL
     assert Calendar.of(zone="Europe/Kyiv").digest == Calendar.of(zone="Europe/Kiev").digest

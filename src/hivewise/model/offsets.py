@@ -14,6 +14,7 @@ _FIRST_S: Final = int(datetime(2000, 1, 1, tzinfo=UTC).timestamp())
 _LAST_S: Final = int(datetime(2070, 1, 1, tzinfo=UTC).timestamp())
 _STEP_S: Final = 4 * 86_400
 """In these years no zone changes its offset twice within so long."""
+_YEAR_S: Final = 366 * 86_400
 _CHANGE: Final = struct.Struct(">Ih")
 """Unix seconds, and the offset from then on in minutes."""
 
@@ -51,14 +52,22 @@ def _offsets_in(rules: ZoneInfo) -> Offsets:
 def clock_with(name: str, offsets: Offsets) -> ZoneInfo:
     """Written as a time-zone file (RFC 8536), so that the library handles gaps and folds."""
     changes = [(-(2**40), offsets.first_min), *_CHANGE.iter_unpack(offsets.changes)]
-    kinds = list(dict.fromkeys(minutes for _, minutes in changes))
+    summers = {
+        at
+        for (_, before), (at, minutes), (end, after) in zip(
+            changes, changes[1:], changes[2:], strict=False
+        )
+        if before < minutes > after and end - at < _YEAR_S
+    }
+    periods = [(60 * minutes, at in summers) for at, minutes in changes]
+    kinds = list(dict.fromkeys(periods))
     header = struct.Struct(">5s15x6l")
     parts = [
         header.pack(b"TZif2", 0, 0, 0, 0, 0, 0),
         header.pack(b"TZif2", 0, 0, 0, len(changes), len(kinds), 1),
         *(struct.pack(">q", at) for at, _ in changes),
-        bytes(kinds.index(minutes) for _, minutes in changes),
-        *(struct.pack(">lbb", 60 * minutes, 0, 0) for minutes in kinds),
+        bytes(map(kinds.index, periods)),
+        *(struct.pack(">lbb", *kind, 0) for kind in kinds),
         b"\0\n\n",
     ]
     return ZoneInfo.from_file(BytesIO(b"".join(parts)), key=name)
