@@ -87,7 +87,9 @@ class Offers:
         self._rank()
 
     def _estimate(self, row: int) -> Estimate:
-        said = {name: float(its[row]) for name, its in (self.figures | self.spreads).items()}
+        said: dict[str, Any] = {
+            name: float(its[row]) for name, its in (self.figures | self.spreads).items()
+        }
         stops, count = self._stops.row(row), int(np.nan_to_num(self.count[row]))
         return Estimate(**said, count=count, stops=None if None in stops else Stops(*stops))
 
