@@ -319,6 +319,8 @@ class Client:
         *,
         ids: Iterable[str] | None = None,
         segments: Iterable[int] | None = None,
+        sources: Iterable[str] | None = None,
+        journeys: Iterable[str] | None = None,
         area: Area | None = None,
         since: dt.date | None = None,
         until: dt.date | None = None,
@@ -328,15 +330,13 @@ class Client:
 
         A `datetime` as `until` ends the period just before it. A `date` is included whole.
         """
-        if isinstance(ids, str):
-            raise BadRequest("ids must be a list of ids, not one string")
-        ids = None if ids is None else list(ids)
+        told = _names(sources, "sources"), _names(journeys, "journeys")
         segments = None if segments is None else list(map(segment_id, segments))
         try:
-            period = period_edge(since, ends=False), period_edge(until, ends=True)
+            start, end = period_edge(since, ends=False), period_edge(until, ends=True)
         except ValueError as error:
             raise BadRequest(str(error)) from None
-        erasure = Erasure(ids, segments, area, *period, everything)
+        erasure = Erasure(_names(ids, "ids"), segments, area, start, end, everything, *told)
         result = await self.erase_fully(erasure)
         if result.pending:
             raise Unavailable(
@@ -424,6 +424,12 @@ class Client:
         if response.status == 409:
             raise Conflict(failure.error, failure.conflicts)
         raise _ERRORS.get(response.status, Unavailable)(failure.error)
+
+
+def _names(names: Iterable[str] | None, kind: str) -> list[str] | None:
+    if isinstance(names, str):
+        raise BadRequest(f"{kind} must be a list of {kind}, not one string")
+    return None if names is None else list(names)
 
 
 def _follow(target: Target, folder: Folder, headers: dict[str, str]) -> dict[str, str]:

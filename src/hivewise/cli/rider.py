@@ -19,6 +19,7 @@ from hivewise.cli.status import describe_controls
 from hivewise.files.numbers import integer
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
+from hivewise.node.config import path_text
 
 _WHY: Final = {
     "private_area": "in private areas",
@@ -125,6 +126,8 @@ def erase(
     segment: Annotated[
         list[str] | None, typer.Option(metavar="ID", help="May be repeated.")
     ] = None,
+    source: Annotated[list[str] | None, typer.Option(help="May be repeated.")] = None,
+    journey: Annotated[list[str] | None, typer.Option(help="May be repeated.")] = None,
     area: Circle = None,
     area_lon_lat: PlaceCircle = None,
     since: Moment = None,
@@ -142,9 +145,12 @@ def erase(
     with connect(config, api, token) as client:
         if len(areas := _areas(area, area_lon_lat)) > 1:
             raise ValueError("give --area or --area-lon-lat, not both")
-        period = period_edge(since, ends=False), period_edge(until, ends=True)
+        start, end = period_edge(since, ends=False), period_edge(until, ends=True)
         segments = [integer(text, "segment") for text in segment] if segment else None
-        erasure = Erasure(id or None, segments, next(iter(areas), None), *period, everything)
+        told = list(map(path_text, source)) if source else None, journey or None
+        erasure = Erasure(
+            id or None, segments, next(iter(areas), None), start, end, everything, *told
+        )
         erased = client.erase_fully(erasure)
     if erased.pending:
         typer.echo(
