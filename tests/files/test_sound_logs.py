@@ -6,7 +6,7 @@ import pytest
 
 from hivewise.files.maps import COLUMNS, read_map
 from hivewise.files.observations import read_rows
-from hivewise.files.table import FileError, read_table
+from hivewise.files.table import FileError
 
 HEAD = "segment,time,weather,seconds"
 ROWS = [f"1,2027-01-04T08:{n:02}:00,clear,{60 + n}" for n in range(30)]
@@ -299,7 +299,7 @@ def test_a_map_s_row_that_lacks_its_length_is_named(tmp_path, others):
 def test_a_map_whose_writer_leaves_out_empty_last_cells_is_read_as_advised(tmp_path, endings):
     with pytest.raises(FileError, match="map_ragged"):
         read_map(path := map_with_lanes(tmp_path, endings))
-    assert len(list(read_table(path, COLUMNS, ragged=True))) == 60
+    assert len(read_map(path, ragged=True).segments) == 60
 
 
 @pytest.mark.parametrize("others", [1, 15, 29])

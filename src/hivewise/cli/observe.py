@@ -24,18 +24,17 @@ from hivewise.cli.connect import (
     connect,
     print_json,
 )
-from hivewise.files.maps import read_map
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.observations import (
     OPTIONAL,
     Row,
     in_time_order,
-    not_on_map,
     parse_mode,
     read_rows,
     toward_time_order,
 )
 from hivewise.files.table import FileError, column_name
+from hivewise.maps.sources import open_map
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.config import local_path, path_text
@@ -173,7 +172,7 @@ def observe(
 def _map_in_force(status: Status) -> CityMap | None:
     """None if the disk no longer has the map that the node loaded. The node then judges alone."""
     try:
-        on_disk = read_map(local_path(status.map), status.map_decimal)
+        on_disk = open_map(local_path(status.map), status.map_decimal, status.map_ragged)
     except FileError:
         return None
     return on_disk if on_disk.digest == status.map_digest else None
@@ -197,22 +196,15 @@ def _batches(entries: Iterable[_Entry], city: CityMap | None) -> Iterator[list[_
         return
     batch: list[_Entry] = []
     some_known = False
-
-    def finished() -> list[list[_Entry]]:
-        if some_known:
-            return [batch]
-        for entry in batch:
-            entry.reject(not_on_map(entry.row.segment, city))
-        return []
-
     for entry in entries:
         known = entry.row.segment in city.segments
         if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
-            yield from finished()
+            yield batch
             batch, some_known = [], False
         batch.append(entry)
         some_known |= known
-    yield from finished()
+    if batch:
+        yield batch
 
 
 def _full_batches(entries: Iterator[_Entry]) -> Iterator[list[_Entry]]:

@@ -91,7 +91,6 @@ def read_table(
     may_be_cut: Collection[str] = (),
     ragged: bool = False,
     hash_rows: bool = True,
-    may_slip: bool = False,  # unused
 ) -> Iterator[tuple[int, list[str]]]:
     """Yields each row's line and its cells, stripped, in the order asked for.
 
