@@ -28,7 +28,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             reply.nearby = _nearby(nearby[0], nearby[1], disputed)
     else:
         node, version, estimate = _fields(answer)
-        seconds, _, _, confidence, count, variance, entropy, stops = _fields(estimate)
+        seconds, _, _, confidence, count, variance, entropy, stops, _, _ = _fields(estimate)
         low_s, high_s = interval(estimate, pooled)
         reply = _reply(
             query_id,
@@ -77,7 +77,7 @@ def _nearby(slot: int, answer: Answer, disputed: bool) -> Nearby:
 
 
 def _pooled(pooled: model.Consensus) -> Any:
-    seconds, low_s, high_s, experts, stops, _ = _fields(pooled)
+    seconds, low_s, high_s, experts, stops = _fields(pooled)[:5]
     return _consensus(seconds, low_s, high_s, experts, None if stops is None else _stops(stops))
 
 

@@ -2,7 +2,9 @@
 
 import datetime as dt
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from itertools import pairwise
 from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
@@ -11,7 +13,7 @@ from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, wide
 from hivewise.api.replies import Reply, Trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
-from hivewise.model.context import Context, Weather, context_of
+from hivewise.model.context import Context, Mode, Weather, context_of, with_mode
 from hivewise.model.stops import in_a_row
 
 CORRELATION: Final = 0.2
@@ -56,11 +58,12 @@ class _Walked(NamedTuple):
 
 class _Departure:
     def __init__(
-        self, departs: dt.datetime, weather: Weather, calendar: Calendar, zone: dt.tzinfo
+        self, departs: dt.datetime, weather: Weather, calendar: Calendar, zone: dt.tzinfo, mode: Mode
     ) -> None:
         # Time is added in UTC, because the city's clock may change during the trip.
         self._start = departs.replace(tzinfo=zone).astimezone(dt.UTC)
         self._weather: Weather = weather
+        self._first_slot = with_mode(0, mode)
         self._calendar, self._zone = calendar, zone
 
     def likely(self, route: Sequence[Segment]) -> list[Context]:
@@ -99,10 +102,8 @@ class _Departure:
         clock = clock.replace(tzinfo=None, microsecond=0)
         late = (clock.minute + clock.second / 60) / 60 - 0.5
         other = _in_other_hour(clock)
-        slot_at = self._calendar.slot_at
-        return _Entry(
-            clock, slot_at(clock, self._weather), slot_at(other, self._weather), abs(late)
-        )
+        slot_at, first, sky = self._calendar.slot_at, self._first_slot, self._weather
+        return _Entry(clock, first + slot_at(clock, sky), first + slot_at(other, sky), abs(late))
 
 
 async def _go_on() -> None:
@@ -118,6 +119,9 @@ async def ask_trip(
     zone: dt.tzinfo = dt.UTC,
     also_at: Sequence[dt.datetime] = (),
     pause: Callable[[], Awaitable[None]] = _go_on,
+    *,
+    mode: Mode = "car",
+    marks_stops: bool = False,
 ) -> Trip:
     """When a leg begins depends on the answers before it, but there is no time to ask in turn.
 
@@ -125,7 +129,7 @@ async def ask_trip(
     that turns out slower or faster than that needs another round. No context is asked twice.
     `pause` is awaited between departures, so that a node can serve others meanwhile.
     """
-    waiting = dict(enumerate(_Departure(d, weather, calendar, zone) for d in (departs, *also_at)))
+    waiting = dict(enumerate(_Departure(d, weather, calendar, zone, mode) for d in (departs, *also_at)))
     wanted: list[Context] = []
     for departure in waiting.values():
         wanted += departure.likely(route)
@@ -146,6 +150,13 @@ async def ask_trip(
             wanted += missing
             await pause()
     return replace(trips[0], also=[trips[number] for number in range(1, len(trips))])
+
+
+def exits_of(route: Sequence[Segment]) -> dict[int, int]:
+    """The road that follows each. One that the route leaves by two ways is asked with no exit."""
+    turns = {(road.segment, onward.segment) for road, onward in pairwise(route)}
+    ways = Counter(segment for segment, _ in turns)
+    return {segment: exit for segment, exit in turns if ways[segment] == 1}
 
 
 def dates_of(trip: Trip) -> set[dt.date]:

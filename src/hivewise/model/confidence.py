@@ -9,7 +9,7 @@ from functools import lru_cache
 from math import e, erf, exp, fsum, log, pi, sqrt
 from typing import Final
 
-from hivewise.model.estimate import Estimate, Stops
+from hivewise.model.estimate import Estimate, Figures, Stops
 from hivewise.model.posterior import PRIOR_WEIGHT, STEP, USUAL_SPREAD, Evidence
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID, rounded_prior
 from hivewise.model.stops import times_with
@@ -98,7 +98,7 @@ def entropy_of(variance: float, count: int, idle: int = 0) -> float:
     return log(2 * pi * e * (SAMPLING * variance / count + lasting)) / 2
 
 
-def idle_of(estimate: Estimate) -> int:
+def idle_of(estimate: Figures) -> int:
     """The idle periods that its entropy includes, so that no further field need be published."""
     variance, count = min(max(estimate.variance, 0.0), 1e3), min(max(estimate.count, 1), COUNTS[-1])
     drift = exp(2 * min(estimate.entropy, 1e2)) - exp(2 * entropy_of(variance, count))

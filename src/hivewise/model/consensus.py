@@ -11,6 +11,7 @@ from typing import Final
 
 from msgspec.structs import astuple, replace
 
+from hivewise.model.citymap import Segment
 from hivewise.model.confidence import DRIFT, NORMAL_90, idle_of, significant
 from hivewise.model.estimate import Consensus as Consensus
 from hivewise.model.estimate import Estimate, Stops
@@ -75,7 +76,7 @@ class _Opinion:
             self.below = self.above = NORMAL_90 * self.stops.moving_spread
 
 
-def weigh(estimates: Sequence[Estimate]) -> tuple[Consensus, int, bool]:
+def weigh(estimates: Sequence[Estimate], exit: int | None = None, road: Segment | None = None) -> tuple[Consensus, int, bool]:
     """Of one to four estimates, most confident first.
 
     Returns their consensus, the index of the one to reply with, and whether that reply is

@@ -1,11 +1,13 @@
 """What a device publishes about a context. It is all that other devices ever learn of it."""
 
 from collections.abc import Mapping
-from typing import Protocol
+from typing import Annotated, Final, Protocol
 
 import msgspec
 
 from hivewise.model.context import Context
+
+MOST_TURNS: Final = 7
 
 
 class Stops(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -20,7 +22,7 @@ class Stops(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """With `moving_s`, the median of the other trips and the deviation of their log times."""
 
 
-class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Figures(msgspec.Struct, frozen=True, array_like=True, gc=False):
     seconds: float
     """The typical travel time."""
     low_s: float
@@ -34,6 +36,21 @@ class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stops: Stops | None = None
 
 
+class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    exit: int
+    """The road that three or more of the trips turned into."""
+    own: Figures | None = None
+    """Of those trips alone, if they differ from the rest."""
+
+
+class Estimate(Figures, frozen=True, array_like=True, gc=False):
+    """The figures of all its trips, whichever way they turned."""
+
+    turns: Annotated[tuple[Turn, ...], msgspec.Meta(max_length=MOST_TURNS)] = ()
+    jam: bool = False
+    """Whether its stops fall on the days when the device's other roads have theirs."""
+
+
 class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     seconds: float
     low_s: float
@@ -43,6 +60,11 @@ class Consensus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stops: Stops | None = None
     crowded: bool = False
     """Whether the experts were picked from many. Then the reply's interval takes this one in."""
+    trips: int = 0
+    """The sum of the pooled experts' counts."""
+    jam: bool = False
+    other_turn: bool = False
+    """Whether the question named an exit, and every expert is known to have taken another."""
 
 
 class Published(Protocol):

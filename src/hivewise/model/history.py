@@ -17,19 +17,27 @@ MOST_TRIPS: Final = 192
 """Shared equally among the days. It is twice the highest count that is published."""
 _ALWAYS_FIT: Final = 24  # however they fall on days
 
-# A trip is packed into 64 bits: its day, then a random draw, then its log time in fixed point.
+# A trip is packed into 64 bits: its day, then a random draw, its log time in fixed point, and marks.
 _DAY_SHIFT: Final = 42
 _DRAW_SHIFT: Final = 26
 _VALUE: Final = (1 << _DRAW_SHIFT) - 1
 _DRAW: Final = (1 << _DAY_SHIFT - _DRAW_SHIFT) - 1
-_UNIT: Final = 2**-21
+_VALUE_SHIFT: Final = 5
+_MARKS: Final = bytes([byte % (1 << _VALUE_SHIFT) for byte in range(256)])
+TOLD: Final = 16
+"""The mark of a trip whose mode the app gave."""
+CARRIED: Final = 8
+"""The mark of a trip along a road that has since been split or joined."""
+EXIT: Final = 7
+"""The marks that say which of its cell's exits a trip took, or 0 if that is not known."""
+_UNIT: Final = 2**-16
 _MOST_COPIES: Final = 10_000  # that are told apart within one second of the day
 _LEAST: Final = -8  # under the logarithm of the shortest time
 
 Trip: TypeAlias = tuple[int, float]
 """A date's ordinal and the logarithm of a travel time."""
-Arrival: TypeAlias = tuple[float, float]
-"""The same, where the day's fraction tells equal times apart, so that each has its own draw."""
+Arrival: TypeAlias = tuple[float, float, int]
+"""The same and its marks. The day's fraction tells equal times apart, so each has its own draw."""
 
 
 def day_of(time: datetime, copy: int = 0) -> float:
@@ -56,9 +64,14 @@ def extended(history: bytes, arrivals: Iterable[Arrival]) -> bytes:
     return pack(f"<{len(keys)}Q", *keys)
 
 
-def trips_of(history: bytes) -> list[Trip]:
-    """Oldest first, and within a day the quickest first."""
-    return sorted(map(_trip, _keys(history)))
+def trips_of(history: bytes, mask: int = 0, marks: int = 0) -> list[Trip]:
+    """Those with these marks under the mask. Oldest first, and within a day the quickest first."""
+    return sorted([_trip(key) for key in _keys(history) if key & mask == marks])
+
+
+def marks_of(history: bytes) -> set[int]:
+    """Each combination of marks that one of its trips has."""
+    return set(history[::8].translate(_MARKS))
 
 
 def stands_for(history: bytes) -> float:
@@ -83,7 +96,7 @@ def last_day(history: bytes) -> int:
 
 
 def _trip(key: int) -> Trip:
-    return key >> _DAY_SHIFT, (key & _VALUE) * _UNIT + _LEAST
+    return key >> _DAY_SHIFT, ((key & _VALUE) >> _VALUE_SHIFT) * _UNIT + _LEAST
 
 
 def _keys(history: bytes) -> tuple[int, ...]:
@@ -91,10 +104,11 @@ def _keys(history: bytes) -> tuple[int, ...]:
 
 
 def _key(arrival: Arrival) -> int:
-    day, value = arrival
+    day, value, marks = arrival
     # With Python's own hash, equal trips were drawn a little too often.
     draw = int.from_bytes(blake2s(pack("<dd", day, value), digest_size=2).digest(), "little")
-    return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | round((value - _LEAST) / _UNIT)
+    fixed = round((value - _LEAST) / _UNIT)
+    return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | fixed << _VALUE_SHIFT | marks
 
 
 def _day(key: int) -> int:

@@ -5,7 +5,7 @@ they wait, and affect nothing. Its evidence is worked out anew from its history 
 depends on the trips and not on how they arrived. journal/history.md shows why some must wait.
 
 A trip never moves another context. All that contexts share is the device's prior, which stands from
-one midnight to the next.
+one midnight to the next, and the test for jams, which a context takes only at its own step.
 
 No method but `apply` changes a model: the others return a
 `Publication`, which the caller stores first, so that a restart cannot publish a smaller step.
@@ -22,35 +22,33 @@ from typing import Final, Self, TypeAlias, TypeVar
 import msgspec
 from msgspec import msgpack
 
+from hivewise.model.cells import EMPTY, Newcomer, after, shown, still_waiting, with_none_waiting
+from hivewise.model.cells import Cell as Cell
+from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
-from hivewise.model.context import Context, split
-from hivewise.model.estimate import Estimate
-from hivewise.model.history import Arrival, Trip, extended, last_day, stands_for, trips_of
-from hivewise.model.moments import evidence_of, is_a_step
-from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
-from hivewise.model.rounding import rounded
-from hivewise.model.sifting import counted
-from hivewise.model.walks import may_hold_walks, without_walks
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS_A_MODE, Context, split
+from hivewise.model.estimate import Estimate, Figures, Turn
+from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
+from hivewise.model.jams import jammed
+from hivewise.model.observation import Observation
+from hivewise.model.posterior import STEP, Evidence
+from hivewise.model.turns import turns_of
 
 _NO_ROADS: Final[Mapping[int, Segment]] = {}
 _GAP_DAYS: Final = (7, 30)
 """Between two trips. A shorter gap never shows that the clock jumped, and a longer always does."""
 _T = TypeVar("_T")
 
-Timed: TypeAlias = tuple[Context, float, float]
-"""A `Sample`, whose day may have the time of day as its fraction."""
+Timed: TypeAlias = (
+    tuple[Context, float, float] | tuple[Context, float, float, bool, bool, int | None]
+)
+"""A context, a day with the time as its fraction, and seconds. The longer form is `sample_of`'s."""
 
 
-class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """All that a model holds about one context."""
-
-    evidence: Evidence = NO_EVIDENCE
-    """Walks included, since another map may show that they were drives."""
-    history: bytes = b""
-    waiting: int = 0
-    """How many trips have arrived since the last step."""
-    waiting_history: bytes = b""
+def sample_of(o: Observation, context: Context, day: float, carried: bool = False) -> Timed:
+    """It is `carried` if its road has since been split or joined, and its time scaled to suit."""
+    return context, day, o.seconds, o.mode is not None, carried, o.next_segment
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -116,7 +114,7 @@ class Model(Snapshot):
         self.today, self.private, self.roads = today, private, roads
         self.cells = cells or {}
         self.prior = prior
-        """The usual variance of the contexts that were published when the day began."""
+        """The usual variance of the cars' contexts that were published when the day began."""
         self._ahead = self._dated_ahead(self.cells)
         self.apply(self.review(today, version))
 
@@ -140,14 +138,14 @@ class Model(Snapshot):
         cells = self._with(samples)
         estimates: dict[Context, Estimate | None] = {}
         for context, cell in cells.items():
-            shown = self.estimates.get(context)
+            before = self.estimates.get(context)
             if cell.waiting:
                 # Every third trip is answered for, so that a record shows that none was overlooked.
-                if shown and cell.waiting // STEP > self.cells[context].waiting // STEP:
-                    estimates[context] = shown
+                if before and cell.waiting // STEP > self.cells[context].waiting // STEP:
+                    estimates[context] = before
             elif not self.private(split(context)[0]):
-                new = self._estimate(context, cell)
-                if new or shown:
+                new = self._estimate(context, cell, self.private)
+                if new or before:
                     estimates[context] = new
         version = version if estimates else self.version
         return Publication(version, estimates, {**cells}, self.today, self.prior, self.private)
@@ -157,12 +155,7 @@ class Model(Snapshot):
 
         Any thread may call it.
         """
-        cell = self.cells.get(context, _EMPTY)
-        if cell.waiting:
-            history = extended(cell.history + cell.waiting_history, ())
-            trips = counted(trips_of(history))
-            cell = Cell(evidence_of(trips), history) if len(trips) >= STEP else _EMPTY
-        return self._estimate(context, cell)
+        return self._estimate(context, with_none_waiting(self.cells.get(context, EMPTY)), nowhere)
 
     def misdated(self) -> set[Context]:
         """Those to learn again: trips from when the clock was ahead outweigh their real ones.
@@ -194,16 +187,20 @@ class Model(Snapshot):
         """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
         shared = {
-            context: evidence
+            context: (cell, evidence)
             for context, cell in {**self.cells, **changed}.items()
-            if cell and not private(split(context)[0]) and (evidence := self._shown(context, cell))
+            if cell and not private(context >> SLOT_BITS)
+            if (evidence := shown(cell, self._driven(context)))
         }
-        prior = prior_of(shared.values()) if renew_prior or today != self.today else self.prior
+        prior = self.prior
+        if renew_prior or today != self.today:
+            prior = prior_of(evidence for c, (_, evidence) in shared.items() if _is_car(c))
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
-        for context, evidence in shared.items():
-            if (new := estimate(evidence, prior, day)) != self.estimates.get(context):
+        for context, (cell, evidence) in shared.items():
+            new = self._said(context, cell, evidence, prior, day, private)
+            if new != self.estimates.get(context):
                 estimates[context] = new
         version = version if estimates else self.version
         return Publication(version, estimates, changed, today, prior, private)
@@ -227,18 +224,35 @@ class Model(Snapshot):
     def _with(self, samples: Iterable[Timed]) -> dict[Context, Cell]:
         """The cells of these trips' contexts, once the trips are in them."""
         today = self.today.toordinal()
-        arrived: defaultdict[Context, list[Arrival]] = defaultdict(list)
-        for context, day, seconds in samples:
+        arrived: defaultdict[Context, list[Newcomer]] = defaultdict(list)
+        for sample in samples:
+            day, marks, exit = sample[1], 0, None
+            if len(sample) == 6:
+                marks, exit = TOLD * sample[3] | CARRIED * sample[4], sample[5]
             # A wrong date far ahead must not make every real trip look old.
-            arrived[context].append((day if day < today + 1 else today + day % 1, log(seconds)))
-        return {context: self._cell_with(context, trips) for context, trips in arrived.items()}
+            day = day if day < today + 1 else today + day % 1
+            arrived[sample[0]].append((day, log(sample[2]), marks, exit))
+        cells = {context: self._cell_with(context, trips) for context, trips in arrived.items()}
+        with_stops = {
+            context: cell
+            for context, cell in cells.items()
+            if cell.evidence.waits and not self.private(context >> SLOT_BITS)
+        }
+        for context in jammed(with_stops) if len(with_stops) > 1 else ():
+            if not cells[context].waiting:
+                cells[context] = msgspec.structs.replace(cells[context], jam=True)
+        return cells
 
-    def _cell_with(self, context: Context, arrivals: list[Arrival]) -> Cell:
+    def _cell_with(self, context: Context, trips: list[Newcomer]) -> Cell:
         """Trips wait while their road is off the map, which alone can tell if they are walks."""
-        cell, segment = self.cells.get(context, _EMPTY), split(context)[0]
-        road = self.roads.get(segment)
-        is_away = road is None and bool(self.roads) and self.private(segment)
-        return _still_waiting(cell, arrivals) if is_away else _after(cell, arrivals, road)
+        cell, segment = self.cells.get(context, EMPTY), context >> SLOT_BITS
+        if self.roads.get(segment) is None and self.roads and self.private(segment):
+            return still_waiting(cell, trips)
+        return after(cell, trips, self._driven(context))
+
+    def _driven(self, context: Context) -> Segment | None:
+        """Its road, if it is a car's context. Only those hold trips whose mode was not told."""
+        return self.roads.get(context >> SLOT_BITS) if _is_car(context) else None
 
     def _dated_ahead(self, contexts: Iterable[Context]) -> list[Context]:
         today = self.today.toordinal()
@@ -249,38 +263,37 @@ class Model(Snapshot):
             and (last_day(cell.history) > today or last_day(cell.waiting_history) > today)
         ]
 
-    def _estimate(self, context: Context, cell: Cell) -> Estimate | None:
-        evidence = self._shown(context, cell)
-        return estimate(evidence, self.prior, self.today.toordinal()) if evidence else None
+    def _estimate(
+        self, context: Context, cell: Cell, private: Callable[[int], bool]
+    ) -> Estimate | None:
+        if (evidence := shown(cell, self._driven(context))) is None:
+            return None
+        return self._said(context, cell, evidence, self.prior, self.today.toordinal(), private)
 
-    def _shown(self, context: Context, cell: Cell) -> Evidence | None:
-        evidence, road = cell.evidence, self.roads.get(split(context)[0])
-        if road is not None and may_hold_walks(road, evidence):
-            drives = without_walks(road, counted(trips_of(cell.history)), stands_for(cell.history))
-            evidence = evidence_of(drives) if len(drives) >= STEP else NO_EVIDENCE
-        return rounded(evidence) if evidence.count else None
-
-
-_EMPTY: Final = Cell()
-
-
-def _after(cell: Cell, arrivals: list[Arrival], road: Segment | None) -> Cell:
-    """These trips and those that wait make a step if they are enough. Otherwise all wait."""
-    if cell.waiting + len(arrivals) >= STEP:
-        history = extended(cell.history + cell.waiting_history, arrivals)
-        if len(trips := counted(trips_of(history))) >= STEP:
-            new = Cell(evidence_of(trips), history)
-            before = counted(trips_of(cell.history)) if cell.history else []
-            before, after = _drives(road, cell, before), _drives(road, new, trips)
-            # To begin or to stop publishing shows no difference between two answers.
-            if min(len(before), len(after)) < STEP or is_a_step(before, after):
-                return new
-    return _still_waiting(cell, arrivals)
+    def _said(
+        self, context: Context, cell: Cell, evidence: Evidence, prior: float, day: int,
+        private: Callable[[int], bool],
+    ) -> Estimate:  # fmt: skip
+        if not _is_car(context):
+            prior = NO_PRIOR  # how much a rider's drives vary says nothing of their walks
+        whole = estimate(evidence, prior, day)
+        if not (cell.exits or cell.jam):
+            return whole
+        turns = [
+            Turn(exit, own and _figures(estimate(own, prior, day)))
+            for exit, own in turns_of(cell, self._driven(context), private)
+        ]
+        return msgspec.structs.replace(
+            whole, turns=tuple(turns), jam=cell.jam and whole.stops is not None
+        )
 
 
-def _still_waiting(cell: Cell, arrivals: list[Arrival]) -> Cell:
-    waiting = cell.waiting + len(arrivals)
-    return Cell(cell.evidence, cell.history, waiting, extended(cell.waiting_history, arrivals))
+def _is_car(context: Context) -> bool:
+    return context & SLOT_MASK < SLOTS_A_MODE
+
+
+def _figures(said: Estimate) -> Figures:
+    return Figures(*msgspec.structs.astuple(said)[: len(Figures.__struct_fields__)])
 
 
 def _jumps(days: list[int], today: int) -> bool:
@@ -289,12 +302,6 @@ def _jumps(days: list[int], today: int) -> bool:
     leap = gaps.pop(max([day for day in days if day <= today], default=0), 0)
     least, most = _GAP_DAYS
     return leap > min(max([least, *[2 * gap for gap in gaps.values()]]), most)
-
-
-def _drives(road: Segment | None, cell: Cell, trips: list[Trip]) -> list[Trip]:
-    if road is None or not may_hold_walks(road, cell.evidence):
-        return trips
-    return without_walks(road, trips, stands_for(cell.history))
 
 
 def _update(held: dict[Context, _T], changes: Mapping[Context, _T | None]) -> None:

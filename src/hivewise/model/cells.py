@@ -1,0 +1,145 @@
+"""All that a model holds about one context, and which of its observations count."""
+
+from collections import Counter
+from typing import Final, TypeAlias
+
+import msgspec
+
+from hivewise.model.citymap import Segment
+from hivewise.model.history import (
+    CARRIED,
+    EXIT,
+    TOLD,
+    Arrival,
+    Trip,
+    extended,
+    marks_of,
+    stands_for,
+    trips_of,
+)
+from hivewise.model.moments import evidence_of, is_a_step
+from hivewise.model.posterior import NO_EVIDENCE, STEP, Evidence
+from hivewise.model.rounding import rounded
+from hivewise.model.sifting import counted
+from hivewise.model.walks import may_hold_walks, without_walks
+
+_CARRIED_SPREAD: Final = 0.15
+"""In log time. A split road's delay is seldom shared out as its length is."""
+
+Newcomer: TypeAlias = tuple[float, float, int, int | None]
+"""An `Arrival` whose marks do not yet hold its exit, and that exit."""
+
+
+class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    evidence: Evidence = NO_EVIDENCE
+    """Walks included, since another map may show that they were drives."""
+    history: bytes = b""
+    waiting: int = 0
+    """How many trips have arrived since the last step."""
+    waiting_history: bytes = b""
+    exits: tuple[int, ...] = ()
+    """The roads that its trips turned into. A trip's marks hold its place here, from 1."""
+    carried: bool = False
+    """Whether the evidence rests on trips along a road that has since been split or joined."""
+    jam: bool = False
+    """As `jams.py` judged at the last step."""
+
+
+EMPTY: Final = Cell()
+
+
+def after(cell: Cell, newcomers: list[Newcomer], road: Segment | None) -> Cell:
+    """These trips and those that wait make a step if they are enough. Otherwise all wait.
+
+    Untold trips are tested for walks if there is a `road`.
+    """
+    if cell.waiting + len(newcomers) >= STEP:
+        arrivals, exits = _marked(cell, newcomers)
+        new, trips = _learned(extended(cell.history + cell.waiting_history, arrivals), exits)
+        if len(trips) >= STEP:
+            before, now = drives(road, cell, counted_in(cell)), drives(road, new, trips)
+            # To begin or to stop publishing shows no difference between two answers.
+            if min(len(before), len(now)) < STEP or is_a_step(before, now):
+                return new
+    return still_waiting(cell, newcomers)
+
+
+def still_waiting(cell: Cell, newcomers: list[Newcomer]) -> Cell:
+    arrivals, exits = _marked(cell, newcomers)
+    waiting, history = cell.waiting + len(arrivals), extended(cell.waiting_history, arrivals)
+    return Cell(cell.evidence, cell.history, waiting, history, exits, cell.carried, cell.jam)
+
+
+def with_none_waiting(cell: Cell) -> Cell:
+    """It may have moved by less than a step, so nothing of it may leave the device."""
+    if not cell.waiting:
+        return cell
+    new, _ = _learned(extended(cell.history + cell.waiting_history, ()), cell.exits)
+    return msgspec.structs.replace(new, jam=cell.jam)
+
+
+def too_like(old: Cell, new: Cell | None) -> bool:
+    """Whether both are published, and so close that the two answers would give away a trip."""
+    if new is None or not (old.evidence.count and new.evidence.count):
+        return False
+    if old.history == new.history or trips_of(old.history) == trips_of(new.history):
+        return False
+    return not is_a_step(counted_in(old), counted_in(new))
+
+
+def counted_in(cell: Cell) -> list[Trip]:
+    """The trips behind its evidence."""
+    return counted(trips_of(cell.history, 0 if cell.carried else CARRIED)) if cell.history else []
+
+
+def drives(road: Segment | None, cell: Cell, trips: list[Trip]) -> list[Trip]:
+    """Those of its counted trips that are not taken for walks. One with a told mode never is."""
+    if road is None or not may_hold_walks(road, cell.evidence):
+        return trips
+    if all(marks & TOLD for marks in marks_of(cell.history)):
+        return trips
+    kept = Counter(without_walks(road, trips, stands_for(cell.history)))
+    told = Counter(trips_of(cell.history, TOLD, TOLD)) & Counter(trips)
+    return sorted((kept | told).elements())
+
+
+def shown(cell: Cell, road: Segment | None) -> Evidence | None:
+    """Its evidence as it may be published: rounded, and without walks."""
+    evidence = cell.evidence
+    if road is not None and may_hold_walks(road, evidence):
+        trips = drives(road, cell, counted_in(cell))
+        evidence = evidence_of(trips) if len(trips) >= STEP else NO_EVIDENCE
+    if not evidence.count:
+        return None
+    evidence = rounded(evidence)
+    return _weakened(evidence) if cell.carried else evidence
+
+
+def _weakened(evidence: Evidence) -> Evidence:
+    """However many trips were carried over, they are worth one step, and vary more."""
+    squares = (STEP - 1) * (evidence.squares / evidence.freedom + _CARRIED_SPREAD**2)
+    return msgspec.structs.replace(evidence, count=STEP, weight=STEP, squares=squares)
+
+
+def _learned(history: bytes, exits: tuple[int, ...]) -> tuple[Cell, list[Trip]]:
+    """The cell and its counted trips. Carried ones count only until the road has its own."""
+    own = trips_of(history, CARRIED)
+    trips, carried = counted(own) if own else [], False
+    if len(trips) < STEP and len(every := trips_of(history)) > len(own):
+        trips, carried = counted(every), True
+    if len(trips) < STEP:
+        return EMPTY, trips
+    return Cell(evidence_of(trips), history, 0, b"", exits, carried), trips
+
+
+def _marked(cell: Cell, newcomers: list[Newcomer]) -> tuple[list[Arrival], tuple[int, ...]]:
+    """Also the cell's exits with theirs. Any beyond those that the marks can name are untold."""
+    arrivals, exits = [], cell.exits
+    for day, value, marks, exit in newcomers:
+        if exit is not None:
+            if exit not in exits and len(exits) < EXIT:
+                exits = (*exits, exit)
+            if exit in exits:
+                marks |= exits.index(exit) + 1
+        arrivals.append((day, value, marks))
+    return arrivals, exits

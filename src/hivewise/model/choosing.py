@@ -1,0 +1,61 @@
+"""Which of a context's experts are heard. Choosing by confidence would pick the lucky ones."""
+
+from collections.abc import Sequence
+from typing import Final
+
+from hivewise.model.confidence import idle_of
+from hivewise.model.estimate import Estimate, Figures
+from hivewise.model.posterior import HALF_LIFE_DAYS
+from hivewise.model.rounding import COUNTS, PERIOD_DAYS
+
+MOST_POOLED: Final = 16
+"""More would cut the error on the busiest roads by about a tenth of a point."""
+_NEWEST: Final = 4
+"""Places for those who drove the road last, however few their trips: it may have changed."""
+_RIDER: Final = 0.08
+"""The correlation of one rider's trips, so no expert is worth over 12.5 trips by different ones."""
+_GOLDEN: Final = 0.6180339887  # its multiples spread evenly over any run of places
+
+
+def worth_of(count: int, idle: int) -> float:
+    """In trips by different riders today. It does not depend on how the trips went."""
+    return float(0.5 ** (idle * PERIOD_DAYS / HALF_LIFE_DAYS)) / (1 / count + _RIDER)
+
+
+def count_of(figures: Figures) -> int:
+    """A peer may send any number."""
+    return min(max(figures.count, 1), COUNTS[-1])
+
+
+def turned_into(estimate: Estimate, exit: int | None) -> Figures | None:
+    """Its figures for that turn, if it took it."""
+    for turn in estimate.turns:
+        if turn.exit == exit:
+            return turn.own or estimate
+    return None
+
+
+def chosen(estimates: Sequence[Estimate], exit: int | None = None) -> list[int]:
+    """Of estimates with the most confident first, the places of those to hear, in order.
+
+    They are the first, the newest, and then those of most worth. Any who took the turn go first.
+    """
+    if len(estimates) <= MOST_POOLED:
+        return list(range(len(estimates)))
+    ranks = []
+    for place in range(1, len(estimates)):
+        own = turned_into(estimates[place], exit)
+        figures = own or estimates[place]
+        idle = idle_of(figures)
+        turn = 0 if own or exit is None else 2 if estimates[place].turns else 1
+        ranks.append((turn, idle, -worth_of(count_of(figures), idle), place * _GOLDEN % 1, place))
+    ranks.sort()
+    rest = sorted([(turn, worth, luck, place) for turn, _, worth, luck, place in ranks[_NEWEST:]])
+    places = [rank[4] for rank in ranks[:_NEWEST]] + [rank[3] for rank in rest]
+    return [0, *sorted(places[: MOST_POOLED - 1])]
+
+
+def worth_keeping(estimates: Sequence[Estimate]) -> list[int]:
+    """The places of all who are heard for some question, whichever exit it names."""
+    exits = {turn.exit for estimate in estimates for turn in estimate.turns}
+    return sorted({place for exit in (None, *exits) for place in chosen(estimates, exit)})
