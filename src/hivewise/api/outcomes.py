@@ -77,8 +77,9 @@ def _nearby(slot: int, answer: Answer, disputed: bool) -> Nearby:
 
 
 def _pooled(pooled: model.Consensus) -> Any:
-    seconds, low_s, high_s, experts, stops = _fields(pooled)[:5]
-    return _consensus(seconds, low_s, high_s, experts, None if stops is None else _stops(stops))
+    seconds, low_s, high_s, experts, stops, _, trips, jam, other_turn = _fields(pooled)
+    stops = None if stops is None else _stops(stops)
+    return _consensus(seconds, low_s, high_s, experts, stops, trips, jam, other_turn)
 
 
 def _stops(stops: model.Stops | None) -> Stops | None:

@@ -8,7 +8,7 @@ import msgspec
 from hivewise.model.context import Days, Weather
 from hivewise.routing import interface as routing
 
-Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted"]
+Reason: TypeAlias = Literal[routing.Reason, "invalid", "not_admitted", "retired"]
 WORTH_A_RETRY: Final[frozenset[Reason]] = frozenset(
     ("busy", "timeout", "no_route", "expert_lost", "catching_up", "stale", "unavailable")
 )
@@ -50,13 +50,16 @@ class Step(msgspec.Struct, frozen=True, gc=False):
 
 
 class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """The pooled time and 80% interval of up to four experts, the one that answered included."""
+    """The pooled time and 80% interval of up to 16 experts. This is what to show a rider."""
 
     seconds: float
     low_s: float
     high_s: float
     experts: int
     stops: Stops | None = None
+    trips: int = 0
+    jam: bool = False
+    other_turn: bool = False
 
 
 class Reply(msgspec.Struct, omit_defaults=True, gc=False):
@@ -86,6 +89,8 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     stops: Stops | None = None
     routed: tuple[int, float] | None = None
     """For the client's own use, as `stream.py` says. An app never sees it set."""
+    successors: list[int] | None = None
+    """Beside the refusal `retired`: the segments that replace the one asked about."""
 
     @property
     def worth_a_retry(self) -> bool:

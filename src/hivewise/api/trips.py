@@ -58,7 +58,12 @@ class _Walked(NamedTuple):
 
 class _Departure:
     def __init__(
-        self, departs: dt.datetime, weather: Weather, calendar: Calendar, zone: dt.tzinfo, mode: Mode
+        self,
+        departs: dt.datetime,
+        weather: Weather,
+        calendar: Calendar,
+        zone: dt.tzinfo,
+        mode: Mode,
     ) -> None:
         # Time is added in UTC, because the city's clock may change during the trip.
         self._start = departs.replace(tzinfo=zone).astimezone(dt.UTC)
@@ -129,7 +134,9 @@ async def ask_trip(
     that turns out slower or faster than that needs another round. No context is asked twice.
     `pause` is awaited between departures, so that a node can serve others meanwhile.
     """
-    waiting = dict(enumerate(_Departure(d, weather, calendar, zone, mode) for d in (departs, *also_at)))
+    waiting = dict(
+        enumerate(_Departure(d, weather, calendar, zone, mode) for d in (departs, *also_at))
+    )
     wanted: list[Context] = []
     for departure in waiting.values():
         wanted += departure.likely(route)

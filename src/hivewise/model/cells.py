@@ -42,7 +42,7 @@ class Cell(msgspec.Struct, frozen=True, array_like=True, gc=False):
     carried: bool = False
     """Whether the evidence rests on trips along a road that has since been split or joined."""
     jam: bool = False
-    """As `jams.py` judged at the last step."""
+    """As `jams.py` last judged."""
 
 
 EMPTY: Final = Cell()
@@ -55,7 +55,7 @@ def after(cell: Cell, newcomers: list[Newcomer], road: Segment | None) -> Cell:
     """
     if cell.waiting + len(newcomers) >= STEP:
         arrivals, exits = _marked(cell, newcomers)
-        new, trips = _learned(extended(cell.history + cell.waiting_history, arrivals), exits)
+        new, trips = _learned(cell, arrivals, exits)
         if len(trips) >= STEP:
             before, now = drives(road, cell, counted_in(cell)), drives(road, new, trips)
             # To begin or to stop publishing shows no difference between two answers.
@@ -72,10 +72,7 @@ def still_waiting(cell: Cell, newcomers: list[Newcomer]) -> Cell:
 
 def with_none_waiting(cell: Cell) -> Cell:
     """It may have moved by less than a step, so nothing of it may leave the device."""
-    if not cell.waiting:
-        return cell
-    new, _ = _learned(extended(cell.history + cell.waiting_history, ()), cell.exits)
-    return msgspec.structs.replace(new, jam=cell.jam)
+    return _learned(cell, [], cell.exits)[0] if cell.waiting else cell
 
 
 def too_like(old: Cell, new: Cell | None) -> bool:
@@ -121,15 +118,16 @@ def _weakened(evidence: Evidence) -> Evidence:
     return msgspec.structs.replace(evidence, count=STEP, weight=STEP, squares=squares)
 
 
-def _learned(history: bytes, exits: tuple[int, ...]) -> tuple[Cell, list[Trip]]:
+def _learned(cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...]) -> tuple[Cell, list[Trip]]:
     """The cell and its counted trips. Carried ones count only until the road has its own."""
+    history = extended(cell.history + cell.waiting_history, arrivals)
     own = trips_of(history, CARRIED)
     trips, carried = counted(own) if own else [], False
     if len(trips) < STEP and len(every := trips_of(history)) > len(own):
         trips, carried = counted(every), True
     if len(trips) < STEP:
         return EMPTY, trips
-    return Cell(evidence_of(trips), history, 0, b"", exits, carried), trips
+    return Cell(evidence_of(trips), history, 0, b"", exits, carried, cell.jam), trips
 
 
 def _marked(cell: Cell, newcomers: list[Newcomer]) -> tuple[list[Arrival], tuple[int, ...]]:

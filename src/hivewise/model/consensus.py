@@ -76,7 +76,9 @@ class _Opinion:
             self.below = self.above = NORMAL_90 * self.stops.moving_spread
 
 
-def weigh(estimates: Sequence[Estimate], exit: int | None = None, road: Segment | None = None) -> tuple[Consensus, int, bool]:
+def weigh(
+    estimates: Sequence[Estimate], exit: int | None = None, road: Segment | None = None
+) -> tuple[Consensus, int, bool]:
     """Of one to four estimates, most confident first.
 
     Returns their consensus, the index of the one to reply with, and whether that reply is

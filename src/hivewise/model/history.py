@@ -17,7 +17,7 @@ MOST_TRIPS: Final = 192
 """Shared equally among the days. It is twice the highest count that is published."""
 _ALWAYS_FIT: Final = 24  # however they fall on days
 
-# A trip is packed into 64 bits: its day, then a random draw, its log time in fixed point, and marks.
+# A trip is packed into 64 bits: its day, a random draw, its log time in fixed point, and marks.
 _DAY_SHIFT: Final = 42
 _DRAW_SHIFT: Final = 26
 _VALUE: Final = (1 << _DRAW_SHIFT) - 1

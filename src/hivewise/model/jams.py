@@ -16,7 +16,7 @@ _PLAIN: Final = 3.5  # standard errors
 _SHARED: Final = 0.3  # how much likelier another road is to be slow when this one is
 
 
-def jammed(cells: Mapping[Context, Cell]) -> list[Context]:
+def jammed(cells: Mapping[Context, Cell]) -> set[Context]:
     """Of cells with stops, those whose slow days are slow on the others of the same hour too."""
     offs = {context: _offs(cell) for context, cell in cells.items()}
     days: defaultdict[tuple[int, int], list[float]] = defaultdict(lambda: [0.0, 0.0, 0.0])
@@ -24,7 +24,7 @@ def jammed(cells: Mapping[Context, Cell]) -> list[Context]:
         for day, own in by_day.items():
             sums, mean = days[context & SLOT_MASK, day], sum(own) / len(own)
             sums[0], sums[1], sums[2] = sums[0] + 1, sums[1] + mean, sums[2] + mean * mean
-    found = []
+    found = set()
     for context, by_day in offs.items():
         together = variance = most = 0.0
         for day, own in by_day.items():
@@ -33,7 +33,7 @@ def jammed(cells: Mapping[Context, Cell]) -> list[Context]:
             variance += sum(own) ** 2 * max(squares - mean * mean, 0.0)
             most += sum([off * off for off in own]) * (roads - 1)
         if most and together > max(_PLAIN * sqrt(variance), _SHARED * most):
-            found.append(context)
+            found.add(context)
     return found
 
 

@@ -16,7 +16,10 @@ _DRIVEN: Final = (0.75, 250)  # times the free-flow time. A crossing cannot be t
 # A time is too short only by both measures, since a map may be wrong about either figure.
 _FASTEST_KMH: Final = 200
 _QUICKEST: Final = 0.25  # times the free-flow time
-_UNPOWERED_KMH: Final = {"bike": 100, "walk": 30}  # beyond a descent and a sprint, except on a ferry
+_UNPOWERED_KMH: Final = {
+    "bike": 100,
+    "walk": 30,
+}  # beyond a descent and a sprint, except on a ferry
 _CLOCK_TICK_S: Final = 1  # a position fixed once a second cannot time a short road any closer
 
 

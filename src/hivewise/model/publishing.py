@@ -5,7 +5,7 @@ they wait, and affect nothing. Its evidence is worked out anew from its history 
 depends on the trips and not on how they arrived. journal/history.md shows why some must wait.
 
 A trip never moves another context. All that contexts share is the device's prior, which stands from
-one midnight to the next, and the test for jams, which a context takes only at its own step.
+one midnight to the next, and the test for jams, which a context takes then or at its own step.
 
 No method but `apply` changes a model: the others return a
 `Publication`, which the caller stores first, so that a restart cannot publish a smaller step.
@@ -186,14 +186,21 @@ class Model(Snapshot):
         would link its aliases at any moment but the one at which every other phone's move.
         """
         private, changed, day = private or self.private, dict(replace or {}), today.toordinal()
+        cells, renews = {**self.cells, **changed}, renew_prior or today != self.today
+        if renews:  # a step sees only the roads of its own batch
+            jams = self._jammed(cells, private)
+            for context, cell in cells.items():
+                if cell and cell.jam != (context in jams):
+                    changed[context] = msgspec.structs.replace(cell, jam=not cell.jam)
+            cells |= changed
         shared = {
             context: (cell, evidence)
-            for context, cell in {**self.cells, **changed}.items()
+            for context, cell in cells.items()
             if cell and not private(context >> SLOT_BITS)
             if (evidence := shown(cell, self._driven(context)))
         }
         prior = self.prior
-        if renew_prior or today != self.today:
+        if renews:
             prior = prior_of(evidence for c, (_, evidence) in shared.items() if _is_car(c))
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
@@ -233,15 +240,20 @@ class Model(Snapshot):
             day = day if day < today + 1 else today + day % 1
             arrived[sample[0]].append((day, log(sample[2]), marks, exit))
         cells = {context: self._cell_with(context, trips) for context, trips in arrived.items()}
-        with_stops = {
-            context: cell
-            for context, cell in cells.items()
-            if cell.evidence.waits and not self.private(context >> SLOT_BITS)
-        }
-        for context in jammed(with_stops) if len(with_stops) > 1 else ():
+        for context in self._jammed(cells, self.private):
             if not cells[context].waiting:
                 cells[context] = msgspec.structs.replace(cells[context], jam=True)
         return cells
+
+    @staticmethod
+    def _jammed(cells: Mapping[Context, Cell | None], private: Callable[[int], bool]) -> set[Context]:
+        return jammed(
+            {
+                context: cell
+                for context, cell in cells.items()
+                if cell and cell.evidence.waits and not private(context >> SLOT_BITS)
+            }
+        )
 
     def _cell_with(self, context: Context, trips: list[Newcomer]) -> Cell:
         """Trips wait while their road is off the map, which alone can tell if they are walks."""
