@@ -118,7 +118,9 @@ def _weakened(evidence: Evidence) -> Evidence:
     return msgspec.structs.replace(evidence, count=STEP, weight=STEP, squares=squares)
 
 
-def _learned(cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...]) -> tuple[Cell, list[Trip]]:
+def _learned(
+    cell: Cell, arrivals: list[Arrival], exits: tuple[int, ...]
+) -> tuple[Cell, list[Trip]]:
     """The cell and its counted trips. Carried ones count only until the road has its own."""
     history = extended(cell.history + cell.waiting_history, arrivals)
     own = trips_of(history, CARRIED)

@@ -246,7 +246,9 @@ class Model(Snapshot):
         return cells
 
     @staticmethod
-    def _jammed(cells: Mapping[Context, Cell | None], private: Callable[[int], bool]) -> set[Context]:
+    def _jammed(
+        cells: Mapping[Context, Cell | None], private: Callable[[int], bool]
+    ) -> set[Context]:
         return jammed(
             {
                 context: cell
