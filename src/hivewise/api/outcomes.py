@@ -21,7 +21,7 @@ _fields: Final[Callable[[Any], tuple[Any, ...]]] = astuple
 def reply_to(query_id: int, outcome: Outcome) -> Reply:
     reply: Reply
     fields: tuple[Any, ...] = _fields(outcome)
-    path, answer, reason, age_ms, nearby, steps, vouched_by, pooled, best, disputed = fields
+    path, answer, reason, age_ms, nearby, steps, vouched_by, pooled, best, disputed = fields[:10]
     if answer is None:
         reply = Reply(query_id, "refusal", path, reason)
         if nearby is not None:

@@ -7,7 +7,7 @@ fitted to *routed* answers, those of the most confident device: see journal/conf
 from collections.abc import Iterable
 from functools import lru_cache
 from math import e, erf, exp, fsum, log, pi, sqrt
-from typing import Final
+from typing import Final, TypeAlias
 
 from hivewise.model.estimate import Estimate, Figures, Stops
 from hivewise.model.posterior import PRIOR_WEIGHT, STEP, USUAL_SPREAD, Evidence
@@ -28,6 +28,7 @@ SAMPLING: Final = 1.2
 """Times variance / count. Above 1 for the rounding of the time."""
 OTHER_RIDERS: Final = 1.12
 """The interval is for anyone's trip. Those vary more than the steadiest rider's, who answers."""
+Prior: TypeAlias = float
 NO_PRIOR: Final = 0.0
 """That of a device that had published nothing when the day began."""
 

@@ -19,7 +19,7 @@ _ALWAYS_FIT: Final = 24  # however they fall on days
 
 # A trip is packed into 64 bits: its day, a random draw, its log time in fixed point, and marks.
 _DAY_SHIFT: Final = 42
-_DRAW_SHIFT: Final = 26
+_DRAW_SHIFT: Final = 28
 _VALUE: Final = (1 << _DRAW_SHIFT) - 1
 _DRAW: Final = (1 << _DAY_SHIFT - _DRAW_SHIFT) - 1
 _VALUE_SHIFT: Final = 5
@@ -30,7 +30,7 @@ CARRIED: Final = 8
 """The mark of a trip along a road that has since been split or joined."""
 EXIT: Final = 7
 """The marks that say which of its cell's exits a trip took, or 0 if that is not known."""
-_UNIT: Final = 2**-16
+_UNIT: Final = 2**-18
 _MOST_COPIES: Final = 10_000  # that are told apart within one second of the day
 _LEAST: Final = -8  # under the logarithm of the shortest time
 
@@ -106,7 +106,7 @@ def _keys(history: bytes) -> tuple[int, ...]:
 def _key(arrival: Arrival) -> int:
     day, value, marks = arrival
     # With Python's own hash, equal trips were drawn a little too often.
-    draw = int.from_bytes(blake2s(pack("<dd", day, value), digest_size=2).digest(), "little")
+    draw = int.from_bytes(blake2s(pack("<dd", day, value), digest_size=2).digest(), "little") >> 2
     fixed = round((value - _LEAST) / _UNIT)
     return int(day) << _DAY_SHIFT | draw << _DRAW_SHIFT | fixed << _VALUE_SHIFT | marks
 

@@ -17,7 +17,7 @@ from datetime import date
 from hashlib import blake2b
 from itertools import pairwise
 from math import log
-from typing import Final, Self, TypeAlias, TypeVar
+from typing import Any, Final, Self, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import msgpack
@@ -40,9 +40,7 @@ _GAP_DAYS: Final = (7, 30)
 """Between two trips. A shorter gap never shows that the clock jumped, and a longer always does."""
 _T = TypeVar("_T")
 
-Timed: TypeAlias = (
-    tuple[Context, float, float] | tuple[Context, float, float, bool, bool, int | None]
-)
+Timed: TypeAlias = tuple[Any, ...]
 """A context, a day with the time as its fraction, and seconds. The longer form is `sample_of`'s."""
 
 
@@ -114,7 +112,7 @@ class Model(Snapshot):
         self.today, self.private, self.roads = today, private, roads
         self.cells = cells or {}
         self.prior = prior
-        """The usual variance of the cars' contexts that were published when the day began."""
+        """The usual variance of the contexts that were published when the day began."""
         self._ahead = self._dated_ahead(self.cells)
         self.apply(self.review(today, version))
 
@@ -201,7 +199,7 @@ class Model(Snapshot):
         }
         prior = self.prior
         if renews:
-            prior = prior_of(evidence for c, (_, evidence) in shared.items() if _is_car(c))
+            prior = prior_of(evidence for _, evidence in shared.values())
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
@@ -288,13 +286,11 @@ class Model(Snapshot):
         self, context: Context, cell: Cell, evidence: Evidence, prior: float, day: int,
         private: Callable[[int], bool],
     ) -> Estimate:  # fmt: skip
-        if not _is_car(context):
-            prior = NO_PRIOR  # how much a rider's drives vary says nothing of their walks
         whole = estimate(evidence, prior, day)
         if not (cell.exits or cell.jam):
             return whole
         turns = [
-            Turn(exit, own and _figures(estimate(own, prior, day)))
+            Turn(exit, None if own is None else _figures(estimate(own, prior, day)))
             for exit, own in turns_of(cell, self._driven(context), private)
         ]
         return msgspec.structs.replace(
