@@ -27,7 +27,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
         if nearby is not None:
             reply.nearby = _nearby(nearby[0], nearby[1], disputed)
     else:
-        node, version, estimate = _fields(answer)
+        node, version, estimate = _fields(answer)[:3]
         seconds, _, _, confidence, count, variance, entropy, stops, _, _ = _fields(estimate)
         low_s, high_s = interval(estimate, pooled)
         reply = _reply(
