@@ -19,7 +19,11 @@ def imported(tmp_path, monkeypatch, *files, is_loaded=True):
         log.write_text("segment,time,weather,seconds\n" + "".join(rows))
     sent = []
     status = SimpleNamespace(
-        kind="phone", map=str(city), map_decimal=None, time_zone="Europe/Copenhagen"
+        kind="phone",
+        map=str(city),
+        map_decimal=None,
+        map_ragged=False,
+        time_zone="Europe/Copenhagen",
     )
     status.map_digest = read_map(city).digest if is_loaded else "an earlier map's"
     node = SimpleNamespace(

@@ -29,6 +29,7 @@ from hivewise.files.observations import (
     OPTIONAL,
     Row,
     in_time_order,
+    not_on_map,
     parse_mode,
     read_rows,
     toward_time_order,
@@ -196,15 +197,22 @@ def _batches(entries: Iterable[_Entry], city: CityMap | None) -> Iterator[list[_
         return
     batch: list[_Entry] = []
     some_known = False
+
+    def finished() -> list[list[_Entry]]:
+        if some_known:
+            return [batch]
+        for entry in batch:  # here, since a phone's files reach its node merged
+            entry.reject(not_on_map(entry.row.segment, city))
+        return []
+
     for entry in entries:
-        known = entry.row.segment in city.segments
+        known = entry.row.segment in city.segments or entry.row.segment in city.retired
         if len(batch) >= (BATCH if known and some_known else LONGEST_BATCH):
-            yield batch
+            yield from finished()
             batch, some_known = [], False
         batch.append(entry)
         some_known |= known
-    if batch:
-        yield batch
+    yield from finished()
 
 
 def _full_batches(entries: Iterator[_Entry]) -> Iterator[list[_Entry]]:
