@@ -50,7 +50,11 @@ class Step(msgspec.Struct, frozen=True, gc=False):
 
 
 class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """The pooled time and 80% interval of up to 16 experts. This is what to show a rider."""
+    """The pooled time and 80% interval of up to 16 experts. This is what to show a rider.
+
+    At least `trips` observations lie behind it. With `jam`, its stops fall on days when other
+    roads are slow too. With `other_turn`, every expert left the road by another way than the route.
+    """
 
     seconds: float
     low_s: float
