@@ -18,11 +18,12 @@ _RESURVEY_SHARE: Final = 0.05
 """How far a new survey may move a road's midpoint or change its length. More would keep
 observations on a road that was rebuilt; less would retire roads at every export."""
 ROUNDING_M: Final = 2
-_LEAST_PLACES: Final = 4
-"""Fewer roads that have moved alike may just have been rebuilt."""
+LEAST_PLACES: Final = 4
+"""Fewer roads show nothing of the whole map: they may just have been rebuilt."""
 _MISFITS: Final = 4
 """Two projections differ most at the map's edge, by up to so many times the fit's usual error."""
-_MOST_SLACK_M: Final = 250
+_WARP: Final = 0.004
+"""Of the map's size. A fit that is looser than a survey and this may be out by a street."""
 _BLOCK_M: Final = 1100
 
 Finder: TypeAlias = Callable[[CityMap, Segment], list[Segment]]
@@ -87,12 +88,12 @@ def find_carry(
         stayed = [(was, now) for was, now in pairs if apart_m(city, was, now) <= reach_of(was)]
         if 2 * len(stayed) > len(pairs) and len(stayed) >= max(map(len, by_ids)) / 2:
             shift = _middle(_point(now) - _point(was) for was, now in stayed)
-            return Carry(shift=shift) if _places(stayed) >= _LEAST_PLACES else STAYS
+            return Carry(shift=shift) if _places(stayed) >= LEAST_PLACES else STAYS
     fits = [(carry, pairs) for pairs in by_ids if (carry := _fit(pairs, city)) != UNKNOWN]
-    fits = [(carry, pairs) for carry, pairs in fits if 2 * len(pairs) > len(sample)]
+    fits = [(carry, pairs) for carry, pairs in fits if 4 * len(pairs) > len(sample)]
     if may_stay:
         there = _pairs(sample, city, lambda city, road: in_its_place(city, road, RESURVEY_M))
-        if 2 * len(there) > len(sample) and _places(there) >= _LEAST_PLACES:
+        if 2 * len(there) > len(sample) and _places(there) >= LEAST_PLACES:
             fits.insert(0, (Carry(shift=_middle(_point(b) - _point(a) for a, b in there)), there))
     for carry, _ in fits:
         if _has_outline((carry(road) for road in roads), city, carry.slack_m):
@@ -121,7 +122,7 @@ def _nearest_in_length(road: Segment, others: list[Segment]) -> Segment:
 def _fit(pairs: _Pairs, city: CityMap) -> Carry:
     """By medians, since some roads were rebuilt, and an export may put a few at 0, 0."""
     points = sorted({(was.x, was.y): _point(now) for was, now in pairs}.items())
-    if len(points) < _LEAST_PLACES:
+    if len(points) < LEAST_PLACES:
         return UNKNOWN
     far_apart, fits = list(zip(points, points[len(points) // 2 :], strict=False)), []
     for north in (1, -1):
@@ -134,7 +135,8 @@ def _fit(pairs: _Pairs, city: CityMap) -> Carry:
         slack_m = _MISFITS * median(apart_m(city, carry(was), now) for was, now in pairs)
         fits.append(carry._replace(slack_m=round(slack_m, 2)))
     best = min(fits, key=lambda carry: carry.slack_m)
-    return best if best.slack_m <= _MOST_SLACK_M else UNKNOWN
+    size = median(abs(b - a) for (_, a), (_, b) in far_apart)
+    return best if best.slack_m <= RESURVEY_M + _WARP * size else UNKNOWN
 
 
 def _fits_a_block_away(carry: Carry, pairs: _Pairs, city: CityMap) -> bool:

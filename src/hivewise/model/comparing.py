@@ -17,6 +17,7 @@ from itertools import islice
 from typing import Final, Literal, NamedTuple, TypeAlias
 
 from hivewise.model.carrying import (
+    LEAST_PLACES,
     ROUNDING_M,
     STAYS,
     UNKNOWN,
@@ -137,6 +138,8 @@ class _Comparing:
         self._keeps_ids = same == "ids" if same else 2 * named > len(found)
         self._keeps_junctions = same == "junctions" if same else 2 * joined > len(found)
         self._has_junctions = 2 * joined > len(found)
+        is_shown = same or len({(road.x, road.y) for road, _ in found}) >= LEAST_PLACES
+        self._if_redrawn = (self._keeps_junctions, self._keeps_ids) if is_shown else (True, True)
         self._leads_to: dict[int, list[tuple[int, set[int]]]] = {}
         """For each road at an old junction: its other end, and what this one may have become."""
 
@@ -150,12 +153,13 @@ class _Comparing:
                 leads = junctions(road)[1 - end], {junctions(s)[end] for s in there[road.segment]}
                 self._leads_to.setdefault(junctions(road)[end], []).append(leads)
         for road in roads:
-            if there[road.segment]:
+            if there[road.segment] or self._carry == UNKNOWN:
                 kept.pop(road.segment, None)
         roads, taken = [road for road in roads if road.segment not in kept], set(kept.values())
         free = {s.segment: [o for o in there[s.segment] if o.segment not in taken] for s in roads}
         pairs = [self._pair(road, now) for road in roads for now in free[road.segment]]
-        kept.update(self._winners([pair for pair in pairs if not self._leads_elsewhere(pair)]))
+        possible = [pair for pair in pairs if not self._leads_elsewhere(pair)]
+        kept.update(self._winners(_moved_together(possible, roads)))
 
         lost, taken = [road for road in roads if road.segment not in kept], set(kept.values())
         copied = {pair.was for pair in pairs if pair.is_copy and pair.now.segment not in taken}
@@ -180,11 +184,12 @@ class _Comparing:
 
     def _pair(self, was: Segment, now: Segment) -> _Pair:
         away_m = apart_m(self._city, self._carry(was), now) - self._carry.slack_m
+        is_turned = junctions(was) == junctions(now)[::-1] != junctions(now)
         return _Pair(
             was,
             now,
             self._keeps_junctions and junctions(was) == junctions(now),
-            self._keeps_ids and was.segment == now.segment,
+            self._keeps_ids and was.segment == now.segment and not is_turned,
             round(max(away_m, 0), 2),
             abs(was.length_m - now.length_m),
         )
@@ -207,7 +212,7 @@ class _Comparing:
     def _is_borne_out(self, pair: _Pair) -> bool:
         ids = pair.has_junctions, pair.has_id
         if not pair.is_copy:
-            return any(ids) and ids == (self._keeps_junctions, self._keeps_ids)
+            return any(ids) and ids == self._if_redrawn
         return any(ids) or any(self._votes(pair.was, n)[junctions(pair.now)[n]] for n in (0, 1))
 
     def _winners(self, pairs: list[_Pair]) -> dict[int, int]:
@@ -220,7 +225,7 @@ class _Comparing:
         winners = {}
         for pair in filter(self._is_borne_out, pairs):
             own = of_old[pair.was.segment]
-            # Like roads side by side may all have moved, each to where the next one was.
+            # A copy counts for more than an id only if no road beside it has moved.
             is_copied = pair.is_exact and (
                 not any(other.has_id for other in own)
                 or all(other.now.segment in unmoved for other in own)
@@ -238,6 +243,24 @@ class _Comparing:
             if road.segment in kept and (now := self._city.segments.get(kept[road.segment])):
                 junction_of.update(zip(junctions(road), junctions(now), strict=True))
         return junction_of
+
+
+def _moved_together(pairs: list[_Pair], roads: list[Segment]) -> list[_Pair]:
+    """Roads between two junctions that all kept their ids and lengths, and moved alike, count as
+    unmoved. Otherwise each might pass for the next."""
+
+    def move_of(pair: _Pair) -> tuple[int, ...] | None:
+        was, now = pair.was, pair.now
+        is_own = pair.has_id and not pair.longer_m
+        return (*junctions(was), round(now.x - was.x), round(now.y - was.y)) if is_own else None
+
+    side_by_side, moves = Counter(map(junctions, roads)), Counter(filter(None, map(move_of, pairs)))
+    return [
+        pair._replace(away_m=0)
+        if moves[move_of(pair) or ()] == side_by_side[junctions(pair.was)] > 1
+        else pair
+        for pair in pairs
+    ]
 
 
 def _beats(pair: _Pair, rival: _Pair) -> bool:
