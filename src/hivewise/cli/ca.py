@@ -18,7 +18,7 @@ from hivewise.cli.local import find_config
 from hivewise.files.numbers import DecimalMark
 from hivewise.files.table import FileError
 from hivewise.maps import publishing
-from hivewise.maps.sources import import_map, open_map
+from hivewise.maps.sources import import_map, open_edition, open_map
 from hivewise.model.aliases import ALIAS_MARK, alias
 from hivewise.model.calendar import DAY_NAMES
 from hivewise.node.config import load_config
@@ -26,7 +26,7 @@ from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import make_folder, write_new
-from hivewise.pki.edition import EDITION_FILE, Edition, edition_in
+from hivewise.pki.edition import EDITION_FILE, Edition, edition_in, signed_in
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
     KEY_FILE,
@@ -326,19 +326,29 @@ def recover(
     authority: AuthorityFolder,
     sources: Annotated[
         list[Path] | None,
-        typer.Argument(help=f"A hub's data folder, or the last {REVOKED_FILE} that was signed."),
+        typer.Argument(help=f"A hub's data folder, or the last {REVOKED_FILE} and {EDITION_FILE}."),
     ] = None,
     nothing_lost: Annotated[
         bool, typer.Option("--nothing-lost", help="Nothing was signed since this copy was made.")
     ] = False,
 ) -> None:
-    """After restoring the authority from a backup: take up the list and revocations in use."""
+    """After restoring the authority from a backup: take up the lists and the edition in use."""
     with _authority(authority) as signer:
         if bool(sources) == nothing_lost:
             raise BadRequest("give either a hub's data folder or --nothing-lost")
-        signer.recover(*(read_bulletin(each, signer.roots) for each in sources or ()))
+        _recover(signer, sources or [])
         typer.echo(f"Recovered. Hubs on the list: {len(signer.hubs().names)}.")
     _say_how_to_spread(authority)
+
+
+def _recover(signer: ca.Authority, sources: list[Path]) -> None:
+    files = [each for each in sources if each.is_file() and signed_in(each) is not None]
+    bulletins = [read_bulletin(each, signer.roots) for each in sources if each not in files]
+    editions = [open_edition(each, signer.roots) for each in files]
+    if bulletins or not files:
+        signer.recover(*bulletins)
+    for edition, city in editions:
+        publishing.take_up(signer, edition, city)
 
 
 @app.command()

@@ -37,10 +37,10 @@ def publish(
     return edition
 
 
-def take_up(authority: Authority, edition: Edition | None, city: MapFile | None) -> None:
-    """After a restore: the edition that the hubs go by, if any, with its map."""
+def take_up(authority: Authority, edition: Edition, city: MapFile | None) -> None:
+    """After a restore: the edition that the hubs go by, or `NO_EDITION`, with its map."""
     with authority.editions(recovering=True) as editions:
-        if edition and edition.number >= editions.last.number:
+        if edition.number >= max(editions.last.number, 1):
             write_body(city, authority.folder / EDITION_FILE, signed=editions.sign(edition))
 
 

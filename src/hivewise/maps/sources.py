@@ -16,7 +16,8 @@ from hivewise.maps.layout import ROW, TRAITS_AT, WORDS, Head, RevisionName, Zone
 from hivewise.maps.mapfile import MapFile, is_built
 from hivewise.model.citymap import CityMap, digest_of, first_places, spelling, zone_at
 from hivewise.pki.disk import replacing
-from hivewise.pki.edition import signed_in, unpack_edition
+from hivewise.pki.edition import Edition, signed_in, unpack_edition, verify_edition
+from hivewise.pki.identity import Roots
 
 _AT_ONCE: Final = 1 << 15
 """Rows to sort in one call, for which other threads must wait."""
@@ -28,6 +29,16 @@ def open_map(source: Path, decimal: DecimalMark | None = None, ragged: bool = Fa
         return MapFile(source)
     if signed_in(source) is None:
         return read_map(source, decimal, ragged)
+    return _unpacked(source)
+
+
+def open_edition(source: Path, authorities: Roots) -> tuple[Edition, MapFile | None]:
+    if (edition := verify_edition(authorities, signed_in(source) or b"")) is None:
+        raise FileError(source, None, "the edition is not signed by this authority")
+    return edition, _unpacked(source) if edition.map else None
+
+
+def _unpacked(source: Path) -> MapFile:
     with TemporaryDirectory() as folder:
         return import_map(source, Path(folder, "map"))
 
