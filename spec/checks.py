@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from spec import deposits
 from spec.cut_offs import CutOffs, Fallen, Rows
 from spec.deputies import Deputies
 from spec.explore import Verdict, explore
@@ -73,6 +74,7 @@ SIZES: dict[type, list[Size]] = {
     Flaps: [{}],
     Outages: [{}],
     GivingUp: [{"turn_s": 8.0, "longest_s": 20.0}, {"turn_s": 4.5, "longest_s": 25.0}],
+    **deposits.SIZES,
 }
 """The quick one comes first."""
 

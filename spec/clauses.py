@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from spec import deposits
 from spec.checks import SIZES, Size, check, faults, hubs, short
 from spec.cut_offs import CutOffs, Fallen, Rows
 from spec.deputies import Deputies
@@ -211,6 +212,7 @@ CLAUSES: dict[str, Clause] = {
     "the fall of any of three is remembered": text(Rows, "place <= last", "place > last + 1"),
     "at the height of the third": text(Rows, "-entries[last][0]", "-entries[-1][0]"),
     "a lower fallen cut-off is kept too": text(Fallen, "max(self._later, cut_off)", "cut_off"),
+    **{name: Clause(*clause) for name, clause in deposits.CLAUSES.items()},
 }
 
 

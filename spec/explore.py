@@ -63,7 +63,7 @@ def freeze(thing: Any, now: float, horizon_s: float, name: str = "") -> Hashable
         return kind, tuple(dict.fromkeys(records))
     if kind is not dict:
         thing = {n: getattr(thing, n) for n in getattr(kind, "__slots__", None) or vars(thing)}
-    return kind, tuple([(n, freeze(thing[n], now, horizon_s, n)) for n in sorted(thing)])
+    return kind, tuple([(n, freeze(thing[n], now, horizon_s, str(n))) for n in sorted(thing)])
 
 
 def thaw(frozen: Any) -> Any:

@@ -10,11 +10,11 @@ from types import CodeType, SimpleNamespace
 _PACKAGE = Path(__file__).parents[1] / "src" / "hivewise"
 PARAMS, LABELS = "routing.params", "routing.labels"
 HUB_LIST, RING, OFFERS = "pki.hublist", "routing.ring", "routing.hub.keeper.offers"
+RULE, CLOCK = "deposits.rule", "deposits.clock"
 SOURCES = {
     module: (_PACKAGE / f"{module.replace('.', '/')}.py").read_text(encoding="utf-8")
-    for module in (PARAMS, LABELS, HUB_LIST, RING, OFFERS)
+    for module in (PARAMS, LABELS, HUB_LIST, RING, OFFERS, RULE, CLOCK)
 }
-_OWN_IMPORT = rf"^from hivewise\.({'|'.join(SOURCES)}) import (\([^)]*\)|.*)$"
 
 # The promise's own figures. They are not read from the code, which is held to them.
 GRACE_S = 10
@@ -39,12 +39,16 @@ class Rule(SimpleNamespace):
     def takes(self, step: str) -> bool:
         return step != self.without.step
 
+    def __deepcopy__(self, memo: object) -> "Rule":
+        return self
+
 
 def load(
     modules: Sequence[str], window_s: int, periods: Mapping[str, float], without: Without
 ) -> Rule:
     """Periods that the source derives from others are derived from the new ones."""
-    sources = {module: SOURCES[module] for module in (PARAMS, LABELS, *modules)}
+    first = (PARAMS,) if RULE in modules else (PARAMS, LABELS)
+    sources = {module: SOURCES[module] for module in (*first, *modules)}
     if without.text:
         _once(re.escape(without.text), "", "".join(sources.values()))
         sources = {m: text.replace(without.text, without.instead) for m, text in sources.items()}
@@ -54,14 +58,15 @@ def load(
         sources[PARAMS] = _once(pattern, f"{name} = {float(seconds)}", sources[PARAMS])
     names: dict[str, object] = {"__name__": __name__}
     for module, source in sources.items():
-        exec(_compiled(module, source), names)
+        exec(_compiled(module, source, "|".join(sources)), names)
     return Rule(**names, window_s=window_s, without=without)
 
 
 @cache
-def _compiled(module: str, source: str) -> CodeType:
+def _compiled(module: str, source: str, loaded: str) -> CodeType:
     """Without the source's own asserts, which would stop a faulty rule before the models could."""
-    source = re.sub(_OWN_IMPORT, "", source, flags=re.MULTILINE)
+    own_import = rf"^from hivewise\.({loaded}) import (\([^)]*\)|.*)$"
+    source = re.sub(own_import, "", source, flags=re.MULTILINE)
     return compile(source, module, "exec", optimize=1)
 
 

@@ -7,7 +7,7 @@ import pytest
 from hivewise.routing import params
 from spec.checks import SIZES, check
 from spec.clauses import CLAUSES, check_without
-from spec.shipped import GRACE_S, LABELS, SOURCES, WINDOW_S
+from spec.shipped import CLOCK, GRACE_S, LABELS, RULE, SOURCES, WINDOW_S
 
 
 @pytest.mark.parametrize("model", SIZES, ids=lambda model: model.__name__)
@@ -22,8 +22,9 @@ def test_some_order_of_faults_breaks_it_without_any_one_clause(clause):
     assert check_without(clause).counterexample
 
 
-def test_every_part_of_the_rule_has_a_clause_that_is_taken_out():
-    texts, source = [c.without.text for c in CLAUSES.values() if c.without.text], SOURCES[LABELS]
+@pytest.mark.parametrize("module", [LABELS, RULE, CLOCK])
+def test_every_part_of_the_rule_has_a_clause_that_is_taken_out(module):
+    texts, source = [c.without.text for c in CLAUSES.values() if c.without.text], SOURCES[module]
     parts = [n for n in ast.parse(source).body if isinstance(n, ast.FunctionDef | ast.ClassDef)]
     sources = {part.name: ast.get_source_segment(source, part) for part in parts}
     assert [name for name, part in sources.items() if not any(t in part for t in texts)] == []

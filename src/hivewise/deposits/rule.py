@@ -1,0 +1,233 @@
+"""The rule for receipts and labels. Other modules report what they see, and this one concludes.
+
+**A table is whole** if it holds every change that has had a receipt. A receipt is given by a hub
+that hears two thirds of the listed hubs, once half of the zone's keepers and every one heard lately
+have the change on disk. Two thirds overlap anything over a third, which is a *quorum*. So while a
+keeper's *spell* of quorum lasts, it is heard, and no receipt is given without it. It needs only
+what came before the spell: from a whole fellow, or from more than half of the keepers' disks.
+
+**A running device with no receipt** keeps giving its change to every side that it can find. So a
+keeper that has been *steady* for `TRUST_S` has the offers of all who were on its side. It vouches
+if each *witness* was on its side too: the hubs that relayed the question, and those that the asker
+relied on. An asker that was in touch with two thirds of the hubs needs no witness.
+
+**An erase** is a change like any other. A keeper cannot hear of one after its table's *watermark*,
+so it serves sleepers only for `SERVE_S` after that, and never on the word of its disk alone.
+
+`spec/` runs this module through every order of faults. journal/receipts.md has the reasons.
+"""
+
+from math import inf
+from typing import Final
+
+from hivewise.routing.params import ACTIVE_S, EPOCH_S, LAST_RESORT_S, PRESENT_S, TRUST_S
+from hivewise.routing.ring import seats_in
+
+SETTLE_S: Final = PRESENT_S
+"""Once a hub has heard another for this long, the other has heard it too."""
+AWAITED_S: Final = PRESENT_S
+"""A receipt waits for a keeper until it has been absent this long. Its spell has then ended."""
+LISTEN_S: Final = PRESENT_S + 2 * EPOCH_S
+"""A hub that has heard two thirds for this long has heard every keeper whose spell lasts."""
+SERVE_S: Final = LAST_RESORT_S - PRESENT_S
+"""How long a keeper that can hear of no erase goes on answering for sleepers."""
+GAP_S: Final = 6.0
+"""An asker that is out of touch for longer labels. An offer needs the rest of the grace."""
+
+
+# A set of hubs is an integer with a bit for each seat. `lists` has the members of every list that
+# some node may still go by, since the two sides of a cut need not have the same one.
+
+
+def has_a_third(hubs: int, lists: list[int]) -> bool:
+    return bool(lists) and all(3 * (hubs & one).bit_count() > one.bit_count() for one in lists)
+
+
+def has_two_thirds(hubs: int, lists: list[int]) -> bool:
+    return bool(lists) and all(3 * (one & ~hubs).bit_count() <= one.bit_count() for one in lists)
+
+
+def _matters(at: float, born_at: float, now: float) -> bool:
+    """Whether a break that ended then may still hide an offer. None did before `init`."""
+    return at > max(now - TRUST_S, born_at + EPOCH_S)
+
+
+class Spell:
+    """A time in which a hub ran and had a quorum, with no gap that others would notice."""
+
+    __slots__ = ("began_at", "heard_at")
+
+    def __init__(self, began_at: float, heard_at: float) -> None:
+        self.began_at, self.heard_at = began_at, heard_at
+
+    def lasts(self, now: float) -> bool:
+        return now <= self.heard_at + PRESENT_S
+
+
+class Hearing:
+    """A hub's contact with the others, by any chain of hubs."""
+
+    def __init__(self, now: float) -> None:
+        self.spell = Spell(now, -inf)
+        self.born_at = self.most_at = -inf
+        """When `init` was called, and when it last heard two thirds of the hubs."""
+        self.present = 0
+        self._most_since = self._shut_at = self._seen_at = now
+        self._back_at: dict[int, float] = {}
+        self._lost_at: dict[int, float] = {}
+
+    def see(self, now: float, present: int, third_at: float, most_at: float, shut: bool) -> None:
+        """The times are when it last heard over a third, none of whom had a newer list, and two
+        thirds, all with its own list. With `shut`, it is too busy to take changes in.
+        """
+        if now > self._seen_at + PRESENT_S:  # it was paused
+            self._meet(0, self._seen_at)
+        self._seen_at = now
+        self._meet(present, now)
+        if not self.spell.lasts(now):
+            self.spell = Spell(now, -inf)
+        self.spell.heard_at = max(self.spell.heard_at, third_at)
+        if now > self.most_at + PRESENT_S:
+            self._most_since = now
+        self.most_at = max(self.most_at, most_at)
+        if shut:
+            self._shut_at = now
+
+    def _meet(self, present: int, now: float) -> None:
+        for seat in seats_in(present ^ self.present):
+            if present >> seat & 1:
+                self.met_anew(seat, now)
+                self._lost_at.pop(seat, None)
+            else:
+                self._lost_at[seat] = now
+        self.present = present
+
+    def met_anew(self, seat: int, now: float) -> None:
+        self._back_at[seat] = now
+
+    def is_steady(self, now: float) -> bool:
+        mended_at = max(self.spell.began_at, self._shut_at)
+        return self.spell.lasts(now) and not _matters(mended_at, self.born_at, now)
+
+    def was_with(self, seat: int, until: float, now: float) -> bool:
+        """Whether that hub was on this side for all the time that matters, up to `until`."""
+        stayed = self._lost_at.get(seat, inf) >= until + PRESENT_S - EPOCH_S
+        return stayed and not _matters(self._back_at.get(seat, inf), self.born_at, now)
+
+    def awaits(self, seat: int, now: float) -> bool:
+        return seat in self._back_at and now < self._lost_at.get(seat, inf) + AWAITED_S
+
+    def may_give_receipt(self, listed: list[int], saved: list[int], now: float) -> bool:
+        """`listed` are the zone's keepers by the list, and `saved` have the change on disk."""
+        most = now <= self.most_at + 2 * EPOCH_S and now >= self._most_since + LISTEN_S
+        waiting = [seat for seat in listed if seat not in saved and self.awaits(seat, now)]
+        copies = len([seat for seat in listed if seat in saved])
+        return most and not waiting and 2 * copies >= len(listed)
+
+
+class Standing:
+    """What a keeper may say of its table of one zone. Only `sound` outlasts a restart."""
+
+    __slots__ = ("_disks", "_disks_since", "_whole_in", "kept_at", "sound")
+
+    def __init__(self, now: float, sound: bool) -> None:
+        self.kept_at = now
+        self.sound = sound
+        """Whether it has been whole, and has since kept the zone and lost nothing that it saved."""
+        self._whole_in = Spell(-inf, -inf)
+        self._disks, self._disks_since = 0, -inf
+
+    @property
+    def watermark(self) -> float:
+        """The table holds every change that had a receipt before then."""
+        return self._whole_in.heard_at
+
+    def is_whole(self, now: float) -> bool:
+        return self._whole_in.lasts(now)
+
+    def merged(
+        self, hearing: Hearing, asked_at: float, watermark: float, disk: int, keepers: int
+    ) -> None:
+        """It has all that a fellow held when it was asked. `disk` is that fellow's bit, if its
+        table is sound on this list. The list has so many `keepers` for the zone.
+        """
+        since = self._awaited_since(hearing)
+        if since > self._disks_since:
+            self._disks, self._disks_since = 0, since
+        if asked_at >= since:
+            self._disks |= disk
+        if watermark >= since or 2 * self._disks.bit_count() > keepers:
+            self.make_whole(hearing)
+
+    def review(self, hearing: Hearing, lease_s: float, now: float) -> None:
+        """A table needs no fellow if every earlier receipt has lapsed, or there never was one."""
+        since = self._awaited_since(hearing)
+        if now >= since + lease_s or since <= hearing.born_at + SETTLE_S + EPOCH_S:
+            self.make_whole(hearing)
+
+    def make_whole(self, hearing: Hearing) -> None:
+        self._whole_in, self.sound = hearing.spell, True
+
+    def _awaited_since(self, hearing: Hearing) -> float:
+        return max(hearing.spell.began_at, self.kept_at) + SETTLE_S
+
+    def serves(self, told_at: float, now: float) -> bool:
+        """Whether to use a record. `told_at` is when its device last sent it here, in this run."""
+        return now < max(self.watermark, told_at) + SERVE_S
+
+    def vouches(self, hearing: Hearing, now: float) -> bool:
+        seasoned = not _matters(self.kept_at, hearing.born_at, now)
+        return self.is_whole(now) and seasoned and hearing.is_steady(now)
+
+
+class Whereabouts:
+    """Which side an asker has been on. It answers for `ACTIVE_S` after each question."""
+
+    def __init__(self, now: float, doubtful: bool) -> None:
+        """It is `doubtful` if its disk says so, or if that is wiped or restored."""
+        self.born_at = self.active_until = -inf
+        self._placed_at = now
+        self._doubt_at = now if doubtful else -inf
+        self._witnesses: dict[int, float] = {}
+
+    def asked(self, now: float) -> None:
+        if now > self.active_until:
+            self.look(now)
+            self._placed_at = now
+        self.active_until = now + ACTIVE_S
+
+    def paused(self, since: float, now: float) -> None:
+        self.look(since)
+        self._placed_at += now - since
+
+    def look(self, now: float) -> None:
+        until = min(now, self.active_until)
+        if until > self._placed_at + GAP_S:
+            self._doubt_at = until
+
+    def heard_most(self, at: float, now: float) -> None:
+        """A hub has replied that it heard two thirds of the list at that time."""
+        self.look(now)
+        self._placed_at = max(self._placed_at, at)
+
+    def heard_only(self, seat: int, now: float) -> None:
+        """A hub is in reach that may be on a side of its own."""
+        self.heard_most(now, now)
+        if now <= self.active_until:
+            self._witnesses[seat] = now
+
+    def witnesses(self, now: float) -> dict[int, float]:
+        """Each hub that it has had to rely on, and until when."""
+        if self._witnesses:
+            relied = self._witnesses.items()
+            self._witnesses = {s: at for s, at in relied if _matters(at, self.born_at, now)}
+        return self._witnesses
+
+    def is_lost(self, now: float) -> bool:
+        """Whether it has lately been where no hub can speak for."""
+        self.look(now)
+        return _matters(self._doubt_at, self.born_at, now)
+
+    def is_doubtful(self, now: float) -> bool:
+        """For the disk. A restart forgets the witnesses, and cannot tell how long it took."""
+        return self.is_lost(now) or bool(self.witnesses(now))
