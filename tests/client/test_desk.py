@@ -130,9 +130,9 @@ async def test_the_first_question_after_a_sleep_is_about_the_new_day(town, box, 
     config = load_config(town.configure("other", time_zone="UTC", today=None))
     monkeypatch.setattr(desk, "_wall_clock", lambda: now[0])
     monkeypatch.setattr(
-        Config, "city_today", lambda _: dt.datetime.fromtimestamp(now[0], dt.UTC).date()
+        Config, "today_by", lambda *_: dt.datetime.fromtimestamp(now[0], dt.UTC).date()
     )
-    own, days = desk.Desk("other", device.city, config, device.driver, None), []
+    own, days = desk.Desk("other", device.ids, config.calendar, config, device.driver, None), []
     for moment in ("2027-01-08T23:59:59.9Z", "2027-01-09T00:00:00Z", "2027-01-08T12:00:00Z"):
         now[0] = dt.datetime.fromisoformat(moment).timestamp()
         days.append(describe_slot(split(own.context(1, 8, "rain", None))[1])[0])

@@ -2,20 +2,20 @@
 
 import asyncio
 import datetime as dt
-from contextlib import AsyncExitStack, asynccontextmanager
-from functools import partial
+from contextlib import AsyncExitStack
+from importlib.resources import files
 from zoneinfo import ZoneInfo
 
 import pytest
 from msgspec.structs import replace
 
 from hivewise import Observation, embed
-from hivewise.node.config import load_config
+from hivewise.model.calendar import Calendar
+from hivewise.node.config import Config, load_config
+from hivewise.node.editions.notices import Notices
 from hivewise.node.runtime import planning
 from hivewise.node.runtime.assembly import serve
-from hivewise.node.runtime.calendars import Calendars
 from hivewise.node.runtime.desk import Batch, Desk
-from hivewise.routing import other_calendars
 from hivewise.routing.neighbours import Links
 from hivewise.routing.peer import Peer
 from tests.client.town import MONDAY, answered, eventually, trips
@@ -56,42 +56,80 @@ async def ask(client, segment, date, **more):
     return await client.ask(segment, "08:10", "rain", date=date, deadline_ms=2000, **more)
 
 
-@pytest.mark.parametrize("kind", ["fog", "phone"])
-@pytest.mark.parametrize(
+async def reply_that(holds, client, segment, date):
+    async def check():
+        reply = await ask(client, segment, date)
+        return holds(reply) and reply
+
+    return await eventually(check)
+
+
+def is_vouched(reply):
+    return reply.reason is None
+
+
+def learn(desk, holiday):
+    desk.follow(desk.ids, replace(desk.calendar, holidays=frozenset([holiday])))
+
+
+MISFILED = pytest.mark.parametrize(
     ("setting", "hour", "asked_on"),
     [("time_zone", 9, MONDAY), ("weekend", 8, SUNDAY), ("holidays", 8, SUNDAY)],
 )
+
+
+@MISFILED
 @pytest.mark.long
-async def test_trips_answer_for_no_other_hour_or_day(town, kind, setting, hour, asked_on):
+async def test_a_phone_s_trips_answer_for_the_hour_and_day_that_the_boxes_say(
+    town, setting, hour, asked_on
+):
     box, join = await boxes(town)
-    _, expert = await town.start("expert", kind=kind, **join, **OTHERS[setting])
+    _, expert = await town.start("expert", **join, **OTHERS[setting])
     await expert.observe(rush(FRIDAY, hour))
     await warned(expert, setting)
+
+    async def filed():
+        return (await box.ask(1, f"{hour}:10", "rain", date=MONDAY)).outcome == "answer"
+
+    await eventually(filed)
     for _ in range(10):
-        reply = await ask(box, 1, asked_on)
-        assert reply.outcome == "refusal" and reply.nearby is None, reply
+        assert (await ask(box, 1, asked_on)).outcome == "refusal"
         await asyncio.sleep(0.1)
-    assert (await answered(box, 2)).node == "box" and not (await box.status()).warnings
+    assert (await reply_that(is_vouched, box, 2, MONDAY)).node == "box"
+    assert not (await box.status()).warnings
 
 
-async def test_offers_follow_the_calendar_of_the_boxes_that_come(town):
-    node, first = await town.start("box", holidays=(FRIDAY,))
-    await first.init()
-    join = {"seeds": (node.peer,), "made_up_trips": True}
-    _, expert = await town.start("expert", **join, holidays=(FRIDAY,))
-    await expert.observe(rush(FRIDAY, 8))
+@MISFILED
+@pytest.mark.long
+async def test_boxes_that_differ_warn_and_vouch_for_no_other_hour_or_day(
+    town, setting, hour, asked_on
+):
+    box, join = await boxes(town)
+    _, rider = await town.start("rider", **join)
+    _, expert = await town.start("expert", kind="fog", **join, **OTHERS[setting])
+    await expert.observe(rush(FRIDAY, hour))
+    await warned(expert, setting)
+    await warned(box, setting)
+    await reply_that(lambda reply: reply.outcome == "answer", rider, 1, asked_on)
+    for asker in (box, rider, expert) * 5:
+        assert (await ask(asker, 1, asked_on)).reason not in (None, "unknown")
+        await asyncio.sleep(0.1)
 
-    async def offers():
-        return (await ask(expert, 1, SUNDAY, hop_limit=0)).outcome == "answer"
+    town.configure("expert", kind="fog", **join)
+    assert not (await expert.reload()).warnings
+    for asker in (box, rider, expert):
+        await reply_that(lambda reply: reply.reason == "unknown", asker, 1, asked_on)
 
-    async def withholds():
-        return not await offers() and (await ask(first, 1, SUNDAY)).outcome == "refusal"
 
-    await eventually(offers)
-    await town.start("without", **join, kind="fog")
-    await eventually(withholds)
-    await town.start("with", **join, kind="fog", holidays=(FRIDAY,))
-    await eventually(offers)
+@pytest.mark.long
+async def test_a_holiday_to_come_that_one_box_lacks_labels_only_that_date(town):
+    box, join = await boxes(town, 1)
+    _, other = await town.start("other", **join, kind="fog", holidays=(TUESDAY,))
+    _, rider = await town.start("rider", **join)
+    await warned(box, str(TUESDAY))
+    for asker in (box, other, rider):
+        await reply_that(is_vouched, asker, 2, MONDAY)
+        assert (await ask(asker, 2, TUESDAY)).reason == "catching_up"
 
 
 @pytest.mark.parametrize("setting", OTHERS)
@@ -108,164 +146,34 @@ async def test_a_question_is_dated_as_the_boxes_date_it(town, setting):
     assert trip.legs[0].reply.node == "box"
 
 
-@pytest.mark.parametrize("setting", OTHERS)
-@pytest.mark.sweep(quick_every=3)
-async def test_a_date_on_which_two_boxes_differ_is_refused(town, setting):
-    box, join = await boxes(town, 1)
-    _, other = await town.start("other", **join, **OTHERS[setting], kind="fog")
-    await warned(other, setting)
-    await warned(box, setting)
-    reply = await ask(other, 2, FRIDAY)
-    assert (reply.outcome, reply.nearby) == ("refusal", None)
-    if setting != "time_zone":
-        assert (await answered(other, 2)).node == "box"
-        assert (await ask(other, 2, FRIDAY)).reason == "no_route"
-
-
 @pytest.mark.long
-async def test_a_box_that_is_away_still_breaks_a_tie(town):
-    box, join = await boxes(town, 1)
-    _, wrong = await town.start("wrong", **join, kind="fog", time_zone="UTC")
-    await warned(box, "time_zone")
+async def test_boxes_that_are_away_have_no_say(town):
+    """A box that is rolled back to a release that cannot link looks just like a stopped one."""
 
-    async def outvoted():
-        return not (await box.status()).warnings
-
-    async def listed():
-        return (await box.status()).gauges["hubs"] == 3
-
-    async def gone():
-        return "away" not in (await box.status()).neighbours
-
-    async with serve(load_config(town.configure("away", **join, kind="fog"))):
-        await eventually(listed)
-        await eventually(outvoted)
-    await eventually(gone)
-    assert await outvoted() and (await wrong.status()).warnings
-    assert (await answered(box, 2)).node == "box"
-    with (town.folder / "segments.csv").open("a") as roads:
-        roads.write("101,101,102,10100,0,100,9\n")
-    await box.reload()
-
-    async def linked():
-        return (await box.status()).gauges["other_maps"] == 1
-
-    await eventually(linked)
-    assert await outvoted(), "a new map must not forget it"
-
-
-async def outvoted(box):
-    return any("holidays" in warning for warning in (await box.status()).warnings)
-
-
-@asynccontextmanager
-async def last_of_three(town, **settings):
-    """It has met two boxes with no holiday, which have then stopped. It knows segment 2."""
-
-    async def linked(count):
-        return len((await last.status()).neighbours) == count
+    async def alone():
+        return not (await last.status()).warnings
 
     async with AsyncExitStack() as others:
-        first = await others.enter_async_context(serve(load_config(town.configure("box"))))
+        mistaken = {"holidays": (MONDAY,)}
+        config = town.configure("box", **mistaken)
+        first = await others.enter_async_context(serve(load_config(config)))
         join = {"seeds": (first.peer,), "kind": "fog"}
-        await others.enter_async_context(serve(load_config(town.configure("box1", **join))))
-        async with embed(town.configure("last", **join, **settings)) as last:
-            await last.observe(trips(2))
-            await eventually(partial(linked, 2))
-            await answered(last, 2)
-            if settings:
-                await eventually(partial(outvoted, last))
-            await others.aclose()
-            await eventually(partial(linked, 0))
-            yield last
+        await others.enter_async_context(embed(town.configure("box1", **join, **mistaken)))
+        _, last = await town.start("last", **join)
+        await last.observe(trips(2))
+        await warned(last, "holidays")
+    await eventually(alone)
+    assert (await answered(last, 2)).node == "last"
 
 
-@pytest.mark.long
-async def test_a_box_is_outvoted_by_those_that_are_away_until_they_are_retired(town):
-    async def leads():
-        return not await outvoted(last)
-
-    async with last_of_three(town, holidays=(FRIDAY,)) as last:
-        assert await outvoted(last)
-        assert (await ask(last, 2, FRIDAY)).node == "last"
-        town.authority.retire("box", "box1", switched_off=True)
-        (town.folder / "last/credentials/revoked.pem").write_bytes(town.authority.revocations())
-        await last.reload()
-        await eventually(leads)
-        assert (await ask(last, 2, FRIDAY)).outcome == "refusal"
-
-
-@pytest.mark.long
-async def test_votes_from_before_a_restart_put_a_date_in_doubt(town):
-    async with last_of_three(town, holidays=(FRIDAY,)):
-        pass
-    async with embed(town.folder / "last/node.toml") as last:
-        await eventually(partial(outvoted, last))
-        await answered(last, 2)
-        assert (await ask(last, 2, FRIDAY)).outcome == "refusal"
-
-
-@pytest.mark.long
-async def test_votes_from_before_a_box_got_new_settings_count_for_nothing(town):
-    async with last_of_three(town):
-        pass
-    async with embed(town.configure("last", holidays=(FRIDAY,))) as last:
-        await answered(last, 2)
-        assert not await outvoted(last)
-
-
-@pytest.mark.long
-async def test_boxes_vote_date_by_date_and_by_the_clock_of_their_zones(town):
-    node, box = await town.start("box", holidays=(FRIDAY,))
-    await box.init()
-    await box.observe(trips(2))
-    join = {"seeds": (node.peer,), "kind": "fog"}
-    await town.start("alias", **join, holidays=(FRIDAY,), time_zone="Europe/Berlin")
-    await town.start("longer", **join, holidays=(FRIDAY, TUESDAY))
-    for name in ("lacks", "lacks1"):
-        _, lacks = await town.start(name, **join)
-
-    async def all_have_voted():
-        status = await lacks.status()
-        return len(status.neighbours) == 4 and [str(FRIDAY) in w for w in status.warnings] == [True]
-
-    await eventually(all_have_voted)
-    assert (await ask(lacks, 2, FRIDAY)).outcome == "refusal"
-
-
-async def test_no_answer_waits_for_a_large_model_to_be_gone_over(town, monkeypatch):
-    monkeypatch.setattr(other_calendars, "_A_TURN", 0)  # so that it never gets there
-    _, expert = await town.start("expert", time_zone="UTC")
-    await expert.observe(rush(FRIDAY, 9))
-    await answered(expert)
-    await town.start("box", seeds=((await expert.status()).advertised,), kind="fog")
-    await warned(expert, "time_zone")
-    assert (await ask(expert, 1, MONDAY, hop_limit=0)).outcome == "refusal"
-
-
-@pytest.mark.source
-async def test_a_large_publication_is_gone_over_in_turns(town, monkeypatch):
-    def misleads(self, context):
-        if not turns or turns[-1] is None:
-            turns.append(0)
-            asyncio.get_running_loop().call_soon(turns.append, None)
-        turns[-1] += 1
-        return judge(self, context)
-
-    async def all_judged():
-        return sum(filter(None, turns)) >= 40
-
-    turns, judge = [], Calendars.misleads
-    monkeypatch.setattr(other_calendars, "_A_TURN", 4)
-    box, join = await boxes(town, 1)
-    _, expert = await town.start("expert", **join, holidays=(FRIDAY,))
-    await warned(expert, "holidays")
-    monkeypatch.setattr(Calendars, "misleads", misleads)
-    await expert.observe([replace(t, segment=s) for s in range(3, 43) for t in rush(FRIDAY, 8)])
-    await eventually(all_judged)
-    assert max(filter(None, turns)) <= 8
-    for segment in (3, 42):
-        assert (await ask(box, segment, SUNDAY)).outcome == "refusal"
+async def test_a_phone_keeps_the_boxes_calendar_when_it_restarts_alone(town):
+    async with serve(load_config(town.configure("box", holidays=(FRIDAY,)))) as box:
+        config = town.configure("phone", seeds=(box.peer,), made_up_trips=True)
+        async with embed(config) as phone:
+            await phone.observe(rush(FRIDAY, 8))
+            await warned(phone, "holidays")
+    async with embed(config) as phone:
+        assert [row.days for row in await phone.shared()] == ["weekend"]
 
 
 @pytest.mark.parametrize(
@@ -278,37 +186,50 @@ async def test_a_difference_that_changes_no_answer_costs_none(town, other):
     box, join = await boxes(town, 1)
     _, expert = await town.start("expert", **join, **other)
     await expert.observe(trips(1))
-    await answered(box, 1)
-    await answered(expert, 2)
+    await reply_that(is_vouched, box, 1, MONDAY)
+    await reply_that(is_vouched, expert, 2, TUESDAY)
     assert bool((await expert.status()).warnings) == ("holidays" in other)
 
 
-@pytest.mark.source
-@pytest.mark.parametrize(("zone", "is_alias"), [("Europe/Berlin", True), ("Europe/Lisbon", False)])
-async def test_a_phone_knows_its_own_clock_under_a_new_name(town, monkeypatch, zone, is_alias):
-    def renamed(self, hello):
-        tell(self, hello)
-        hello.dating = replace(hello.dating, zone="Europe/Renamed")
+@pytest.mark.long
+@pytest.mark.parametrize("zone", ["Asia/Almaty", "Asia/Renamed"])
+@pytest.mark.parametrize("stored_first", [False, True])
+async def test_a_phone_with_old_time_zone_rules_goes_by_the_boxes_offsets(
+    town, monkeypatch, zone, stored_first
+):
+    """Its files predate Almaty's move from UTC+6 to UTC+5, or lack the name that the box has."""
 
-    tell = other_calendars.OtherCalendars.tell
-    monkeypatch.setattr(other_calendars.OtherCalendars, "tell", renamed)
-    box, join = await boxes(town, 1)
-    _, expert = await town.start("expert", **join, time_zone=zone)
-    await expert.observe(trips(1))
-    if is_alias:
-        await answered(expert, 2)
-        await answered(box, 1)
-    else:
-        await warned(expert, "time_zone")
+    async def spawn(config, name, rules):
+        path = config.parent / "zones" / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(files("tzdata.zoneinfo").joinpath(rules).read_bytes())
+        monkeypatch.setenv("PYTHONTZPATH", str(config.parent / "zones"))
+        return (await town.spawn(config))[1]
 
-
-async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer(town):
-    node, box = await town.start("box", holidays=(FRIDAY,))
+    box = await spawn(town.configure("box", time_zone="Asia/Almaty"), zone, "Asia/Almaty")
+    config = town.folder / "box/node.toml"
+    config.write_text(config.read_text().replace("Asia/Almaty", zone))
+    assert (await box.reload()).time_zone == zone
     await box.init()
-    _, expert = await town.start("expert", seeds=(node.peer,), made_up_trips=True)
-    await warned(expert, "holidays")
-    await expert.observe([*rush(MONDAY, 8, count=20), *rush(FRIDAY, 8, 160, count=1)])
-    await answered(box, 1)
+    seeds = ((await box.status()).advertised,)
+    settings = {"time_zone": "Asia/Almaty", "kind": "phone", "made_up_trips": True}
+    await box.control(suspended=stored_first)
+    phone = await spawn(
+        town.configure("phone", **settings, seeds=seeds), "Asia/Almaty", "Asia/Bishkek"
+    )
+    for utc_hour, seconds in ((2, 50), (3, 110)):
+        in_utc = trips(1, seconds, utc_hour)
+        await phone.observe([replace(t, time=t.time.replace(tzinfo=dt.UTC)) for t in in_utc])
+    await box.control(suspended=False)
+    reply = await reply_that(is_vouched if not stored_first else is_right, box, 1, MONDAY)
+    assert is_right(reply)
+    await warned(phone, "time_zone")
+
+
+def is_right(reply):
+    right = reply.seconds == pytest.approx(110, rel=0.1)
+    assert right or reply.reason is not None
+    return right
 
 
 @pytest.mark.source
@@ -316,18 +237,15 @@ async def test_one_ordinary_trip_on_a_holiday_that_a_phone_lacks_costs_no_answer
 async def test_today_turns_out_to_be_another_day_while_a_question_waits(
     town, monkeypatch, whole_trip
 ):
-    def today(self, zone=None):
-        return SUNDAY if (zone or self.zone).key == "Etc/GMT+12" else MONDAY
-
     def ask_and_learn(desk, *args, **named):
         send(desk, *args, **named)
-        desk.calendars.follow((replace(desk.calendars.own, zone="Etc/GMT+12"),))
+        desk.follow(desk.ids, Calendar.of(zone="Etc/GMT+12"))
 
     _, join = await boxes(town, 1)
     _, rider = await town.start("rider", **join)
     await answered(rider, 2)
     send = Desk.ask
-    monkeypatch.setattr(Calendars, "today", today)
+    monkeypatch.setattr(Config, "today_by", lambda _, c: SUNDAY if "+12" in c.zone else MONDAY)
     monkeypatch.setattr(Desk, "ask", ask_and_learn)
     if whole_trip:
         reply = (await rider.trip([2], "08:30", "rain", deadline_ms=5000)).legs[0].reply
@@ -342,8 +260,7 @@ async def test_a_holiday_is_learned_before_a_trip_s_legs_are_asked(
     town, monkeypatch, holiday, outcome
 ):
     async def learn_and_ask(desk, *args):
-        if not desk.calendars.others:
-            desk.calendars.follow((replace(desk.calendars.own, holidays=(holiday.toordinal(),)),))
+        learn(desk, holiday)
         return await ask_all(desk, *args)
 
     _, join = await boxes(town, 1)
@@ -356,39 +273,17 @@ async def test_a_holiday_is_learned_before_a_trip_s_legs_are_asked(
 
 
 @pytest.mark.source
-async def test_a_reply_that_overtakes_a_later_link_s_greeting_waits_for_it(town, monkeypatch):
+async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(town, monkeypatch):
     """As when an idle phone calls a box that has since been given a holiday."""
 
-    def on_reply(peer, link, reply):
-        if link not in greeted:
-            greeted.append(link)
-            hello, link.hello = link.hello, None
-            take(peer, link, reply)
-            dating = replace(hello.dating, holidays=(MONDAY.toordinal(),))
-            peer.links.on_hello(link, replace(hello, dating=dating))
-        else:
-            take(peer, link, reply)
+    def held_back(handle):
+        def hold(owner, link, message):
+            if link.name == "box" and not replies:
+                held.append(lambda: handle(owner, link, message))
+            else:
+                handle(owner, link, message)
 
-    def handle(peer, link, reply):
-        (on_reply if changed else take)(peer, link, reply)
-
-    greeted, changed, take = [], False, Peer._on_reply
-    monkeypatch.setattr(Peer, "_on_reply", handle)
-    _, join = await boxes(town, 1)
-    _, rider = await town.start("rider", **join)
-    await answered(rider, 2)
-    changed = True
-    reply = await ask(rider, 2, MONDAY)
-    assert greeted and (reply.outcome, reply.reason) == ("refusal", "no_route")
-
-
-@pytest.mark.source
-async def test_a_reply_that_overtakes_the_first_greeting_waits_for_it(town, monkeypatch):
-    def on_hello(links, link, hello):
-        if link.name == "box" and not replies:
-            held.append(partial(greet, links, link, hello))
-        else:
-            greet(links, link, hello)
+        return hold
 
     def on_reply(peer, link, reply):
         replies.append(reply)
@@ -396,18 +291,20 @@ async def test_a_reply_that_overtakes_the_first_greeting_waits_for_it(town, monk
         while held:
             held.pop(0)()
 
-    held, replies, greet, take = [], [], Links.on_hello, Peer._on_reply
-    monkeypatch.setattr(Links, "on_hello", on_hello)
+    held, replies, take = [], [None], Peer._on_reply
+    monkeypatch.setattr(Links, "on_hello", held_back(Links.on_hello))
+    monkeypatch.setattr(Notices, "on_notice", held_back(Notices.on_notice))
     monkeypatch.setattr(Peer, "_on_reply", on_reply)
-    _, join = await boxes(town, 1)
-    config = town.configure("rider", **join, weekend=("fri", "sat"))
-    replies.append(None)
+    box, join = await boxes(town, 1)
+    config = town.configure("rider", **join)
     async with embed(config) as rider:
-        await answered(rider, 2)
+        await reply_that(is_vouched, rider, 2, TUESDAY)
+    town.configure("box", holidays=(TUESDAY,))
+    await box.reload()
     replies.clear()
     async with serve(load_config(config)) as node:
-        reply = await ask(await town.client(node.api, node.token), 2, SUNDAY)
-        assert replies and (reply.outcome, reply.reason) == ("refusal", "no_route")
+        reply = await ask(await town.client(node.api, node.token), 2, TUESDAY)
+        assert replies and reply.reason == "catching_up"
 
 
 @pytest.mark.source
@@ -416,8 +313,7 @@ async def test_a_trip_that_learns_of_the_next_day_s_holiday_asks_nothing_twice(
     town, monkeypatch, time, rounds
 ):
     async def learn_and_ask(desk, *args):
-        if not desk.calendars.others:
-            desk.calendars.follow((replace(desk.calendars.own, holidays=(TUESDAY.toordinal(),)),))
+        learn(desk, TUESDAY)
         asked.append(set(args[-1]))
         return await ask_all(desk, *args)
 
@@ -432,26 +328,10 @@ async def test_a_trip_that_learns_of_the_next_day_s_holiday_asks_nothing_twice(
 
 
 @pytest.mark.source
-async def test_a_listed_relay_counts_the_votes_though_no_hub_greets_it(town, monkeypatch):
-    def counted(calendars, dates):
-        counts.append(dates)
-        return vote(calendars, dates)
-
-    counts, vote = [], other_calendars.OtherCalendars._vote
-    config = town.configure("relay", kind="phone", advertise="127.0.0.1:0", relay=True)
-    async with serve(load_config(config)) as node:
-        await (await town.client(node.api, node.token)).init()
-    monkeypatch.setattr(other_calendars.OtherCalendars, "_vote", counted)
-    async with serve(load_config(config)):
-        assert counts
-
-
-@pytest.mark.source
 async def test_a_second_plan_asks_again_for_what_the_old_calendar_lost(town, monkeypatch):
     def ask_and_learn(batch, *args):
         send(batch, *args)
-        if not (calendars := batch._desk.calendars).others:
-            calendars.follow((replace(calendars.own, holidays=(TUESDAY.toordinal(),)),))
+        learn(batch._desk, TUESDAY)
 
     async def known():
         return (await box.ask(1, "00:30", "rain", date=MONDAY, deadline_ms=2000)).reason is None

@@ -47,7 +47,7 @@ async def test_another_app_on_that_device_gets_it_too(town):
 
 
 def refuse_with(monkeypatch, refusal):
-    monkeypatch.setattr(Peer, "ask", lambda *args: args[-2](refusal))
+    monkeypatch.setattr(Peer, "ask", lambda *args: args[5](refusal))
 
 
 @pytest.mark.source

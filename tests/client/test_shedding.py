@@ -70,7 +70,7 @@ async def test_slow_replies_make_a_client_refuse_unsent_only_if_its_node_is_behi
     monkeypatch.setattr(Lag, "saw", lambda *_: False)
     monkeypatch.setattr(Lag, "lately_s", lambda *_: 0.01)
 
-    def time_out(_router, _id, _context, _left_s, _hop_limit, done, _explain):
+    def time_out(_router, _id, _context, _left_s, _hop_limit, done, *_):
         done(Outcome(["box"], reason="timeout"))
 
     monkeypatch.setattr(Peer, "ask", time_out)

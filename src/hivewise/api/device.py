@@ -6,7 +6,7 @@ from typing import Annotated, Final, Literal
 import msgspec
 
 from hivewise.model.areas import Area
-from hivewise.model.context import Days, Weather
+from hivewise.model.context import Days, Mode, Weather
 from hivewise.routing.interface import Kind
 
 MAX_AREAS: Final = 100
@@ -66,6 +66,9 @@ class Shared(msgspec.Struct, frozen=True):
     alias: str
     """The name under which this device gives that answer."""
     model_version: int
+    mode: Mode = "car"
+    off_map: bool = False
+    """Whether this node's `map` has no id for the road, so that `segment` is the network's."""
 
 
 class Withheld(msgspec.Struct, frozen=True):
@@ -75,6 +78,8 @@ class Withheld(msgspec.Struct, frozen=True):
     why: Literal["private_area", "trip_end", "not_sharing"]
     contexts: int
     """How many it knows well enough to answer for its own rider."""
+    off_map: bool = False
+    """As in `Shared`."""
 
 
 class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -134,3 +139,12 @@ class Status(msgspec.Struct, frozen=True):
     """Whether erased trips are still on the disk."""
     warnings: list[str] = []
     map_ragged: bool = False
+    edition: int = 0
+    """The number of the signed edition in force, or 0 if the network has none."""
+    network_map: str = ""
+    """The digest of the map in force. `map_digest` is that of `map`, whose ids the apps use."""
+    calendar_digest: str = ""
+    needs_restart: list[str] = []
+    """The settings that the last reload found changed, and could not apply."""
+    overruled: list[str] = []
+    """The config's calendar settings that differ from the network's, and so have no effect."""

@@ -47,6 +47,7 @@ def status(
         "model": f"version {now.model_version}, {now.contexts:,} contexts shared",
         "controls": describe_controls(now.controls),
         "map": f"{now.map}, digest {now.map_digest}",
+        "edition": f"{now.edition or 'none published'}; the network's map is {now.network_map}",
         "today": f"{now.today} in {now.time_zone}",
         "certificate": f"until {now.certificate_expires}",
     }
@@ -106,12 +107,20 @@ def init(config: ConfigOption = None, api: ApiOption = None, token: TokenOption 
 
 
 def reload(config: ConfigOption = None, api: ApiOption = None, token: TokenOption = None) -> None:
-    """Have a node read its map, certificates and revocation list again, now."""
+    """Have a node read its config, map, edition and credentials again, now.
+
+    It exits with 1 if a changed setting needs a restart.
+    """
     with connect(config, api, token) as client:
         now = client.reload()
-    typer.echo(f"Reloaded. The certificate of {now.node} lasts until {now.certificate_expires}.")
+    ignored = [f"{name} needs a restart" for name in now.needs_restart]
+    ignored += [f"{name} is overruled by the network" for name in now.overruled]
+    done = f"Not all is applied: {', '.join(ignored)}." if ignored else "Reloaded."
+    typer.echo(f"{done} The certificate of {now.node} lasts until {now.certificate_expires}.")
     for warning in now.warnings:
-        typer.echo(f"warning: {warning}")
+        typer.echo(f"warning: {printable(warning)}")
+    if now.needs_restart:
+        raise typer.Exit(1)
 
 
 def describe_controls(controls: Controls) -> str:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from functools import cache, reduce
 from operator import or_
 from types import GenericAlias
-from typing import Any, Final, Generic, TypeVar
+from typing import Any, Final, Generic, Protocol, TypeVar
 
 import msgspec
 
@@ -26,6 +26,18 @@ def _decoders(kinds: tuple[type, ...]) -> tuple[Callable[[Any], Any], Callable[[
     return msgspec.msgpack.Decoder(union).decode, msgspec.msgpack.Decoder(many).decode
 
 
+class Guest(Protocol):
+    """It sends messages of its own over the owner's links, and neither opens nor ends any."""
+
+    @property
+    def handlers(self) -> Mapping[type, Callable[[Any, Any], None]]: ...
+
+    def linked(self, link: Link) -> None:
+        """Before the owner hears of it, so that what it sends comes first on the stream."""
+
+    def unlinked(self, link: Link) -> None: ...
+
+
 class Endpoint(Shared, Generic[L]):
     """Fill `handlers` through `handle` before any input arrives."""
 
@@ -44,6 +56,7 @@ class Endpoint(Shared, Generic[L]):
         self.on_answer: Callable[[Address], None] = lambda address: None
         self.on_nudge: Callable[[Address, int], None] = lambda address, token: None
         self.on_link: Callable[[str, bool], None] = lambda peer, is_open: None
+        self._guest: Guest | None = None
         self._name = name
         self._wire = wire
         self._make_link = make_link
@@ -52,7 +65,14 @@ class Endpoint(Shared, Generic[L]):
     def handle(self, handlers: Mapping[type, Callable[[L, Any], None]]) -> None:
         """The keys are the message types that peers may send: tagged msgspec structs."""
         self.handlers = dict(handlers)
-        self.decode, self.decode_many = _decoders(tuple(handlers))
+        if self._guest is not None:
+            self.handlers.update(self._guest.handlers)
+        self.decode, self.decode_many = _decoders(tuple(self.handlers))
+
+    def share_with(self, guest: Guest) -> None:
+        """Before any link opens."""
+        self._guest = guest
+        self.handle(self.handlers)
 
     def dial(self, address: Address, brief: bool = False) -> None:
         if address not in self.dialling:
@@ -79,6 +99,8 @@ class Endpoint(Shared, Generic[L]):
             self.drop(old)
         link = session.receiver = self.links[session.name] = self._make_link(self, session)
         self.on_link(link.name, True)
+        if self._guest is not None:
+            self._guest.linked(link)
         self.owner.linked(link)
 
     def _wins(self, old: Link, new: Session) -> bool:
@@ -91,8 +113,7 @@ class Endpoint(Shared, Generic[L]):
         """End a link, but try for a moment to deliver what its stream still holds."""
         if link.open:
             link.open = False
-            del self.links[link.name]
-            self.on_link(link.name, False)
+            self._forget(link)
             if link.drained:
                 link.release()
 
@@ -101,9 +122,14 @@ class Endpoint(Shared, Generic[L]):
         link.open = False
         link.release()
         if was_open:
-            del self.links[link.name]
-            self.on_link(link.name, False)
+            self._forget(link)
             self.owner.unlinked(link)
+
+    def _forget(self, link: L) -> None:
+        del self.links[link.name]
+        self.on_link(link.name, False)
+        if self._guest is not None:
+            self._guest.unlinked(link)
 
     def probe_callers(self, silent_s: float) -> None:
         """So that the links of callers who have vanished end."""

@@ -6,15 +6,15 @@ import json
 import os
 import tomllib
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Final
 from urllib.parse import urlsplit
-from zoneinfo import ZoneInfo
 
 import msgspec
 
 from hivewise.api.errors import HivewiseError
 from hivewise.files.numbers import DecimalMark
 from hivewise.model.calendar import Calendar
+from hivewise.model.context import Mode
 from hivewise.routing.interface import Kind
 
 
@@ -34,7 +34,7 @@ class Config(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 ):
     map: Path
-    """The public map. Every node of a city should have the same one."""
+    """The map whose ids this node's apps use: a segments CSV, a built map or an edition."""
     time_zone: str
     """The city's, such as Europe/Copenhagen. The machine's own zone is never used."""
     seeds: tuple[str, ...]
@@ -68,18 +68,14 @@ class Config(
     off since those guard a rider. The lab turns it on: see journal/hold-back.md."""
     weekend: tuple[str, ...] = ("sat", "sun")
     holidays: tuple[dt.date, ...] = ()
-    """They count as weekend days. Every node of a city should have the same calendar."""
+    """They count as weekend days. An edition's calendar, or else the boxes', overrules this one."""
     public_api: PublicApi | None = None
+    mode: Mode | None = None
+    """Of the observations that name none. Without it they are a car's, unless they look walked."""
 
     def __post_init__(self) -> None:
         try:
-            ZoneInfo(self.time_zone)
-        except (KeyError, ValueError, OSError):
-            raise ConfigError(
-                f"time_zone: {self.time_zone!r} is not a zone name like Europe/Copenhagen"
-            ) from None
-        try:
-            Calendar.of(self.weekend)
+            Calendar.of(self.weekend, zone=self.time_zone)
         except ValueError as error:
             raise ConfigError(str(error)) from None
         if self.made_up_trips and self.today is None:
@@ -100,16 +96,44 @@ class Config(
 
     @property
     def calendar(self) -> Calendar:
-        return Calendar.of(self.weekend, self.holidays)
+        return Calendar.of(self.weekend, self.holidays, self.time_zone)
+
+    def today_by(self, calendar: Calendar) -> dt.date:
+        return self.today or dt.datetime.now(calendar.clock).date()
 
     def city_today(self) -> dt.date:
-        return self.today or dt.datetime.now(ZoneInfo(self.time_zone)).date()
+        return self.today_by(self.calendar)
 
     def advertised(self) -> str | None:
         """A phone only dials out unless told otherwise. A fog box may use what it binds."""
         if self.advertise is None and self.kind == "fog":
             return None if is_wildcard(split_address(self.bind)[0]) else self.bind
         return self.advertise
+
+
+class FileConfig(Config, frozen=True, kw_only=True):
+    """It knows its file, so that a reload can read that again."""
+
+    file: Path
+
+
+RELOADED: Final = (
+    "map", "map_decimal", "map_ragged", "time_zone", "weekend", "holidays", "mode", "seeds",
+    "relay",
+)  # fmt: skip
+"""The settings that a reload applies. Any other needs a restart."""
+
+
+def reread(config: Config) -> tuple[Config, list[str]]:
+    """With what a reload can apply of its file, and the changed settings that it cannot."""
+    if not isinstance(config, FileConfig):
+        return config, []
+    new, old = (msgspec.structs.asdict(each) for each in (load_config(config.file), config))
+    changed = {name: value for name, value in new.items() if value != old[name]}
+    applied = {name: value for name, value in changed.items() if name in RELOADED}
+    if config.advertised() is None:  # it cannot relay before it has an address
+        applied.pop("relay", None)
+    return msgspec.structs.replace(config, **applied), [n for n in changed if n not in applied]
 
 
 def split_address(text: str, setting: str = "address") -> tuple[str, int]:
@@ -162,7 +186,8 @@ def load_config(path: str | Path) -> Config:
 
     try:
         settings = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
-        return msgspec.convert(settings, Config, dec_hook=beside)
+        config = msgspec.convert(settings, Config, dec_hook=beside)
+        return FileConfig(**msgspec.structs.asdict(config), file=Path(path).absolute())
     except OSError as error:
         raise ConfigError(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
@@ -174,6 +199,7 @@ def load_config(path: str | Path) -> Config:
 def write_config(config: Config, path: Path) -> None:
     """Only what differs from the defaults is written."""
     settings = msgspec.to_builtins(config, enc_hook=path_text)
+    settings.pop("file", None)
     for name, value in settings.pop("public_api", {}).items():
         settings[f"public_api.{name}"] = value
     # These strings, numbers, booleans and arrays are spelt alike in JSON and TOML.

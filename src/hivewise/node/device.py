@@ -2,7 +2,6 @@
 
 import asyncio
 import datetime as dt
-import gc
 import logging
 import socket
 import time
@@ -11,9 +10,9 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Final, TypeVar
-from zoneinfo import ZoneInfo
 
 import msgspec
+from msgspec.structs import replace
 
 import hivewise
 from hivewise.api.device import (
@@ -28,21 +27,24 @@ from hivewise.api.device import (
 )
 from hivewise.api.encoding import encode
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError, Unavailable
-from hivewise.files.maps import read_map
 from hivewise.files.table import FileError
 from hivewise.model.aliases import alias
 from hivewise.model.areas import Area
+from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import Context, describe_slot, slot_distance, split
+from hivewise.model.context import Context, Mode, describe_slot, mode_of, slot_distance, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
-from hivewise.node.config import Config, join_address, path_text
+from hivewise.node.config import Config, ConfigError, join_address, path_text, reread
+from hivewise.node.editions.following import Following
 from hivewise.node.hooks import Hooks
+from hivewise.node.ids import AppIds
 from hivewise.node.runtime.desk import Desk
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.peering import Peering
 from hivewise.node.store.archive import Archive
 from hivewise.node.store.store import Receipt, StoreError, StoreUnwritable
+from hivewise.node.threads import in_thread
 from hivewise.pki.certs import CertificateError, Credentials, date_text
 from hivewise.routing import interface as routing
 
@@ -57,11 +59,15 @@ _Result = TypeVar("_Result")
 _log = logging.getLogger(__name__)
 
 
+def _with_mode(observations: Sequence[Observation], mode: Mode) -> list[Observation]:
+    return [each if each.mode else replace(each, mode=mode) for each in observations]
+
+
 class Device:
     def __init__(
         self,
         config: Config,
-        city: CityMap,
+        editions: Following,
         credentials: Credentials,
         archive: Archive,
         sock: socket.socket,
@@ -69,23 +75,26 @@ class Device:
         hooks: Hooks,
     ) -> None:
         self.config = config
-        self.city = city
+        self.editions = editions
         self.archive = archive
-        self.zone = ZoneInfo(config.time_zone)
         self.driver = Driver(sock, hooks)
-        self.desk = Desk(credentials.name, city, config, self.driver, hooks.observer)
+        ids, calendar = editions.ids, editions.held.calendar
+        self.desk = Desk(credentials.name, ids, calendar, config, self.driver, hooks.observer)
         self.peering = Peering(
-            config, city, credentials, archive, self.desk, sock, make_router, hooks
+            config, editions, credentials, archive, self.desk, sock, make_router, hooks
         )
         self._store = archive.store
         self.desk.withheld = self._withheld_answer
         self.desk.own_nearby = self._own_nearby
+        editions.turn, editions.on_doubt = self.driver, self.desk.doubt
+        editions.authorities = lambda: self.peering.credentials.authorities
+        self._needs_restart: list[str] = []
         self._hooks = hooks
         self._changing = asyncio.Lock()
         self._moving = asyncio.Lock()
         """Held to join, and by a suspension to leave: that cannot wait for `_changing`."""
         self._suspensions = 0
-        """How many have yet to reach the store."""
+        """How many have yet to reach the store, and any change of the network's ids."""
         self._trips_turn = asyncio.Lock()
         """Keeps observations and erasures in the order in which they came."""
         self._store_changed = asyncio.Event()
@@ -102,12 +111,27 @@ class Device:
         self.archive.on_stepped = lambda steps: self._hooks.published(self.archive.model, steps)
         await self._join()
         self._tasks |= {asyncio.create_task(self._keep_up()), asyncio.create_task(self._tend())}
+        self.editions.start(self._adopt)
 
     async def stop(self) -> None:
         for task in self._tasks:
             task.cancel()
+        await self.editions.stop()
         async with self._changing:
             await self.peering.leave()
+
+    @property
+    def ids(self) -> AppIds:
+        return self.desk.ids
+
+    @property
+    def city(self) -> CityMap:
+        """The network's map, in permanent ids."""
+        return self.desk.ids.city
+
+    @property
+    def zone(self) -> dt.tzinfo:
+        return self.desk.calendar.clock
 
     @property
     def controls(self) -> Controls:
@@ -176,12 +200,14 @@ class Device:
         except routing.AlreadyInitialised:
             raise Conflict("this network was initialised before; init is for once only") from None
 
-    async def observe(self, observations: Sequence[Observation], city: CityMap) -> Receipt:
-        """`city` is the map that the node had when the call began."""
+    async def observe(self, observations: Sequence[Observation], ids: AppIds) -> Receipt:
+        """`ids` are those that the apps had when the call began."""
         async with self._trips_turn:
-            if (today := self.config.city_today()) != self._store.today:
+            if (mode := self.config.mode) is not None:
+                observations = await in_thread(_with_mode, observations, mode)
+            if (today := self.desk.today) != self._store.today:
                 await self._change(partial(self._store.tend, today))
-        receipt = await self.archive.add(observations, city)
+        receipt = await self.archive.add(observations, ids)
         if receipt.conflict is None:
             self._hooks.acknowledged(observations)
         if self._store.held_back:
@@ -202,11 +228,10 @@ class Device:
         return areas
 
     async def erase_trips(self, erasure: Erasure) -> Erased:
-        city = self.city
+        began_with = self.ids
 
         def erase() -> Erased:
-            if error := self.archive.overtaken(city, erasure.segments or ()):
-                raise error
+            self.archive.ids.check_unchanged(began_with, erasure.segments or ())
             return self._store.erase(erasure)
 
         async with self._trips_turn:
@@ -214,12 +239,21 @@ class Device:
             return await self._change(erase)
 
     async def withheld(self) -> list[Withheld]:
-        return await self.archive.call(self._store.withheld)
+        return await self.archive.call(self._withheld)
+
+    def _withheld(self) -> list[Withheld]:
+        named = ((road, self._own_id(road.segment)) for road in self._store.withheld())
+        return [replace(road, segment=id, off_map=off_map) for road, (id, off_map) in named]
+
+    def _own_id(self, segment: int) -> tuple[int, bool]:
+        """On the store's thread. A road that the apps have no id for is listed all the same."""
+        id = self.archive.ids.own(segment)
+        return (segment, True) if id is None else (id, False)
 
     def _withheld_answer(self, context: Context) -> routing.Outcome | None:
         """Under the device's own name, since no other device sees it."""
         own = self._store.withheld_model(context)
-        if own is None or self._store.city is not self.city:  # it may be by the next map's ids
+        if own is None:
             return None
         ((known, estimate),) = own.estimates.items()
         answer = routing.Answer(self.peering.credentials.name, own.version_of(known), estimate)
@@ -230,9 +264,9 @@ class Device:
     def _own_nearby(self, context: Context) -> tuple[int, routing.Answer] | None:
         """No keeper sends a query back to its asker, though that may be the road's only expert."""
         segment, slot = split(context)
-        own, misleads = self._store.published_model(segment), self.desk.calendars.misleads
-        others = [other for other in own.estimates if other != context and not misleads(other)]
-        if not others or self._store.city is not self.city:
+        own, mode = self._store.published_model(segment), mode_of(slot)
+        others = [c for c in own.estimates if c != context and mode_of(split(c)[1]) == mode]
+        if not others:
             return None
         near = min(others, key=lambda other: slot_distance(slot, split(other)[1]))
         name = self.peering.credentials.name
@@ -247,61 +281,102 @@ class Device:
         by_segment: defaultdict[int, list[Context]] = defaultdict(list)
         for context in model.estimates:
             by_segment[split(context)[0]].append(context)
-        text = bytearray()
+        text, zone_of = bytearray(), self._store.city.zone_of
         for segment in sorted(by_segment):
-            name = credentials.name
+            name, (id, off_map) = credentials.name, self._own_id(segment)
             if self.config.kind == "phone":
-                name = alias(credentials.identity.alias_key, self.city.zone_of.get(segment, 0))
+                name = alias(credentials.identity.alias_key, zone_of.get(segment, 0))
             for context in sorted(by_segment[segment]):
                 e = model.estimates[context]
-                days, hour, weather = describe_slot(split(context)[1])
+                days, hour, weather = describe_slot(slot := split(context)[1])
                 figures = e.seconds, e.low_s, e.high_s, e.confidence, e.count
                 version = model.version_of(context)
-                row = Shared(segment, days, hour, weather, *figures, name, version)
+                row = Shared(
+                    id, days, hour, weather, *figures, name, version, mode_of(slot), off_map
+                )
                 text += b"," + encode(row)
         return msgspec.Raw(b"".join((b"[", memoryview(text)[1:], b"]")))
 
     async def reload(self) -> None:
-        """Reads the credentials and the map again. One that is unusable stays as it was."""
+        """Reads the credentials, the config and the map again. What is unusable stays as it was."""
         try:
             await self.peering.reload_credentials()
         finally:
-            await self._reload_map()
+            await self._reload_config()
 
     def try_reload(self) -> None:
         self._tasks.add(task := asyncio.create_task(self._try_reload()))
         task.add_done_callback(self._tasks.discard)
 
     async def _try_reload(self) -> None:
-        for part in (self.peering.reload_credentials, self._reload_map):
+        for part in (self.peering.reload_credentials, self._reload_config):
             try:
                 await part()
             except (HivewiseError, CertificateError) as error:
                 _log.error("not reloaded: %s", error)
 
-    async def _reload_map(self) -> None:
-        """Zones and their keepers follow the map, so the node leaves and joins again."""
+    async def _reload_config(self) -> None:
+        try:
+            config, self._needs_restart = await in_thread(reread, self.config)
+            await self.editions.reload(config)
+        except (ConfigError, FileError) as error:
+            raise BadRequest(f"keeping the old map and settings: {error}") from None
         async with self._changing:
-            try:
-                city = await self.archive.call(
-                    lambda: read_map(self.config.map, self.config.map_decimal).indexed()
-                )
-            except FileError as error:
-                raise BadRequest(f"keeping the old map: {error}") from None
-            if city.digest != self.city.digest:
-                await self.peering.leave()
+            relayed = self.controls.relay
+            self.config = self.desk.config = config
+            await self.peering.reconfigure(config)
+            if self.controls.relay != relayed:
+                self.peering.allow_relay(not relayed)
+        for warning in self._config_warnings():
+            _log.warning("%s", warning)
+        await self.editions.take_given()
+
+    def _config_warnings(self) -> list[str]:
+        changed = [
+            f"{name} has changed in the config; restart to apply it" for name in self._needs_restart
+        ]
+        return changed + self.editions.warnings()
+
+    async def _adopt(self, ids: AppIds, calendar: Calendar) -> None:
+        """With a map that was built after the last, the node goes on serving. With any other the
+        ids mean other roads, so it leaves the network and joins again."""
+        before = self.ids, self.desk.calendar
+        goes_on = self.city.digest in ids.city.lineage
+        try:
+            async with nullcontext() if goes_on else self._outside():
+                self._go_by(ids, calendar)
                 try:
-                    await self.archive.set_map(city)
+                    await self.archive.follow(ids, calendar)
                 except StoreError as error:
-                    raise Unavailable(f"keeping the old map: {error}") from None
-                finally:
-                    self.city = self.desk.city = self.peering.city = self._store.city
-                    self._store_changed.set()
-                    await self._join()
-                _log.info("loaded map %s, with %d segments", city.digest, len(city.segments))
-                for warning in self._store.warnings:
-                    _log.warning("%s", warning)
-                gc.collect()  # the old router's cycles hold the old map, and full rounds are rare
+                    async with self._outside():
+                        self._go_by(*before)
+                    raise Unavailable(f"keeping the old map and calendar: {error}") from None
+        finally:
+            self._store_changed.set()
+        _log.info(
+            "edition %d: map %s, calendar %s", ids.city.edition, ids.city.digest, calendar.digest
+        )
+        for warning in self._store.warnings:
+            _log.warning("%s", warning)
+
+    def _go_by(self, ids: AppIds, calendar: Calendar) -> None:
+        is_new = ids.city is not self.city
+        self.desk.follow(ids, calendar)
+        if is_new and self.desk.router is not None:
+            with self.driver:
+                self.desk.router.set_city(ids.city)
+
+    @asynccontextmanager
+    async def _outside(self) -> AsyncIterator[None]:
+        """Leaves the network for the block, and then joins again."""
+        self._suspensions += 1
+        try:
+            async with self._moving:
+                await self.peering.leave()
+            yield
+        finally:
+            self._suspensions -= 1
+            await self._join()
 
     def status(self) -> Status:
         role = "suspended" if self._store.wishes.suspended else "offline"
@@ -310,6 +385,7 @@ class Device:
             with self.driver:
                 routed = self.desk.router.status()
         admitted = self.peering.admitted
+        warnings = self.peering.warnings() + self._config_warnings()
         return Status(
             node=self.peering.credentials.name,
             kind=self.config.kind,
@@ -322,23 +398,29 @@ class Device:
             neighbours=routed.neighbours,
             advertised=self.peering.address and join_address(*self.peering.address),
             map=path_text(self.config.map),
-            time_zone=self.config.time_zone,
+            time_zone=self.desk.calendar.zone,
             today=self.desk.today.isoformat(),
             controls=self.controls,
             certificate_expires=date_text(self.peering.credentials.expires_at),
             version=hivewise.__version__,
             gauges=routed.gauges,
             counters={**routed.counters, **self.driver.counters, **self.peering.counters},
-            map_digest=self.city.digest,
+            map_digest=self.ids.map.digest,
             map_decimal=self.config.map_decimal,
             held_back=self._store.held_back,
             erase_pending=self._store.delay is not None,
-            warnings=self.peering.warnings() + routed.warnings + self._store.warnings,
+            warnings=warnings + routed.warnings + self._store.warnings,
+            map_ragged=self.config.map_ragged,
+            edition=self.editions.held.signed.edition.number,
+            network_map=self.city.digest,
+            calendar_digest=self.desk.calendar.digest,
+            needs_restart=self._needs_restart,
+            overruled=list(self.editions.overruled()),
         )
 
     async def _join(self) -> None:
         async with self._moving:
-            if not (self._store.wishes.suspended or self._suspensions):
+            if not (self.desk.router or self._store.wishes.suspended or self._suspensions):
                 await self.peering.join(self.controls.relay)
 
     async def _change(self, work: Callable[[], _Result]) -> _Result:
@@ -366,6 +448,8 @@ class Device:
                     await self.peering.keep_up()
                     if self.desk.router is None:
                         await self._join()
+                with suppress(HivewiseError):  # it is among the warnings
+                    await self.editions.take_given()
             except Exception:
                 _log.exception("upkeep failed")
             status = self.status()
@@ -387,7 +471,7 @@ class Device:
                 continue
             began = time.monotonic()
             try:
-                await self._change(partial(self._store.tend, self.config.city_today()))
+                await self._change(partial(self._store.tend, self.desk.today))
             except Exception:
                 _log.exception("the store's upkeep failed")
             tended_at = time.monotonic()

@@ -29,11 +29,11 @@ from hivewise.files.numbers import MAX_EXACT
 from hivewise.files.observations import not_on_map, parse_observation
 from hivewise.files.times import period_edge
 from hivewise.model.areas import Area
-from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
 from hivewise.node.device import Device
 from hivewise.node.http import bodies
+from hivewise.node.ids import AppIds
 from hivewise.node.runtime.planning import plan
 
 MAX_OBSERVATIONS: Final = 100_000
@@ -44,8 +44,8 @@ class Upload(NamedTuple):
     observations: list[Observation]
     unknown: list[int]
     """Their segments that are not on the map."""
-    city: CityMap
-    """The map by which they were read."""
+    ids: AppIds
+    """The ids by which they were read."""
     itemize: bool
     bad: dict[int, str]
     """As in `Itemized`. Any other upload ends at its first bad row."""
@@ -95,7 +95,7 @@ async def observe(device: Device, upload: Upload) -> Stored:
     """Store observations: all of them, durably, or none."""
     if upload.bad:
         return Itemized(0, 0, bad=upload.bad)
-    receipt = await device.observe(upload.observations, upload.city)
+    receipt = await device.observe(upload.observations, upload.ids)
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
@@ -106,14 +106,14 @@ async def observe(device: Device, upload: Upload) -> Stored:
 async def read_upload(body: AsyncIterator[bytes], device: Device, *, itemize: bool) -> Upload:
     """As the body comes."""
     try:
-        return await _read_observations(body, device.city, device.zone, itemize)
+        return await _read_observations(body, device.ids, device.zone, itemize)
     except ValueError as error:
         kind = type(error) if isinstance(error, BadRequest) else BadRequest
         raise kind(f"{error}; nothing was stored") from None
 
 
 async def _read_observations(
-    body: AsyncIterator[bytes], city: CityMap, zone: tzinfo, itemize: bool
+    body: AsyncIterator[bytes], ids: AppIds, zone: tzinfo, itemize: bool
 ) -> Upload:
     observations: list[Observation] = []
     unknown, sent_as_numbers = set(), set()
@@ -130,7 +130,7 @@ async def _read_observations(
         for item in items:
             try:
                 o = parse_observation(item, zone)
-                if (road := city.segments.get(o.segment)) is None:
+                if (road := ids.road(o.segment)) is None:
                     unknown.add(o.segment)
                 else:
                     check_possible(road, o.seconds)
@@ -141,12 +141,12 @@ async def _read_observations(
             for id in (o.segment, o.next_segment or 0):
                 if abs(id) > MAX_EXACT and id in item.values():
                     sent_as_numbers.add(id)
-    check_not_rounded(list(sent_as_numbers), city)
+    check_not_rounded(list(sent_as_numbers), ids.map)
     # A new road comes among old ones. If none is known, the ids or the map are simply wrong.
     if not bad and all(o.segment in unknown for o in observations):
         for place, o in enumerate(observations):
-            refuse(place, not_on_map(o.segment, city))
-    return Upload(observations, sorted(unknown), city, itemize, bad)
+            refuse(place, not_on_map(o.segment, ids.map))
+    return Upload(observations, sorted(unknown), ids, itemize, bad)
 
 
 async def init(device: Device, _: None) -> Status:
@@ -210,7 +210,7 @@ async def notify(device: Device, notice: Notice) -> Status:
 
 
 async def reload(device: Device, _: None) -> Status:
-    """Read the map, the certificates and the revocation list again."""
+    """Read the config, the map, any edition and the credentials again."""
     await device.reload()
     return device.status()
 

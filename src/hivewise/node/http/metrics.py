@@ -39,6 +39,7 @@ class _Metrics(Collector):
         )
         for name, meaning, value in (
             ("ready", "1 once joined, with this device's offers delivered.", status.ready),
+            ("edition", "The number of the edition in force, or 0.", status.edition),
             ("neighbours", "Linked peers.", len(status.neighbours)),
             ("other_maps", "Neighbours whose map differs.", gauges.pop("other_maps", 0)),
             ("lag_seconds", "Input's wait for the processor.", device.driver.agenda.lag_s),

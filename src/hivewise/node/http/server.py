@@ -260,7 +260,7 @@ async def _argument(call: Call, request: web.Request, device: Device) -> object:
         if not call.public:
             json.loads(body, object_pairs_hook=bodies.without_repeats)
         if "segments" in getattr(call.takes, "__struct_fields__", ()):
-            body = _with_numbered_segments(body, device.city)
+            body = _with_numbered_segments(body, device.ids.map)
         return msgspec.json.decode(body, type=call.takes)
     except BadRequest:
         raise

@@ -28,8 +28,11 @@ class Names:
         self._failures: dict[str, str] = {}
         self._lookups: dict[str, asyncio.Task[None]] = {}
 
-    async def look_up(self) -> None:
+    async def look_up(self, seeds: tuple[str, ...] | None = None) -> None:
         """Lookups that outlast the wait go on, and take effect when they end."""
+        if seeds is not None and seeds != self._seeds:
+            self._seeds, self._failures = seeds, {}
+            self._list_seeds()
         for text in filter(None, (*self._seeds, self._advertised)):
             host, port = split_address(text)
             if (numeric := self._numeric(host)) is not None:
@@ -63,10 +66,13 @@ class Names:
             self._note(text, [(str(address[0]), port) for *_, address in found])
         self._lookups.pop(text, None)
 
-    def _note(self, text: str, addresses: list[Address]) -> None:
-        self._found[text] = addresses
+    def _list_seeds(self) -> None:
         seeds = (each for seed in self._seeds for each in self._found.get(seed, ()))
         self.seeds[:] = dict.fromkeys(seeds)
+
+    def _note(self, text: str, addresses: list[Address]) -> None:
+        self._found[text] = addresses
+        self._list_seeds()
         if text == self._advertised:
             own = [(host, port or self._port) for host, port in addresses if not is_wildcard(host)]
             if own and self.own not in own:

@@ -13,7 +13,6 @@ from hivewise.api import stream
 from hivewise.api.errors import BadRequest
 from hivewise.api.frames import Frames
 from hivewise.api.replies import Reply
-from hivewise.model.context import with_mode
 from hivewise.node.runtime import syscalls
 from hivewise.node.runtime.desk import Desk, invalid
 from hivewise.node.runtime.driver import Driver, Output
@@ -134,7 +133,7 @@ class AskStream(Frames):
                 raise BadRequest(f"hour must be from 0 to 23, and hop_limit to {MAX_HOP_LIMIT}")
             if not isfinite(left_s - waited_s):
                 raise BadRequest("left_s and sent must be finite")
-            context = desk.context(segment, hour, weather, date) + with_mode(0, mode)
+            context = desk.context(segment, hour, weather, date, mode)
         except ValueError as error:
             self._replies.add(invalid(tag, error))
             return

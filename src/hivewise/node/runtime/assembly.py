@@ -12,9 +12,9 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from hivewise import _build
-from hivewise.files.maps import read_map
 from hivewise.node.config import Config, ConfigError, join_address, split_address
 from hivewise.node.device import Device
+from hivewise.node.editions.following import Following
 from hivewise.node.folder import Folder, replace
 from hivewise.node.hooks import Hooks
 from hivewise.node.http.connections import prepare_for_many_connections
@@ -47,17 +47,16 @@ async def serve(
     """Runs a node on the current event loop. Leaving the block says goodbye to its peers."""
     folder, hooks = Folder(config.data), hooks or Hooks()
     async with AsyncExitStack() as closing:
-        city = read_map(config.map, config.map_decimal).indexed()
         credentials = Credentials.load(config.credentials)
         with _setting("data", config.data):
             closing.enter_context(folder.lock())
             token, ask_token = folder.token(), folder.token("ask-token")
-        archive = await Archive.load(config, city, hooks)
+        editions = Following(config, credentials.authorities)
+        archive = await Archive.load(config, editions.ids, editions.held.calendar, hooks)
         closing.push_async_callback(archive.close)
         with _setting("bind", config.bind):
             sock = open_socket(split_address(config.bind), config.advertised() is not None)
-        device = Device(config, city, credentials, archive, sock, router or Peer, hooks)
-        del city  # or this frame would keep the first map after a reload
+        device = Device(config, editions, credentials, archive, sock, router or Peer, hooks)
         device.desk.admitted = lambda: device.peering.admitted
         closing.callback(device.driver.close)
         closing.push_async_callback(device.peering.close)
@@ -97,7 +96,7 @@ async def _listen_locally(
 
 
 def run(config: Config, *, router: RouterFactory | None = None, hooks: Hooks | None = None) -> None:
-    """Takes over the process until SIGTERM or SIGINT. SIGHUP reloads map and credentials."""
+    """Takes over the process until SIGTERM or SIGINT. SIGHUP reloads its files."""
 
     async def main() -> None:
         loop, stop = asyncio.get_running_loop(), asyncio.Event()

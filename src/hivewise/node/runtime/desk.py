@@ -4,33 +4,33 @@ import asyncio
 import datetime as dt
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from random import Random
 from typing import Final
-from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
-from hivewise.api.errors import BadRequest
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import Question, check_question, time_of_day
 from hivewise.api.replies import Reason, Reply
 from hivewise.model.calendar import Calendar
-from hivewise.model.citymap import CityMap
 from hivewise.model.context import (
     DAYS,
+    MODES,
     SLOT_BITS,
     WEATHERS,
     Context,
+    Mode,
     Weather,
     slot_distance,
     slot_of,
     split,
 )
 from hivewise.node.config import Config
+from hivewise.node.editions.disputes import EVERY_DAY
 from hivewise.node.http.deadline import Deadline, question_margin_s
-from hivewise.node.runtime.calendars import Calendars
+from hivewise.node.ids import AppIds, RetiredRoad
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.withheld import better_of
 from hivewise.node.runtime.workload import Workload
@@ -50,7 +50,7 @@ _ID_BITS: Final = 53  # what JavaScript keeps exact
 _WITH_NEARBY: Final = ("unknown", "catching_up", "expert_lost")  # as keepers give it
 
 _SLOTS: Final = {
-    days: {w: bytes([slot_of(days, hour, w) for hour in range(24)]) for w in WEATHERS}
+    days: {m: {w: [slot_of(days, h, w, m) for h in range(24)] for w in WEATHERS} for m in MODES}
     for days in DAYS
 }
 _wall_clock: Final = time.time
@@ -69,8 +69,7 @@ class _Asked:
         """What was asked, if the rider's own knowledge may be added to the outcome."""
         self.date: dt.date | None = None
         """None for today."""
-        self._desk, self._calendar = desk, desk.calendars.calendar
-        self._query_id, self._zone = query_id, desk.calendars.zone
+        self._desk, self._query_id, self._calendar = desk, query_id, desk.calendar
         self._done: Callable[[Reply], None] | None = done
 
     def __call__(self, outcome: Outcome) -> None:
@@ -78,11 +77,10 @@ class _Asked:
         if done is not None:
             if outcome.answer is None and self.own is None and self.riders_context is not None:
                 outcome = self._with_own_nearby(outcome, self.riders_context)
-            calendars = self._desk.calendars
-            if calendars.others or calendars.calendar is not self._calendar:
-                outcome = self._desk.for_its_date(outcome, self.date, self._calendar, self._zone)
             if self.own is not None:
                 outcome = better_of(outcome, self.own)
+            if self._desk.doubted or self._desk.calendar is not self._calendar:
+                outcome = self._desk.for_its_date(outcome, self.date, self._calendar)
             reply = reply_to(self._query_id, outcome)
             if not self._desk.admitted():
                 _shut_out(reply)
@@ -112,13 +110,18 @@ class Desk:
     def __init__(
         self,
         name: str,
-        city: CityMap,
+        ids: AppIds,
+        calendar: Calendar,
         config: Config,
         driver: Driver,
         observer: Observer | None,
     ) -> None:
-        self._city = city
-        self._on_map = city.zone_of
+        self.ids = ids
+        self.calendar = calendar
+        self.doubted: frozenset[int] = frozenset()
+        """The days, as ordinals, that other nodes may date otherwise."""
+        self._same_ids = ids.same
+        self._zone_of: Callable[[int], int | None] = ids.city.zone_of.get
         self.driver = driver
         self.router: Router | None = None
         """None while the node is not in the network, or is leaving it."""
@@ -130,9 +133,6 @@ class Desk:
         self.waited_s = 0.0
         self.name = name
         self.config = config
-        self.calendars = Calendars(config)
-        self._calendar = self.calendars.calendar
-        """By which today's slots were worked out."""
         self.workload = Workload()
         self._observer = observer
         self._random = Random()
@@ -142,17 +142,14 @@ class Desk:
         self._minute = -1
         self._todays_slots = _SLOTS[DAYS[0]]
 
-    @property
-    def city(self) -> CityMap:
-        return self._city
-
-    @city.setter
-    def city(self, city: CityMap) -> None:
-        self._city, self._on_map = city, city.zone_of
+    def follow(self, ids: AppIds, calendar: Calendar) -> None:
+        self.ids, self._same_ids, self._zone_of = ids, ids.same, ids.city.zone_of.get
+        if calendar != self.calendar:
+            self.calendar, self._minute = calendar, -1
 
     @property
     def today(self) -> dt.date:
-        return self.calendars.today()
+        return self.config.today_by(self.calendar)
 
     @property
     def replies(self) -> Counter[tuple[bool, Reason | None]]:
@@ -160,36 +157,40 @@ class Desk:
         vouched: Counter[tuple[bool, Reason | None]] = Counter({(True, None): self._vouched})
         return vouched + self._others
 
-    def off_map(self, segment: int) -> BadRequest:
-        known = len(self.city.segments)
-        return BadRequest(f"segment {segment} is not among the {known:,} on this node's map")
+    def is_open(self, segment: int) -> bool:
+        """By its permanent id."""
+        return self._zone_of(segment) is not None
 
-    def context(self, segment: int, hour: int, weather: Weather, date: dt.date | None) -> Context:
-        if segment not in self._on_map:
-            raise self.off_map(segment)
-        calendar = self.calendars.calendar
+    def context(
+        self, segment: int, hour: int, weather: Weather, date: dt.date | None, mode: Mode = "car"
+    ) -> Context:
+        """From an app's id. Raises BadRequest, or its kind `RetiredRoad`."""
+        road = segment if self._same_ids else self.ids.permanent(segment)
+        if road is None or not self.is_open(road):
+            raise self.ids.why_not_open(segment)
         if date is not None:
-            return segment << SLOT_BITS | _SLOTS[calendar.days_of(date)][weather][hour]
+            return road << SLOT_BITS | _SLOTS[self.calendar.days_of(date)][mode][weather][hour]
         minute = int(_wall_clock()) // 60  # of the wall clock, which sleep and steps move too
-        if minute != self._minute or calendar is not self._calendar:
-            self._minute, self._todays_slots = minute, _SLOTS[calendar.days_of(self.today)]
-            self._calendar = calendar
-        return segment << SLOT_BITS | self._todays_slots[weather][hour]
+        if minute != self._minute:
+            self._minute, self._todays_slots = minute, _SLOTS[self.calendar.days_of(self.today)]
+        return road << SLOT_BITS | self._todays_slots[mode][weather][hour]
 
-    def for_its_date(
-        self, outcome: Outcome, date: dt.date | None, asked_by: Calendar, asked_in: ZoneInfo
-    ) -> Outcome:
-        """Where its date is in doubt, the network may have answered another question."""
-        bare = outcome.answer is None and outcome.nearby is None and outcome.reason != "unknown"
-        asked_as = asked_by.days_of(date or self.calendars.today(asked_in))
-        if bare or not self.calendars.doubts(date or self.today, asked_as):
+    def doubt(self, days: frozenset[int]) -> None:
+        self.doubted = days
+
+    def doubts(self, date: dt.date | None = None) -> bool:
+        days = self.doubted
+        return bool(days) and (EVERY_DAY in days or (date or self.today).toordinal() in days)
+
+    def for_its_date(self, outcome: Outcome, date: dt.date | None, asked_by: Calendar) -> Outcome:
+        """Where calendars differ, the network may have answered another question."""
+        asked_as = asked_by.days_of(date or self.config.today_by(asked_by))
+        if asked_as != self.calendar.days_of(date or self.today):
+            return Outcome(outcome.path, reason="catching_up", steps=outcome.steps)
+        if outcome.reason not in (None, "unknown") or not self.doubts(date):
             return outcome
-        own = outcome.answer is not None and outcome.answer.node == self.name
-        kept = Outcome(outcome.path, outcome.answer if own else None, "no_route")
-        kept.steps = outcome.steps
-        if kept.answer is not None:
-            kept.best_confidence = kept.answer.estimate.confidence
-        return kept
+        best = None if outcome.answer is None else outcome.answer.estimate.confidence
+        return replace(outcome, reason="catching_up", vouched_by=None, best_confidence=best)
 
     def ask(
         self,
@@ -202,6 +203,7 @@ class Desk:
         waited_s: float = 0.0,
         by_rider: bool = False,
         date: dt.date | None = None,
+        exit: int | None = None,
     ) -> None:
         """Inside a turn. `waited_s` of the time left went by before this node saw the question.
 
@@ -210,7 +212,7 @@ class Desk:
         router = self.router
         asked = _Asked(self, query_id, self.driver.agenda.now - waited_s, done)
         asked.date = date
-        if by_rider and hop_limit and router is not None and not self.calendars.misleads(context):
+        if by_rider and hop_limit and router is not None:
             asked.own, asked.riders_context = self.withheld(context), context
         refusal: RoutingReason
         if router is None:
@@ -225,7 +227,7 @@ class Desk:
         else:
             self._pending[query_id] = asked
             try:
-                router.ask(query_id, context, left_s - waited_s, hop_limit, asked, explain)
+                router.ask(query_id, context, left_s - waited_s, hop_limit, asked, explain, exit)
             except Exception as error:
                 self.driver.fault(error)
                 asked(Outcome([self.name], reason="unavailable"))
@@ -264,11 +266,16 @@ class Desk:
         """`arrived` is a reading of `time.monotonic()`, from which the deadline counts."""
         check_question(question.weather, question.deadline_ms, question.hop_limit)
         hour = time_of_day(question.time).hour
-        context = self.context(question.segment, hour, question.weather, question.date)
+        try:
+            context = self.context(
+                question.segment, hour, question.weather, question.date, question.mode
+            )
+        except RetiredRoad as error:
+            return invalid(self.new_id(), error)
         margin_s = question_margin_s(question.deadline_ms)
         deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
         batch = Batch(self, deadline, question.hop_limit, by_rider, question.explain)
-        batch.ask([context], lambda _: question.date)
+        batch.ask([context], lambda _: question.date, {})
         return (await batch.replies())[context]
 
 
@@ -286,7 +293,10 @@ class Batch:
         self._ends = 0.0
 
     def ask(
-        self, contexts: Sequence[Context], date_of: Callable[[Context], dt.date | None]
+        self,
+        contexts: Sequence[Context],
+        date_of: Callable[[Context], dt.date | None],
+        exits: Mapping[int, int],
     ) -> None:
         """In one turn, so that queries bound for one neighbour share packets."""
         desk, hop_limit, explain = self._desk, self._hop_limit, self._explain
@@ -297,12 +307,12 @@ class Batch:
             for context in contexts:
                 query_id = self._ids[context] = desk.new_id()
                 segment = split(context)[0]
-                if segment in desk.city.zone_of:
-                    end = partial(self._collect, context)
-                    rider, day = self._by_rider, date_of(context)
-                    desk.ask(query_id, context, left_s, hop_limit, explain, end, 0.0, rider, day)
+                end, day = partial(self._collect, context), date_of(context)
+                if desk.is_open(segment):
+                    how = left_s, hop_limit, explain, end, 0.0, self._by_rider
+                    desk.ask(query_id, context, *how, day, exits.get(segment))
                 else:
-                    self._collect(context, invalid(query_id, desk.off_map(segment)))
+                    end(Reply(query_id, "refusal", [], "invalid"))
 
     def _collect(self, context: Context, reply: Reply) -> None:
         self._replies[context] = reply
@@ -323,4 +333,7 @@ class Batch:
 
 
 def invalid(query_id: int, error: Exception) -> Reply:
+    if isinstance(error, RetiredRoad):
+        heirs = error.successors
+        return Reply(query_id, "refusal", [], "retired", detail=str(error), successors=heirs)
     return Reply(query_id, "refusal", [], "invalid", detail=str(error))

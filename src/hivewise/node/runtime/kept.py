@@ -63,6 +63,10 @@ class KeptFile:
         if self._writer is None:
             self._writer = asyncio.create_task(self._write_until_current())
 
+    def write(self, content: bytes) -> None:
+        """At once, for a caller that is off the event loop."""
+        self._write(_digest(content), content)
+
     async def flush(self) -> None:
         """What the disk has refused gets one more try."""
         if self._refused is not None:

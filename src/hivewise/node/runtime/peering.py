@@ -18,8 +18,9 @@ from hivewise.links.handshake import MAX_ANSWERING
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets, lock, unlock
 from hivewise.links.wire import Address
-from hivewise.model.citymap import CityMap
 from hivewise.node.config import Config, ConfigError
+from hivewise.node.editions import choice
+from hivewise.node.editions.following import Following
 from hivewise.node.hooks import Hooks
 from hivewise.node.runtime.addresses import Names
 from hivewise.node.runtime.desk import Desk
@@ -54,7 +55,7 @@ class Peering:
     def __init__(
         self,
         config: Config,
-        city: CityMap,
+        editions: Following,
         credentials: Credentials,
         archive: Archive,
         desk: Desk,
@@ -63,13 +64,10 @@ class Peering:
         hooks: Hooks,
     ) -> None:
         self.credentials = credentials
-        self.city = city
-        """Read at each `join`."""
         self.wire: SecureWire | None = None
         self.on_reload: Callable[[], None] = lambda: None
-        self._config, self._archive = config, archive
+        self._config, self._editions, self._archive = config, editions, archive
         self._desk, self._driver = desk, desk.driver
-        desk.calendars.history_of = archive.store.history_of
         self._make_router, self._hooks = make_router, hooks
         self._names = Names(config, sock)
         self._credentials_stamp = credentials.stamp
@@ -93,12 +91,9 @@ class Peering:
         self._use_file = KeptFile(config.data / "hubs-in-use", stale_is_useful=True)
         self._hubs = KnownHubs(credentials, self._hubs_file.load(), use=self._use_file.load())
         self._hubs.on_unsaved = self._save_hubs
-        calendars_file = KeptFile(config.data / "calendars", stale_is_useful=True)
-        desk.calendars.load(calendars_file.load())
-        desk.calendars.on_unsaved = partial(calendars_file.save, desk.calendars.save)
         self._files = (
             self._memory_file, self._tickets_file, self._lists_file, self._hubs_file,
-            self._use_file, calendars_file,
+            self._use_file,
         )  # fmt: skip
 
     def _save_hubs(self) -> None:
@@ -140,7 +135,8 @@ class Peering:
     def counters(self) -> dict[str, int]:
         """Those of the wire's that belong in a status."""
         counters = {} if self.wire is None else self.wire.counters
-        return {event: counters.get(event, 0) for event in _STATUS_EVENTS}
+        events = {event: counters.get(event, 0) for event in _STATUS_EVENTS}
+        return events | {"map_bytes_fetched": self._editions.fetched_bytes}
 
     def warnings(self) -> list[str]:
         """What is wrong now, or was in the last few minutes."""
@@ -153,7 +149,11 @@ class Peering:
         if self.wire is not None:
             with self._driver:
                 found += self.wire.events.warnings()
-        return found + self._names.warnings() + self._desk.calendars.warnings()
+        return found + self._names.warnings()
+
+    async def reconfigure(self, config: Config) -> None:
+        self._config = config
+        await self._names.look_up(config.seeds)
 
     # Roles
 
@@ -171,6 +171,17 @@ class Peering:
             self.wire.answering = self._is_callable(allowed)
             with self._driver:
                 router.allow_relay(allowed and self.may_relay)
+            self._note_standing()
+
+    def _note_standing(self) -> None:
+        """How far this node's own map and calendar count, until the authority signs some."""
+        if self._config.kind == "fog":
+            self._editions.set_standing(choice.BOX)
+        elif self.wire is None or not self.wire.answering:
+            self._editions.set_standing(choice.PHONE)
+        else:
+            is_listed = self.credentials.name in self._hubs.current.seat_of
+            self._editions.set_standing(choice.LISTED_RELAY if is_listed else choice.RELAY)
 
     def _is_callable(self, relay: bool) -> bool:
         return self.may_relay and (relay or self._config.kind == "fog")
@@ -264,7 +275,7 @@ class Peering:
         model, observer = self._archive.model, self._hooks.observer
         host = routing.Host(
             settings,
-            self.city,
+            self._desk.ids.city,
             model,
             agenda,
             wire,
@@ -275,14 +286,18 @@ class Peering:
             self._hubs,
             self._memory_file.age_s,
             agenda.now - self._first_joined_at,
-            self._desk.calendars,
+            outdated=self._desk.doubts,
+            wall=time.time,
         )
         router = self._desk.router = self._make_router(host)
         if isinstance(endpoint := wire.listener, Endpoint):
             endpoint.on_large_unheeded = wire.check_path
+            endpoint.share_with(self._editions)
+        self._editions.restart(agenda)
         self._joined = settings
         self._check_paths_at = clock() + _CHECK_PATHS_AFTER_S
         self._driver.attach(router, agenda, wire.receive)
+        self._note_standing()
         self._hooks.started(router)
 
     async def keep_up(self) -> None:
@@ -297,6 +312,7 @@ class Peering:
             return
         with self._driver:
             self._hubs.age()
+            self._note_standing()
             if (
                 isinstance(endpoint := self.wire.listener, Endpoint)
                 and router.status().role == "leaf"
@@ -332,6 +348,7 @@ class Peering:
             self._tickets.on_unsaved()
             await asyncio.sleep(GOODBYE_S)
             self._driver.detach()
+            self._editions.restart(self._driver.agenda)
             self.wire = None
             self._revocations.on_change = self._hubs.on_change = lambda: None
         self._names.stop()

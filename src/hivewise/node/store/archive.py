@@ -7,19 +7,18 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import islice
 from typing import Final, Self, TypeAlias, TypeVar
-from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
 from hivewise.api.errors import BadRequest, Unavailable
-from hivewise.model.citymap import CityMap
+from hivewise.model.calendar import Calendar
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
-from hivewise.model.same_road import MapChange, Place
 from hivewise.node.config import Config
 from hivewise.node.hooks import Hooks
+from hivewise.node.ids import AppIds
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Receipt, Store
 from hivewise.node.threads import Worker
@@ -34,11 +33,12 @@ IMPORT_PUBLISHES_S: Final = 1.0
 
 Result = TypeVar("Result")
 _ByZone: TypeAlias = dict[int | None, dict[Context, Estimate | None]]
-_Waiting: TypeAlias = tuple[Sequence[Observation], CityMap, asyncio.Future[Receipt]]
+_Waiting: TypeAlias = tuple[Sequence[Observation], AppIds, asyncio.Future[Receipt]]
 
 
 class Archive:
-    def __init__(self, worker: Worker, store: Store) -> None:
+    def __init__(self, worker: Worker, store: Store, ids: AppIds) -> None:
+        self.ids = ids
         self.store = store
         """Only its properties may be used from the loop."""
         self.model = store.publish_to(self._queue)
@@ -54,20 +54,18 @@ class Archive:
         self._committing: asyncio.Task[None] | None = None
 
     @classmethod
-    async def load(cls, config: Config, city: CityMap, hooks: Hooks) -> Self:
-        zone, freshness = ZoneInfo(config.time_zone), None
+    async def load(cls, config: Config, ids: AppIds, calendar: Calendar, hooks: Hooks) -> Self:
+        zone, freshness = calendar.clock, None
         if config.kind == "phone" and not config.made_up_trips:
             freshness = Freshness(
                 zone, config.today, time_lapse=hooks.time_lapse, hide_ends=config.hide_ends
             )
         worker = Worker("store")
         stamp = config.credentials / "controls-stamp"
-        opening = partial(
-            Store, calendar=config.calendar, zone=zone, freshness=freshness, stamp=stamp
-        )
+        opening = partial(Store, calendar=calendar, zone=zone, freshness=freshness, stamp=stamp)
         try:
-            opened = worker.submit(opening, config.data, city, config.city_today())
-            return cls(worker, await asyncio.wrap_future(opened))
+            opened = worker.submit(opening, config.data, ids.city, config.today_by(calendar))
+            return cls(worker, await asyncio.wrap_future(opened), ids)
         except BaseException:
             worker.shutdown()
             raise
@@ -124,17 +122,23 @@ class Archive:
                 await asyncio.sleep(0)
         self._published_at = time.monotonic()
 
-    async def set_map(self, city: CityMap) -> None:
+    async def follow(self, ids: AppIds, calendar: Calendar) -> None:
         """Observations that came before it are stored first, as their ids are the last map's."""
         await self.catch_up()
-        await self.change(partial(self.store.set_map, city))
+        await self.change(partial(self._follow, ids, calendar))
 
-    async def add(self, observations: Sequence[Observation], city: CityMap) -> Receipt:
-        """Batches that arrive during one commit share the next. `city` is the map of their ids."""
+    def _follow(self, ids: AppIds, calendar: Calendar) -> None:
+        if ids.city.digest != self.store.city.digest:
+            self.store.set_map(ids.city)
+        self.ids = ids
+        self.store.set_calendar(calendar)
+
+    async def add(self, observations: Sequence[Observation], ids: AppIds) -> Receipt:
+        """Batches that arrive during one commit share the next. They are in the apps' ids."""
         if len(self._waiting) >= MAX_WAITING:
             raise Unavailable("too many observations are waiting for the disk")
         receipt: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
-        self._waiting.append((observations, city, receipt))
+        self._waiting.append((observations, ids, receipt))
         if self._committing is None:
             self._committing = asyncio.create_task(self._commit_all())
         return await asyncio.shield(receipt)
@@ -171,20 +175,20 @@ class Archive:
 
     def _store_group(self, group: list[_Waiting]) -> list[Receipt | Exception]:
         """On the worker's thread."""
-        errors = [self.overtaken(city, (o.segment for o in some)) for some, city, _ in group]
-        sound = [some for (some, _, _), error in zip(group, errors, strict=True) if not error]
-        receipts = iter(self.store.add(sound)[0])
-        return [error or next(receipts) for error in errors]
+        batches = [self._in_permanent_ids(some, ids) for some, ids, _ in group]
+        receipts = iter(self.store.add([b for b in batches if not isinstance(b, BadRequest)])[0])
+        return [b if isinstance(b, BadRequest) else next(receipts) for b in batches]
 
-    def overtaken(self, city: CityMap, segments: Iterable[int]) -> BadRequest | None:
-        """The error for a call by one map's ids, if another has since given them other roads."""
-        if (now := self.store.city) is not city:
-            change = MapChange(now)
-            for segment in sorted(set(segments)):
-                road, named = city.segments.get(segment), now.segments.get(segment)
-                if road and not (named and change.find(Place.of(city, road)) is named):
-                    return BadRequest(
-                        f"the map changed during this call, and segment {segment} is no longer"
-                        " the same road; nothing was done. Call again with the new map's ids"
-                    )
-        return None
+    def _in_permanent_ids(
+        self, observations: Sequence[Observation], ids: AppIds
+    ) -> Sequence[Observation] | BadRequest:
+        try:
+            self.ids.check_unchanged(ids, (o.segment for o in observations))
+        except BadRequest as error:
+            return error
+        renamed = []
+        for o in () if self.ids.same else observations:
+            if (permanent := self.ids.permanent(o.segment)) is None:
+                return self.ids.why_not_open(o.segment)
+            renamed.append(replace(o, segment=permanent))
+        return renamed or observations

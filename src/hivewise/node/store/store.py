@@ -385,6 +385,14 @@ class Store:
         self._review(self.today)
         self._stored.save()
 
+    def set_calendar(self, calendar: Calendar) -> None:
+        if calendar != (former := self._stored).state.calendar:
+            former.save()
+            self._zone = calendar.clock
+            self._database.close()
+            self._open(former.city, self.today, calendar)
+            self._stored.succeed(former)
+
     def erase(self, erasure: Erasure) -> Erased:
         """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
         with suppress(StoreError):  # the erasure then waits

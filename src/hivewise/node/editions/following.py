@@ -1,0 +1,345 @@
+"""Keeps a node on the edition that it should hold, and its apps' ids translated into that one's."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import AbstractContextManager, nullcontext, suppress
+from datetime import date
+from functools import partial
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+from msgspec.structs import replace
+
+from hivewise.api.errors import BadRequest, HivewiseError
+from hivewise.files.table import FileError
+from hivewise.links.agenda import Agenda
+from hivewise.links.link import Link
+from hivewise.maps.mapfile import MapFile
+from hivewise.model.calendar import Calendar
+from hivewise.model.citymap import CityMap
+from hivewise.node.config import Config
+from hivewise.node.editions.choice import BOX, PHONE, Held, Signed, choose
+from hivewise.node.editions.disputes import differences
+from hivewise.node.editions.messages import Fetch, Notice, Part
+from hivewise.node.editions.notices import Notices
+from hivewise.node.editions.parts import Done, Fetcher, Sender
+from hivewise.node.editions.shelf import Shelf, key_of, name_of, signed_edition_in
+from hivewise.node.ids import AppIds
+from hivewise.node.runtime.kept import KeptFile
+from hivewise.node.threads import in_thread
+from hivewise.pki.edition import EDITION_FILE, Edition, MapName, verify_edition
+from hivewise.pki.identity import CertificateError, Roots
+
+RETRY_S: Final = 2.0
+LONGEST_RETRY_S: Final = 600.0
+"""The wait doubles with each failure, since a phone pays for every fetch."""
+
+_HELD: Final = "edition-held"
+
+_log = logging.getLogger(__name__)
+
+
+def _saved(file: KeptFile) -> tuple[Held, Held] | tuple[None, None]:
+    """What a node's own files made, and what it held."""
+    try:
+        return msgspec.msgpack.decode(file.load(), type=tuple[Held, Held])
+    except msgspec.DecodeError:
+        return None, None
+
+
+def held_edition(data: Path, authorities: Roots) -> tuple[Edition, MapFile | None] | None:
+    """What a hub's data folder holds, if it has ever had an edition."""
+    _, held = _saved(KeptFile(data / _HELD))
+    if held is None or not held.signed.header:
+        return None
+    if (edition := verify_edition(authorities, held.signed.header)) is None:
+        raise CertificateError(f"the edition in {data} is not signed by this authority")
+    city = Shelf(data).find(edition.map) if edition.map else None
+    if edition.map and city is None:
+        raise CertificateError(f"{data} lacks the map of edition {edition.number}")
+    return edition, city
+
+
+class Following:
+    """Implements the links' `Guest`."""
+
+    def __init__(self, config: Config, authorities: Roots) -> None:
+        """Starts from the newest edition on the disk. It blocks, and raises `FileError`."""
+        self.authorities: Callable[[], Roots] = lambda: authorities
+        self.turn: AbstractContextManager[object] = nullcontext()
+        self.on_doubt: Callable[[frozenset[int]], None] = lambda days: None
+        self.fetched_bytes = 0
+        self._config = config
+        self._shelf = Shelf(config.data)
+        self._file = KeptFile(config.data / _HELD, stale_is_useful=True)
+        self._changed, self._adopting = asyncio.Event(), asyncio.Lock()
+        self._failures: dict[str, str] = {}
+        self._task: asyncio.Task[None] | None = None
+
+        last_own, held = _saved(self._file)
+        held = held and self._checked(held)
+        own_map, own = self._read_own(config, last_own)
+        with suppress(FileError):  # it is among the warnings
+            own = own.under(self._given((held or own).number))
+        held = choose(own, held or own, [])
+        if (city := self._find(held, own_map)) is None:  # the shelf is damaged, so it starts anew
+            own_map, own = self._read_own(config, last_own)
+            held, city = own, self._find(own, own_map) or own_map
+        self.ids = AppIds(own_map, city, self._shelf.table)
+
+        self._notices = Notices(own, held, self._verify, self._today)
+        self._fetcher, self._sender = Fetcher(self._holders), Sender(self._read_part)
+        self._notices.on_change = self._on_change
+
+    @property
+    def held(self) -> Held:
+        return self._notices.held
+
+    def _today(self) -> date:
+        return self._config.today_by(self._config.calendar)
+
+    def _verify(self, header: bytes) -> Edition | None:
+        return verify_edition(self.authorities(), header)
+
+    def _checked(self, held: Held) -> Held:
+        lapsed = bool(held.signed.header) and self._verify(held.signed.header) is None
+        return replace(held, signed=replace(held.signed, lapsed=lapsed))
+
+    # The node's own files
+
+    def _read_own(self, config: Config, last: Held | None) -> tuple[CityMap, Held]:
+        shipped = signed_edition_in(config.map, self.authorities())
+        own_map = self._unpack(config.map, shipped) if shipped else self._shelf.own_map(config)
+        if own_map is None:
+            raise FileError(config.map, None, "this edition has only a calendar, and no map")
+        standing = BOX if config.kind == "fog" else PHONE if last is None else last.standing
+        own = Held(name_of(own_map), config.calendar, Signed(), standing, first_hand=True)
+        since = int(1000 * time.time())
+        if last is not None:
+            is_same = own.under(last.signed).name == last.name
+            since = last.since if is_same else max(since, last.since + 1)
+        return own_map, replace(own, since=since).under(shipped or Signed())
+
+    def _unpack(self, path: Path, signed: Signed) -> CityMap | None:
+        try:
+            return self._shelf.unpack(path, signed.edition.map) if signed.edition.map else None
+        except OSError as error:
+            raise FileError(path, None, f"cannot unpack it: {error.strerror}") from None
+
+    def _given(self, least: int) -> Signed:
+        """The edition in the credentials' folder, if its number is so high. Raises `FileError`."""
+        path = self._config.credentials / EDITION_FILE
+        try:
+            if (
+                given := signed_edition_in(path, self.authorities()) if path.exists() else Signed()
+            ) is None:
+                raise FileError(path, None, "it is not a file that `hivewise ca publish` wrote")
+            if given.edition.number >= least:
+                self._unpack(path, given)
+        except FileError as error:
+            self._failures["given"] = f"the edition is not loaded: {error}"
+            raise
+        self._failures.pop("given", None)
+        return given if given.edition.number >= least else Signed()
+
+    async def reload(self, config: Config) -> None:
+        """Takes its map and calendar. If it raises, the apps' ids are as they were."""
+        async with self._adopting:
+            await self._take_own(*await in_thread(self._read_own, config, self._notices.own))
+            self._config = config
+
+    async def take_given(self) -> None:
+        """Looks for a newer edition in the credentials' folder."""
+        async with self._adopting:
+            self._hold(self._checked(self._notices.own), self._checked(self.held))
+            try:
+                given = await in_thread(self._given, self.held.number + 1)
+            except FileError as error:
+                raise BadRequest(f"keeping the old edition: {error}") from None
+            if given.edition.number:
+                await self._take_own(self.ids.map, self._notices.own.under(given))
+
+    async def _take_own(self, own_map: CityMap, own: Held) -> None:
+        before = self._notices.own
+        try:
+            self._hold(own, self.held)
+            await self._settle(own_map)
+        except BaseException:
+            self._hold(before, self.held)
+            raise
+
+    def set_standing(self, standing: int) -> None:
+        if (own := self._notices.own).standing != standing and own.first_hand:
+            own, held = replace(own, standing=standing), self._notices.held
+            self._hold(own, own if held.first_hand and held.name == own.name else held)
+
+    # Adopting
+
+    def start(self, adopt: Callable[[AppIds, Calendar], Awaitable[None]]) -> None:
+        """If `adopt` raises, it is tried again."""
+        self._adopt, self._task = adopt, asyncio.create_task(self._follow())
+        self._hold(self._notices.own, self.held)
+
+    async def stop(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+        await self._file.close()
+
+    async def _follow(self) -> None:
+        retry_s = RETRY_S
+        while True:
+            while self._notices.chosen == self._notices.held:
+                self._failures.pop("chosen", None)
+                self._changed.clear()
+                await self._changed.wait()
+            try:
+                async with self._adopting:
+                    lacking = await self._settle(self.ids.map)
+                if lacking is not None:
+                    await self._fetch(lacking, whole="chosen" in self._failures)
+                retry_s = RETRY_S
+            except Exception as error:
+                self._failures["chosen"] = f"cannot take the network's edition: {error}"
+                is_expected = isinstance(error, HivewiseError | FileError | OSError)
+                _log.error("%s", self._failures["chosen"], exc_info=not is_expected)
+                await asyncio.sleep(retry_s)
+                retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+
+    async def _settle(self, own_map: CityMap) -> MapName | None:
+        """Adopts the chosen edition, or else returns its map, which has to be fetched first."""
+        chosen, ids, lacking = self._notices.chosen, self.ids, None
+        own_map = ids.map if name_of(own_map) == name_of(ids.map) else own_map
+        city: CityMap | None = ids.city
+        if (chosen.map, chosen.number) != (self.held.map, self.held.number):
+            city = await in_thread(self._find, chosen, ids.city, own_map)
+        if city is None:
+            lacking, chosen, city = chosen.map, self._notices.held, ids.city
+        if own_map is not ids.map or city is not ids.city:
+            ids = await in_thread(AppIds, own_map, city, self._shelf.table)
+        if ids is not self.ids or chosen.calendar != self.held.calendar:
+            await self._adopt(ids, chosen.calendar)
+            self.ids = ids
+        self._hold(self._notices.own, chosen)
+        await self._file.flush()  # first, so that the file never names a map that is gone
+        in_use = name_of(own_map), name_of(city), self._notices.chosen.map
+        await in_thread(self._shelf.keep_only, in_use)
+        return lacking
+
+    def _find(self, held: Held, *at_hand: CityMap) -> CityMap | None:
+        """A box's own map is known by its digest, so a node with the same fetches nothing."""
+        name, edition = held.map, held.signed.edition
+
+        def is_it(city: CityMap) -> bool:
+            return name_of(city) == name if edition.map else city.digest == name.digest
+
+        city = next(filter(is_it, at_hand), None) or self._shelf.find(name)
+        if city is None or city.edition == edition.number:
+            return city
+        return city.as_edition(edition.number, edition.published)
+
+    def _hold(self, own: Held, held: Held) -> None:
+        with self.turn:
+            self._notices.hold(own, held)
+        self._file.save(partial(msgspec.msgpack.encode, (own, held), order="deterministic"))
+
+    def _on_change(self) -> None:
+        self.on_doubt(self._notices.doubted)
+        self._fetcher.resume()
+        self._changed.set()
+
+    # Fetching and sending
+
+    async def _fetch(self, name: MapName, whole: bool) -> None:
+        """Until it is on the shelf, or is wanted no longer."""
+        base, came = self.ids.city, list[Part]()
+
+        def done(part: Part) -> None:
+            came.append(part)
+            self._changed.set()
+
+        try:
+            while True:
+                since = "" if whole or not name_of(base).checksum else base.digest
+                fetch = await in_thread(self._shelf.next_fetch, name, since)
+                with self.turn:
+                    self._fetcher.fetch(fetch, done)
+                while not came:
+                    if self._notices.chosen.map != name:
+                        return
+                    self._changed.clear()
+                    await self._changed.wait()
+                self.fetched_bytes += len(came[0].data)
+                if await in_thread(self._shelf.add_part, came.pop(), name, base):
+                    return
+        finally:
+            self._fetcher.give_up()
+
+    def _holders(self, key: str) -> list[Link]:
+        """A phone is asked only if no hub has it."""
+        links = [link for link, held in self._notices.heard() if key_of(held.map) == key]
+        return [link for link in links if link.session.role != "phone"] or links
+
+    def _read_part(self, fetch: Fetch, done: Done) -> None:
+        def send(reading: asyncio.Future[Part]) -> None:
+            if error := reading.exception():
+                _log.error("cannot send the map to a neighbour: %s", error)
+            with self.turn:
+                done(Part(fetch.map) if error else reading.result())
+
+        in_thread(self._shelf.read_part, self.ids.city, fetch).add_done_callback(send)
+
+    # On the node's links
+
+    def restart(self, agenda: Agenda) -> None:
+        """The node has joined or left the network."""
+        for part in (self._fetcher, self._sender, self._notices):
+            part.restart(agenda)
+
+    @property
+    def handlers(self) -> Mapping[type, Callable[[Any, Any], None]]:
+        return {
+            Notice: self._notices.on_notice,
+            Fetch: self._sender.on_fetch,
+            Part: self._fetcher.on_part,
+        }
+
+    def linked(self, link: Link) -> None:
+        self._notices.linked(link)
+
+    def unlinked(self, link: Link) -> None:
+        self._sender.unlinked(link)
+        self._notices.unlinked(link)
+
+    # For the operator
+
+    def overruled(self) -> dict[str, str]:
+        """The config's settings that differ from the edition's, each with how."""
+        held = self.held
+        where = "in the edition" if held.signed.edition.calendar else "on the hubs"
+        return differences(self._config.calendar, held.calendar, where, self._today())
+
+    def warnings(self) -> list[str]:
+        held, notices = self.held, self._notices
+        found = [f"{text}; this node goes by the latter" for text in self.overruled().values()]
+        for name, other in {h.name: (link.name, h) for link, h in notices.rivals()}.values():
+            odd = [
+                *differences(held.calendar, other.calendar, f"on {name}", self._today()).values()
+            ]
+            if other.map.digest != held.map.digest:
+                odd.append(
+                    f"the map is {held.map.digest} here and {other.map.digest:.12} on {name}"
+                )
+            remedy = "give both the same, or publish an edition"
+            found += [f"{text}, so answers are labelled; {remedy}" for text in odd]
+        if strangers := notices.strangers():
+            found.append(f"{strangers[0]} has an edition that no trusted authority signed")
+        if held.signed.lapsed:
+            found.append(
+                "the authority that signed the edition is no longer trusted, so new"
+                " nodes cannot take it; copy the new authority's edition to a box"
+            )
+        return found + self.ids.warnings() + list(self._failures.values())

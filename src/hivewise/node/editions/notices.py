@@ -1,0 +1,202 @@
+"""Tells a node's neighbours which edition it holds, and keeps what they say. It does no I/O.
+
+It opens no link and has no regular timer, so a phone at rest stays silent. Such a phone hears of a
+new edition in the first packet of its next link.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from datetime import date
+from typing import Final
+
+import msgspec
+
+from hivewise.links.agenda import Agenda
+from hivewise.links.link import Link
+from hivewise.model.calendar import Calendar
+from hivewise.node.editions.choice import BOX, UNPUBLISHED, Held, Signed, choose
+from hivewise.node.editions.disputes import EVERY_DAY, disputed_days
+from hivewise.node.editions.messages import MAX_DISPUTED, Notice
+from hivewise.pki.edition import Edition, MapName
+
+LINKS_A_TURN: Final = 32
+TURN_S: Final = 0.01
+"""A hub with thousands of phones tells them in turns, and serves questions in between."""
+_DECODE_HEADER: Final = msgspec.msgpack.Decoder(
+    tuple[bytes, MapName | None, Calendar | None]
+).decode
+
+
+@dataclass(slots=True)
+class Neighbour:
+    link: Link
+    notice: Notice | None = None
+    held: Held | None = None
+    """What its notice stands for, once the header has come, unless its word counts for nothing."""
+    unreadable: bool = False
+    """Whether its header has come and is of no use, as when another authority signed it."""
+    shown: str = ""
+    """The name of the last header that it was sent."""
+
+
+class Notices:
+    def __init__(
+        self, own: Held, held: Held, verify: Callable[[bytes], Edition | None],
+        today: Callable[[], date],
+    ) -> None:  # fmt: skip
+        self.own, self.held = own, held
+        self.chosen = choose(own, held, [])
+        """What this node should come to hold."""
+        self._disputed: frozenset[int] = frozenset()
+        self.doubted: frozenset[int] = frozenset()
+        """The disputed days, and those on which this node's calendar is about to change."""
+        self.on_change: Callable[[], None] = lambda: None
+        self._verify, self._today = verify, today
+        self._notice = self._describe()
+        self.restart(Agenda(0.0))
+
+    def restart(self, agenda: Agenda) -> None:
+        """The node has joined or left the network, so it has no links."""
+        self._agenda = agenda
+        self._all: dict[Link, Neighbour] = {}
+        self._heeded: dict[Link, Neighbour] = {}
+        """Hubs, and any phone with a newer edition. So a hub's phones cost it no pass."""
+        self._untold: list[Neighbour] = []
+        self._reconsider()
+
+    def hold(self, own: Held, held: Held) -> None:
+        self.own, self.held = own, held
+        self._reconsider()
+
+    def heard(self) -> Iterator[tuple[Link, Held]]:
+        return ((each.link, each.held) for each in self._heeded.values() if each.held)
+
+    def rivals(self) -> Iterator[tuple[Link, Held]]:
+        """The neighbours that go by their own files as this node does, and have other files."""
+        mine = self.held
+        if mine.first_hand:
+            for link, held in self.heard():
+                if held.first_hand and held.rank[:2] == mine.rank[:2] and held.name != mine.name:
+                    yield link, held
+
+    def strangers(self) -> list[str]:
+        """The neighbours with a newer edition that this node cannot verify."""
+        return [
+            each.link.name
+            for each in self._heeded.values()
+            if each.unreadable and each.notice and each.notice.number > self._notice.number
+        ]
+
+    # What the links report
+
+    def linked(self, link: Link) -> None:
+        self._all[link] = Neighbour(link)
+        link.send(self._notice)
+
+    def unlinked(self, link: Link) -> None:
+        self._all.pop(link, None)
+        if self._heeded.pop(link, None):
+            self._reconsider()
+
+    def on_notice(self, link: Link, notice: Notice) -> None:
+        if (neighbour := self._all.get(link)) is None:
+            return
+        neighbour.notice = notice
+        if self._lacks_header(neighbour):
+            self._tell(neighbour)
+        if link.session.role != "phone" or notice.number > self._notice.number:
+            neighbour.held = self._read(link, notice, neighbour.held)
+            neighbour.unreadable = not neighbour.held and bool(
+                notice.header or neighbour.unreadable
+            )
+            self._heeded[link] = neighbour
+            self._reconsider()
+
+    def _read(self, link: Link, notice: Notice, before: Held | None) -> Held | None:
+        known = next(
+            (h for h in (self.held, before, self.own) if h and h.name == notice.name), None
+        )
+        if (known := known or self._in_header(notice.header)) is None:
+            return None
+        # What is not signed is taken only from a hub, and is a box's own only if a box says so.
+        role = link.session.role
+        standing = 0 if role == "phone" else min(notice.standing, BOX)
+        first_hand = notice.first_hand and standing > 0 and (standing < BOX or role == "fog")
+        since = notice.since if standing else 0
+        return Held(known.map, known.calendar, known.signed, standing, since, first_hand)
+
+    def _in_header(self, header: bytes) -> Held | None:
+        try:
+            signed, name, calendar = _DECODE_HEADER(header)
+            _ = calendar and calendar.clock
+        except Exception:  # it is from a peer, and the reader of time zones raises many kinds
+            return None
+        if (edition := self._verify(signed) if signed else UNPUBLISHED) is None:
+            return None
+        name, calendar = edition.map or name, edition.calendar or calendar
+        return Held(name, calendar, Signed(edition, signed)) if name and calendar else None
+
+    # What follows from it
+
+    def _reconsider(self) -> None:
+        self.chosen = choose(self.own, self.held, [held for _, held in self.heard()])
+        calendar, today = self.held.calendar, self._today()
+        disputed: set[int] = set()
+        doubted = set(disputed_days(calendar, self.chosen.calendar, today))
+        for other in {held.calendar for _, held in self.rivals()}:
+            disputed |= disputed_days(calendar, other, today)
+        follows = not self.held.first_hand
+        for neighbour in self._heeded.values():
+            if (notice := neighbour.notice) and self._awaits_calendar(neighbour, notice):
+                doubted.add(EVERY_DAY)
+            if notice and follows:  # only a box's own word is passed on, so none can circle
+                (disputed if notice.first_hand else doubted).update(notice.disputed)
+        self._disputed = frozenset(disputed if len(disputed) <= MAX_DISPUTED else {EVERY_DAY})
+        self.doubted = self._disputed | doubted
+        if (notice := self._describe()) != self._notice:
+            self._notice = notice
+            if not self._untold:
+                self._agenda.at(self._agenda.now, self._tell_some)
+            self._untold = list(self._all.values())
+        self.on_change()
+
+    def _awaits_calendar(self, neighbour: Neighbour, notice: Notice) -> bool:
+        """Its header is on the way. Till then any date may be of another kind than it seems."""
+        mine = self._notice
+        is_ahead = (notice.number, notice.standing) >= (
+            mine.number,
+            mine.standing + mine.first_hand,
+        )
+        awaited = neighbour.held is None and not neighbour.unreadable
+        return awaited and is_ahead and notice.calendar != mine.calendar
+
+    def _describe(self) -> Notice:
+        held = self.held
+        word = *held.rank, held.first_hand
+        return Notice(held.name, held.calendar.digest, *word, self._disputed)
+
+    def _tell_some(self) -> None:
+        some, self._untold = self._untold[:LINKS_A_TURN], self._untold[LINKS_A_TURN:]
+        for neighbour in some:
+            self._tell(neighbour)
+        if self._untold:
+            self._agenda.at(self._agenda.now + TURN_S, self._tell_some)
+
+    def _tell(self, neighbour: Neighbour) -> None:
+        notice = self._notice
+        if self._lacks_header(neighbour):
+            notice = msgspec.structs.replace(notice, header=_header_of(self.held))
+        neighbour.shown = notice.name if notice.header or neighbour.shown == notice.name else ""
+        neighbour.link.send(notice)
+
+    def _lacks_header(self, neighbour: Neighbour) -> bool:
+        mine, theirs = self._notice, neighbour.notice
+        if theirs is None or mine.name in (theirs.name, neighbour.shown):
+            return False
+        return (mine.number, mine.standing) > (theirs.number, 0)
+
+
+def _header_of(held: Held) -> bytes:
+    edition = held.signed.edition
+    unsigned = None if edition.map else held.map, None if edition.calendar else held.calendar
+    return msgspec.msgpack.encode((held.signed.header, *unsigned))

@@ -1,0 +1,113 @@
+"""Translates between the ids that a node's apps use and the network's permanent ones.
+
+The config's `map` says which ids the apps use. Usually it is a map of the network's own register,
+old or new, and nothing is translated. If an edition was built from that file, the edition has the
+table. Any other file is compared with the edition, once.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Self
+
+import msgspec
+
+from hivewise.api.errors import BadRequest
+from hivewise.model.citymap import CityMap, Renaming, Segment, Successor
+from hivewise.model.comparing import compare
+
+
+class RetiredRoad(BadRequest):
+    def __init__(self, message: str, successors: list[int]) -> None:
+        super().__init__(message)
+        self.successors = successors
+        """Those that the apps' map has ids for."""
+
+
+class Table(msgspec.Struct, frozen=True):
+    """By the apps' ids. A road that has the same id on both maps is left out."""
+
+    renamed: dict[int, int] = {}
+    lost: dict[int, tuple[Successor, ...]] = {}
+    """The roads that the network lacks, or that are in doubt, with any roads that they became."""
+
+    @classmethod
+    def between(cls, own: CityMap, city: CityMap) -> Self:
+        found = compare(own.segments.values(), city, geographic=own.geographic)
+        renamed = {id: kept for id, kept in found.kept.items() if id != kept}
+        lost = {id: found.successors.get(id, ()) for id in own.segments if id not in found.kept}
+        return cls(renamed, lost)
+
+
+class AppIds:
+    def __init__(
+        self, own: CityMap, city: CityMap,
+        compared: Callable[[CityMap, CityMap], Table] = Table.between,
+    ) -> None:  # fmt: skip
+        """It may take a pass over the map, so a running node makes it on another thread."""
+        self.map = own
+        """The apps'."""
+        self.city = city
+        """The network's."""
+        renaming = city.renaming_of(own.digest)
+        self._lost: dict[int, tuple[Successor, ...]] = {}
+        self.same = city.digest in own.lineage if renaming is None else not renaming.permanent
+        """Whether the apps use permanent ids. They may then name roads that their map lacks."""
+        if renaming is None:
+            table = Table() if self.same else compared(own, city)
+            renaming, self._lost = Renaming.of(table.renamed), table.lost
+        self._renaming = renaming
+
+    def permanent(self, id: int) -> int | None:
+        if self.same:
+            return id
+        if id in self._lost or id not in self.map.segments:
+            return None
+        return self._renaming.permanent.get(id, id)
+
+    def own(self, permanent: int) -> int | None:
+        """The apps' id for one of the network's roads, if they have one."""
+        id = self._renaming.own.get(permanent, permanent)
+        return id if self.permanent(id) == permanent else None
+
+    def road(self, id: int) -> Segment | None:
+        """As the network describes it, or else as the apps' map does. Its id is then the apps'."""
+        if (permanent := self.permanent(id)) is not None:
+            if road := self.city.segments.get(permanent):
+                return road
+            if retired := self.city.retired.get(permanent):
+                return retired.road
+        return self.map.segments.get(id)
+
+    def successors(self, id: int) -> tuple[Successor, ...]:
+        """In permanent ids."""
+        permanent = self.permanent(id)
+        return self._lost.get(id, ()) if permanent is None else self.city.successors(permanent)
+
+    def check_unchanged(self, before: "AppIds", ids: Iterable[int]) -> None:
+        """For a call that began under other ids."""
+        for id in ids if before.map is not self.map else ():
+            if before.map.segments.get(id) not in (None, self.map.segments.get(id)):
+                raise BadRequest(
+                    f"the map changed during this call, and segment {id} is no longer"
+                    " the same road; nothing was done. Call again with the new map's ids"
+                )
+
+    def warnings(self) -> list[str]:
+        text = (
+            f"{len(self._lost):,} of the {len(self.map.segments):,} roads on this node's map are"
+            " not on the network's, or are in doubt; give this node the network's map"
+        )
+        return [text] if self._lost else []
+
+    def why_not_open(self, id: int) -> BadRequest:
+        """For an id that names none of the network's present roads."""
+        if self.road(id) is None:
+            known = len((self.city if self.same else self.map).segments)
+            return BadRequest(f"segment {id} is not among the {known:,} on this node's map")
+        heirs = [self.own(heir.segment) for heir in self.successors(id)]
+        named = [heir for heir in heirs if heir is not None]
+        text = f"segment {id} is not on the network's present map"
+        if named:
+            text += f"; its successors are {', '.join(map(str, named))}"
+        if len(named) < len(heirs):
+            text += "; give this node the new map, whose ids name the roads that replace it"
+        return RetiredRoad(text, named)

@@ -1,0 +1,104 @@
+"""An app's route as roads of the network's present map, and the way back to the app's own legs."""
+
+from itertools import groupby
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from hivewise.api.replies import Leg, Trip
+from hivewise.model.citymap import Segment
+from hivewise.node.ids import AppIds
+from hivewise.node.runtime.desk import invalid
+
+_WHOLE: Final = 0.95
+"""A joined road stands for the route's roads only if they cover so much of it."""
+_NO_ROAD: Final = 1 << 63
+"""Ids from here on are on no map, so a leg with one is never asked of the network."""
+_SOURCES: Final = ("answer", "nearby", "free_flow")
+
+
+class _Piece(NamedTuple):
+    leg: int
+    road: Segment
+    covers: float
+
+
+class Passage:
+    """A road that was split is asked about as its parts, and roads that were joined as one."""
+
+    def __init__(self, ids: AppIds, route: list[int]) -> None:
+        """Raises BadRequest unless this node knows most of the roads."""
+        self.roads: list[Segment] = []
+        self._ids, self._route = ids, route
+        self._parts: list[list[tuple[int, float]]] = [[] for _ in route]
+        """For each of the app's legs: places in `roads`, and how much of each it covers."""
+        described = [ids.road(id) for id in route]
+        self.off_map = [id for id, road in zip(route, described, strict=True) if road is None]
+        if 2 * len(self.off_map) >= len(route):
+            raise ids.why_not_open(self.off_map[0])
+        known = sorted(filter(None, described), key=lambda road: road.free_flow_s)
+        # A road that is newer than this node's map stands in as the route's median one.
+        roads = [road or known[len(known) // 2] for road in described]
+        pieces = [piece for leg, road in enumerate(roads) for piece in self._pieces(leg, road)]
+        for _, group in groupby(pieces, lambda p: p.road if p.covers < _WHOLE else p):
+            self._add(list(group))
+
+    def _pieces(self, leg: int, road: Segment) -> list[_Piece]:
+        ids, id = self._ids, self._route[leg]
+        if (permanent := ids.permanent(id)) is not None and permanent in ids.city.segments:
+            return [_Piece(leg, road, 1.0)]
+        heirs = ids.successors(id)
+        left = [_Piece(leg, ids.city.segments[heir.segment], heir.covers) for heir in heirs]
+        pieces: list[_Piece] = []
+        while left:  # into driving order
+            ends = {piece.road.to_node for piece in left}
+            pieces.append(next((p for p in left if p.road.from_node not in ends), left[0]))
+            left.remove(pieces[-1])
+        if (found := sum(heir.share for heir in heirs)) < _WHOLE:
+            pieces.append(_Piece(leg, _stand_in(road, 1 - found, leg), 1.0))
+        return pieces
+
+    def _add(self, pieces: list[_Piece]) -> None:
+        """They follow each other on one road."""
+        if (covered := sum(piece.covers for piece in pieces)) >= _WHOLE:
+            for leg, _, covers in pieces:
+                self._parts[leg].append((len(self.roads), covers / covered))
+            self.roads.append(pieces[0].road)
+            return
+        for leg, road, covers in pieces:
+            self._parts[leg].append((len(self.roads), 1.0))
+            self.roads.append(_stand_in(road, covers, leg))
+
+    def as_asked(self, trip: Trip) -> Trip:
+        """With one leg for each of the app's segments."""
+        legs = [
+            self._leg(id, parts, trip) for id, parts in zip(self._route, self._parts, strict=True)
+        ]
+        return replace(trip, legs=legs, off_map=self.off_map, also=[])
+
+    def _leg(self, id: int, parts: list[tuple[int, float]], trip: Trip) -> Leg:
+        first = trip.legs[parts[0][0]]
+        if first.segment == id and parts[0][1] == len(parts) == 1:
+            return first
+        legs = [(trip.legs[place], share) for place, share in parts]
+        worst = max(
+            (leg for leg, _ in legs),
+            key=lambda leg: (_SOURCES.index(leg.source), bool(leg.reply.reason)),
+        )
+        reply = worst.reply
+        if worst.segment >= _NO_ROAD:
+            reply = invalid(reply.id, self._ids.why_not_open(id))
+        return replace(
+            worst,
+            segment=id,
+            enters=first.enters,
+            seconds=sum(leg.seconds * share for leg, share in legs),
+            low_s=sum(leg.low_s * share for leg, share in legs),
+            high_s=sum(leg.high_s * share for leg, share in legs),
+            reply=reply,
+        )
+
+
+def _stand_in(road: Segment, share: float, leg: int) -> Segment:
+    length_m, free_flow_s = share * road.length_m, share * road.free_flow_s
+    return replace(road, segment=_NO_ROAD + leg, length_m=length_m, free_flow_s=free_flow_s)
