@@ -75,8 +75,8 @@ def test_true_repeats_count_and_a_longer_export_adds_only_what_is_new(read):
 def test_a_files_ids_are_kept_and_a_source_keeps_equal_trips_of_two_logs_apart(read):
     text = f"id,{HEADER}1.250,{ROW},{ROW},{ROW}".replace(",", ";")
     assert read(text)[0].id == "1.250"
-    north, again, south = ({o.id for o in read(text, source=s)} for s in ("n", "n", "s"))
-    assert north == again and len(north | south) == 6 and "n/1.250" in north
+    north, again, south = ({*read(text, source=s)} for s in ("n", "n", "s"))
+    assert north == again and len(north | south) == 6 and {o.source for o in north} == {"n"}
 
 
 def test_only_a_row_that_can_hold_no_trip_is_a_comment(read):

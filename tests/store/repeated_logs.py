@@ -8,7 +8,7 @@ from random import Random
 from typing import NamedTuple
 
 from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.observation import Observation, row_name, row_text
+from hivewise.model.observation import Observation
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.store import Store
 
@@ -106,34 +106,44 @@ def _logs(story):
     return before[: draw.randint(1, 2)], ("first", second)
 
 
-def _observations(rows, has_ids, source):
+def _observations(rows, has_ids, source, map_told):
     for key, segment, at, seconds in rows:
         trip = segment, _START + timedelta(minutes=at), "clear", seconds
-        id = key if has_ids else source and f"{source}/{row_name(row_text(*trip))}/1"
-        yield Observation(*trip, id, 0 if id else 1)
+        yield Observation(
+            *trip, *(key, 0) if has_ids else (None, 1), source=source, map_told=map_told
+        )
 
 
 def play(story, folder):
-    """How many rows were lost, and how many doubled. The last log is imported twice."""
+    """How many rows were lost, and how many doubled or put on another road.
+
+    The last log is imported twice. If it is refused, its user does as the refusal says, and gives
+    the map of its ids, so that the command translates them.
+    """
     before, (name, rows) = _logs(story)
 
-    def observe(rows, source):
-        sent = list(_observations(rows, story.naming == "ids", source))
-        for first in range(0, len(sent), CALL):
-            store.add([sent[first : first + CALL]])
+    def observe(rows, source, map_told=False):
+        sent = list(_observations(rows, story.naming == "ids", source, map_told))
+        calls = (sent[first : first + CALL] for first in range(0, len(sent), CALL))
+        return not any(store.add([call])[0][0].ambiguous for call in calls)
 
+    def on_its_road(key, segment, *rest):
+        is_former = story.second in IN_FORMER_IDS and not key.startswith("more")
+        return key, story.new_id(segment) if is_former else segment, *rest
+
+    true = [on_its_road(*row) for row in rows]
     with closing(Store(folder, _city(int), date(2027, 1, 4))) as store:
         for source, log in before:
-            observe(log, source if story.naming == "source" else None)
+            assert observe(log, source if story.naming == "source" else None)
         store.set_map(_city(story.new_id))
-        for _ in range(2):
-            observe(rows, name if "source" in story.naming else None)
+        for source in [name if "source" in story.naming else None] * 2:
+            assert observe(rows, source) or observe(true, source, map_told=True)
     old = {key for _, log in before for key, *_ in log}
     with closing(sqlite3.connect(folder / FILE_NAME)) as database:
         added = database.execute("SELECT * FROM trips WHERE number > ?", [len(old)]).fetchall()
     start = (_START - datetime.min) // timedelta(minutes=1)
     stored = Counter((row[1], row[2] // 60_000_000 - start, row[4]) for row in added)
-    new = Counter(row[1:] for row in rows if row[0] not in old)
+    new = Counter(row[1:] for row in true if row[0] not in old)
     due = new.copy()
     if story.naming in ("none", "source later"):  # equal rows of one road count once
         due -= Counter((story.new_id(n), at, s) for _, log in before for _, n, at, s in log)

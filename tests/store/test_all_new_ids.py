@@ -1,7 +1,5 @@
 """Roads and junctions get new ids at once, as for a backup that has missed the map between."""
 
-import pytest
-
 from hivewise.model.citymap import CityMap, Segment
 from tests.store.trips import add, shown
 
@@ -13,7 +11,6 @@ def street(roads_from=0, junctions_from=0):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: no id is left to bear the road out")
 def test_trips_follow_new_ids_for_roads_and_junctions_at_once(start):
     add(start(city=street()), 55, 60, 65)
     assert shown(start(city=street(100, 100)))

@@ -183,18 +183,12 @@ def test_an_upgrade_gives_no_closed_roads_trips_to_the_road_beside_it(start, dat
     assert 900 not in {split(context)[0] for context in shown(sharing(start(city=city)))}
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: 0.5.0 did not keep the survey's lengths")
 def test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey(start, data):
     unpack("lengths", data)
     assert len(shown(sharing(start(city=CityMap(BOTH_CHANGES[1:]))))) == 23
 
 
-ALONE = pytest.param(
-    [6, 8], marks=pytest.mark.xfail(strict=True, reason="known issue: no road at its ends is known")
-)
-
-
-@pytest.mark.parametrize("not_driven", [[], [6], [8], ALONE], ids=str)
+@pytest.mark.parametrize("not_driven", [[], [6], [8], [6, 8]], ids=str)
 def test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids(start, data, not_driven):
     unpack("ids", data)
     with closing(sqlite3.connect(data / "observations.db")) as file, file:

@@ -154,7 +154,7 @@ def test_a_damaged_store_is_reported_and_left_as_it_is(start, tmp_path, city, sp
 
 @pytest.mark.parametrize(
     ("change", "message"),
-    [("PRAGMA user_version = 5", "has format 5"), ("UPDATE state SET value = x'c1'", "damaged")],
+    [("PRAGMA user_version = 6", "has format 6"), ("UPDATE state SET value = x'c1'", "damaged")],
 )
 def test_a_store_that_this_release_cannot_read_is_refused(start, tmp_path, city, change, message):
     write_history(tmp_path / "data", city, TODAY, [trip(60)])

@@ -2,9 +2,8 @@
 
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.originals import note_original
+from hivewise.node.store.cache import Cache
 from hivewise.node.store.database import FILE_NAME
-from hivewise.node.store.lost_cells import Groups
-from hivewise.node.store.roads import Roads
 from tests.known.issues import should, unless_spared
 from tests.store.trips import ROAD, add, erase, replace_store, shown
 
@@ -16,8 +15,7 @@ def test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside(start, city, m
     before = shown(store)
     with monkeypatch.context() as earlier:
         if struck:
-            earlier.setattr(Roads, "_carry_waiting", lambda *_: {})
-            earlier.setattr(Groups, "still_lost", lambda *_: [])
+            earlier.setattr(Cache, "move", lambda cache, moves: cache.drop({a for a, _ in moves}))
         start(city=CityMap(road for n, road in city.segments.items() if n != 1))
     should(shown(start()) == before, "one trip moved the answer")
 

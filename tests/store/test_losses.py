@@ -161,7 +161,7 @@ def test_a_commit_that_the_disk_will_not_undo_leaves_the_store_readable(start, d
     expected = add(store := start(), 55, 60, 65)
     with files_limited_to((data / FILE_NAME).stat().st_size - 4096):
         with pytest.raises(StoreUnwritable):
-            add(store, 70, 75, 80)
+            add(store, *range(70, 90))  # enough that their cells are logged, on the last page
         assert (data / JOURNAL).stat().st_size
         store = start()
         assert store.count == 3 and shown(store) == expected

@@ -154,10 +154,11 @@ def test_an_erase_by_id_that_is_done_again_spares_equal_trips(phone, data, gone)
     assert stored_ids(data) == expected and not store.warnings
 
 
-@pytest.mark.parametrize("ids", [("t", "van/t"), ("van/t", "t")])
-def test_a_trip_is_erased_by_either_id_that_it_was_sent_with(start, stop, data, ids):
-    for id in ids:
-        start().add([[trip(60, id=id), trip(70, id="bus/t")]])
+@pytest.mark.parametrize("sources", [(None, "van"), ("van", None)])
+def test_a_trip_is_erased_by_either_id_that_it_was_sent_with(start, stop, data, sources):
+    for source in sources:
+        other = replace(trip(70, id="t"), source="bus")
+        start().add([[replace(trip(60, id="t"), source=source), other]])
     assert erase(start(), ids=["t"]).erased == 1 and stored_ids(data) == {"bus/t"}
     erase(start(), segments=[1])
     with closing(sqlite3.connect(data / FILE_NAME)) as connection:

@@ -66,6 +66,7 @@ def test_erased_observations_leave_every_file(start, data):
         struct.pack(">d", o.seconds) for o in gone
     ]
     traces += [store._stored.model.cells[waiting.context].waiting_history]
+    store = start()  # the latest cells are logged at a stop
     before = files_of(data)
     assert all(trace in before for trace in traces)
 
@@ -402,7 +403,8 @@ def test_areas_follow_a_map_that_changes_to_lon_and_lat(store):
     add(store, 56, 61, 66)
     add(store, 56, 61, 66, segment=2)
     assert list(shown(store)) == [OTHER_ROAD]
-    assert erase(store, area=Area(lon=10.016, lat=56.15, radius_m=50)) == Erased(6)
+    assert erase(store, area=Area(lon=10.016, lat=56.15, radius_m=50)) == Erased(3, unplaced=[1, 2])
+    assert erase(store, segments=[2]) == Erased(3)
 
 
 @pytest.mark.parametrize("east_m", [60, 3000, -50_000])

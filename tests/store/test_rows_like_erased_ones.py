@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap
-from hivewise.model.observation import Observation, row_name, row_text
+from hivewise.model.observation import Observation
 from hivewise.node.store.store import Receipt
 from tests.store.trips import MORNING, erase
 
@@ -16,8 +16,7 @@ STORED = [Receipt(1, 0)]
 
 
 def row(segment=3, time=MORNING, source=None, repeat=1):
-    id = source and f"{source}/{row_name(row_text(segment, time, 'rain', 40.0))}/{repeat}"
-    return Observation(segment, time, "rain", 40.0, id, repeat)
+    return Observation(segment, time, "rain", 40.0, None, repeat, source=source)
 
 
 @pytest.mark.parametrize(

@@ -129,7 +129,6 @@ def test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once(
     assert {observe(zone, (*hours, 1)) for zone in zones[::-1]} == {len(hours) + 1}
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a row is taken for its equal an hour later")
 def test_so_do_they_if_one_was_erased_between_two_corrections(start, tmp_path):
     def observe(zone):
         (store := start(zone=zone)).add([[o for _, o in read_rows(path, None, zone)]])

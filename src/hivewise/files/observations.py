@@ -16,7 +16,7 @@ from hivewise.files.table import FileError, column_name, open_lines, read_table,
 from hivewise.files.times import city_time
 from hivewise.model.citymap import CityMap
 from hivewise.model.context import MODES, WEATHERS, Mode, Weather
-from hivewise.model.observation import Observation, row_name, row_text
+from hivewise.model.observation import Observation
 from hivewise.model.plausibility import check_possible
 
 COLUMNS: Final = ("segment", "time", "weather", "seconds")
@@ -52,6 +52,7 @@ class _Documented(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     paused: bool = False
     ongoing: bool = False
     next_segment: int | str = ""
+    map_told: bool = False
 
 
 def read_observations(path: Path, city: CityMap | None, zone: tzinfo) -> Iterator[Observation]:
@@ -97,16 +98,16 @@ def read_rows(
     try:
         for line, cells in rows:
             try:
-                segment, time, weather, seconds = trip = _trip(cells, zone)
+                segment, time, weather, seconds = _trip(cells, zone)
+                told = _told(cells, mode, source)
                 if city is not None and (road := city.segments.get(segment)) is not None:
-                    check_possible(road, seconds)
+                    check_possible(road, seconds, told[0])
                 id, repeat = cells[4] or None, 0
                 if id is None:
-                    key = hash((row_text(*trip), cells[6]))
+                    # A time with an offset counts as its moment, whatever the city's clock shows.
+                    written = time.timestamp() if time.tzinfo else time.isoformat()
+                    key = hash(f"{written}/{segment}/{weather}/{seconds}/{cells[6] or source}")
                     repeat = seen[key] = seen.get(key, 0) + 1
-                if source:  # until the store knows sources
-                    id, repeat = f"{source}/{id or f'{row_name(row_text(*trip))}/{repeat}'}", 0
-                told = _told(cells, mode, None)
                 observation = Observation(segment, time, weather, seconds, id, repeat, *told)
             except ValueError as error:
                 refuse(FileError(path, line, str(error)))
@@ -182,7 +183,7 @@ def parse_observation(fields: Mapping[str, object], zone: tzinfo) -> Observation
     time, id = city_time(o.time.strip(), zone), o.id.strip() or None
     exit = None if o.next_segment == "" else integer(str(o.next_segment), "next_segment")
     told = o.mode, o.source.strip() or None, o.journey.strip() or None, o.paused, o.ongoing, exit
-    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told)
+    return Observation(segment, time, o.weather, o.seconds, id, o.repeat, *told, o.map_told)
 
 
 def parse_weather(text: str) -> Weather:

@@ -1,7 +1,6 @@
 """One trip along one segment. It never leaves the device that made it."""
 
 from datetime import datetime
-from hashlib import blake2s
 from typing import Final, TypeAlias
 
 import msgspec
@@ -47,6 +46,8 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """More legs of its journey will follow, so a phone goes on holding the journey back."""
     next_segment: int | None = None
     """The road that the rider turned into. With none, that of the journey's next leg."""
+    map_told: bool = False
+    """For a file's row: its user has said which map's ids it has, so they are never in doubt."""
 
     def __post_init__(self) -> None:
         if not -(2**63) <= self.segment < 2**63:
@@ -89,12 +90,3 @@ class Observation(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 def _check_name(field: str, name: str) -> None:
     if not 0 < len(name.encode()) <= MAX_ID_BYTES:
         raise ValueError(f"{field} must be 1 to {MAX_ID_BYTES} bytes long")
-
-
-def row_text(segment: int, time: datetime, weather: Weather, seconds: float) -> str:
-    return f"{time.replace(tzinfo=None).isoformat()}/{segment}/{weather}/{seconds}"
-
-
-def row_name(text: str) -> str:
-    """What stands for the id of a row that has none, in a log that is imported with a source."""
-    return blake2s(text.encode(), digest_size=8).hexdigest()

@@ -8,12 +8,13 @@ import logging
 import re
 import shutil
 import sqlite3
+from collections.abc import Iterator
 from contextlib import closing, suppress
 from datetime import date, datetime
-from itertools import chain, groupby
-from operator import itemgetter
+from hashlib import blake2s
 from pathlib import Path
 from typing import Final
+from zlib import crc32
 
 import msgspec
 from msgspec import msgpack
@@ -21,13 +22,13 @@ from msgspec.structs import replace
 
 from hivewise.api.device import Switches
 from hivewise.model.areas import Area
-from hivewise.model.context import describe_slot
+from hivewise.model.calendar import USUAL, Calendar
+from hivewise.model.context import WEATHERS, describe_slot
+from hivewise.model.holdback import HoldBack, Leg
 from hivewise.model.observation import Observation
-from hivewise.node.store.cell_log import Entry, LogEnd, append_log
+from hivewise.model.offsets import offsets_of
 from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import (
-    FORMAT,
-    KEY_TABLES,
     READINGS,
     Database,
     Row,
@@ -36,8 +37,18 @@ from hivewise.node.store.database import (
     explained,
     unsealed,
 )
-from hivewise.node.store.store_state import State
-from hivewise.node.store.trip_table import Trip, put_trips
+from hivewise.node.store.former_rows import (
+    FormerEntry,
+    FormerMap,
+    convert_log,
+    convert_roads,
+    former_log,
+)
+from hivewise.node.store.freshness import uptime_s
+from hivewise.node.store.schema import FORMAT, KEY_TABLES
+from hivewise.node.store.store_state import State, kept_in
+from hivewise.node.store.trip import time_of
+from hivewise.node.store.trip_table import Trip, count_trips, index_again, put_trips
 
 ROOM: Final = 1.6
 """Times the old file's size. With 100,000 trips the new one was 0.9 to 1.3 times as large."""
@@ -46,6 +57,9 @@ _LEAST_ROOM_BYTES: Final = 256 << 10
 
 _FILE_ROW: Final = re.compile(r"\d{4}-[-\dT:.]+/-?\d+/[crsf]/[\d.e-]+/(?:(\d+)|(x[0-9a-f]{8}))")
 """The id that format 1 gave a file's row: its content, then its repeat or a hash of its own id."""
+_MADE_ID: Final = re.compile(r"(?P<source>.+)/(?P<id>(?P<name>[0-9a-f]{16})/(?P<nth>\d{1,9}))")
+"""The id that an import with a source gave a row that had none."""
+_ROWS_A_SORT: Final = 1_000_000
 _FORMER_CELLS: Final = msgpack.Decoder(list[tuple[int, int, tuple[object, float, list[object]]]])
 
 _log = logging.getLogger(__name__)
@@ -105,38 +119,106 @@ def _convert(old: Database, found: int) -> None:
     _log.info("converting %s from format %d to %d", old.path, found, FORMAT)
     try:
         with old.replacement() as new:
-            {1: _from_format_1, 2: _from_format_2, 3: _from_format_3}[found](old, new)
-            _number_copies(new)
-            if state := State.load(new):  # those releases could store a wrong model
-                replace(state, revision=0).save(new)
+            (_from_format_1 if found == 1 else _from_later_format)(old, new)
+            index_again(new)
     except StoreUnwritable as error:
         raise StoreUnwritable(f"{error}; {advice}") from error
 
 
+class _LaterState(msgspec.Struct):
+    """What formats 2 to 4 kept in their state, and this one does not."""
+
+    calendar: Calendar = USUAL
+    zones: tuple[str, ...] = ()
+    by_old_calendar: frozenset[int] = frozenset()
+    held: list[tuple[list[Leg], float, float, float, int]] = []
+    """As format 2 had them. Their waits start again."""
+
+
+def _from_later_format(old: Database, new: Database) -> None:
+    tables = {name for (name,) in old.select("SELECT name FROM sqlite_master")}
+    state, more = kept_in(old, "state", State), kept_in(old, "state", _LaterState)
+    if state is None or more is None:
+        if old.select("SELECT 1 FROM state UNION ALL SELECT 1 FROM trips LIMIT 1"):
+            raise StoreDamaged(old.path, "its checksums do not match")
+        return
+    _copy_trips(old, new)
+    digest, last, columns = state.map_digest, FormerMap(), "segment, 0, place"
+    if "last_map" in tables:
+        digest, columns = "", "*"
+        if found := kept_in(old, "last_map", FormerMap):
+            digest, last = old.select("SELECT digest FROM last_map")[0][0].partition("/")[0], found
+    roads = convert_roads(new, old.select(f"SELECT {columns} FROM roads"), digest, last)
+    calendar = more.calendar
+    for zone in more.zones[-1:]:
+        with suppress(ValueError):
+            calendar = replace(calendar, zone=zone, offsets=offsets_of(zone))
+    log = convert_log(new, former_log(old, state.log), roads, last, calendar, more.by_old_calendar)
+    (held := HoldBack(b"")).add((leg for legs, *_ in more.held for leg in legs), uptime_s())
+    replace(state, revision=0, log=log, held=state.held + held.trips).save(new)
+
+
+def _copy_trips(old: Database, new: Database) -> None:
+    """A row's number and content stay as they are, since erases' fingerprints are made of them."""
+    for rows in old.stream("SELECT * FROM trips"):
+        put_trips(new, [_with_source(Trip(*row)) for row in rows])
+    # Only a further key showed that a row had also been sent under a shorter id.
+    keys = " UNION ALL ".join(f"SELECT * FROM {table} WHERE key < 0" for table in KEY_TABLES)
+    for rows in old.stream(f"SELECT key, number, id FROM ({keys}) CROSS JOIN trips USING (number)"):
+        for key, number, id in rows:
+            if isinstance(id, str) and key != ~crc32(id.encode()):
+                ends = (id.split("/", n)[-1].removesuffix(".0") for n in range(id.count("/") + 1))
+                for alias in (name for end in ends for name in (end, f"{end}.0")):
+                    if key == ~crc32(alias.encode()):
+                        new.select("UPDATE trips SET alias = ? WHERE number = ?", alias, number)
+    if "copy" in {column[1] for column in old.select("PRAGMA table_info(trips)")}:
+        _number_by_moment(new)
+    else:
+        _number_copies(new)
+
+
+def _with_source(trip: Trip) -> Trip:
+    """Those formats put the source before the id. Only an id that they made shows where."""
+    if not isinstance(trip.id, str) or "/" not in trip.id or not trip.content():
+        return trip
+    if not (made := _MADE_ID.fullmatch(trip.id)):
+        return replace(trip, source="")
+    time = time_of(trip.time, None, None).isoformat()
+    text = f"{time}/{trip.sent_as}/{WEATHERS[trip.weather]}/{trip.seconds}"
+    # Otherwise it was made under another map or clock, or is an app's own that only looks made.
+    is_sure = blake2s(text.encode(), digest_size=8).hexdigest() == made["name"]
+    alias = None if is_sure else trip.id
+    return replace(trip, source=made["source"], id=made["id"], nth=int(made["nth"]), alias=alias)
+
+
+def _equal_rows(new: Database, having: str) -> Iterator[list[Trip]]:
+    """Groups of rows with equal content. A part at a time, as SQLite sorts them in memory."""
+    parts = count_trips(new) // _ROWS_A_SORT + 1
+    for part in range(parts):
+        for (numbers,) in new.select(
+            f"SELECT group_concat(number) FROM trips WHERE checksum % {parts} = {part}"
+            f" GROUP BY checksum, time, sent_as, generation HAVING {having}"
+        ):
+            rows = new.select(f"SELECT * FROM trips WHERE number IN ({numbers}) ORDER BY number")
+            yield [Trip(*row) for row in rows]
+
+
 def _number_copies(new: Database) -> None:
-    """Equal trips have equal keys, which are in order already. The keys of ids are negative."""
-    keys = " UNION ".join(f"SELECT key, number FROM {table} WHERE key >= 0" for table in KEY_TABLES)
-    rows = chain.from_iterable(new.stream(f"{keys} ORDER BY key, number"))
-    for _, equal in groupby(rows, itemgetter(0)):
-        for copy, (_, number) in enumerate(equal):
-            if copy:
-                new.select("UPDATE trips SET copy = ? WHERE number = ?", copy, number)
+    for equal in _equal_rows(new, "count(*) > 1"):
+        put_trips(new, [replace(trip, copy=copy) for copy, trip in enumerate(equal)])
 
 
-def _from_format_3(old: Database, new: Database) -> None:
-    _copy(old, new, {"trips": "*, 0, NULL", "roads": "*", "last_map": "*"})
-
-
-def _from_format_2(old: Database, new: Database) -> None:
-    """Format 2 had one generation of each road, described as on the last map that had it."""
-    _copy(old, new, {"trips": "*, 0, 0, NULL", "roads": "segment, 0, place"})
-
-
-def _copy(old: Database, new: Database, tables: dict[str, str]) -> None:
-    """Those columns of those tables, and the tables that have never changed."""
-    for table, columns in (tables | dict.fromkeys((*KEY_TABLES, "cell_log", "state"), "*")).items():
-        for rows in old.stream(f"SELECT {columns} FROM {table}"):
-            new.put(table, rows)
+def _number_by_moment(new: Database) -> None:
+    """Format 4 numbered a file's equal rows by the city's clock, which repeats an hour."""
+    if len(new.select("SELECT DISTINCT clock FROM trips WHERE clock NOT NULL LIMIT 2")) < 2:
+        return
+    for equal in _equal_rows(new, "min(clock) < max(clock)"):
+        for trip in equal:
+            others = [other for other in equal if other.clock != trip.clock]
+            repeat = trip.repeat - sum(0 < other.repeat < trip.repeat for other in others)
+            nths = [other.nth for other in others if other.nth and other.source == trip.source]
+            nth = trip.nth and trip.nth - sum(other < trip.nth for other in nths)
+            put_trips(new, [replace(trip, repeat=repeat, nth=nth)])
 
 
 class _FormerState(msgspec.Struct):
@@ -152,16 +234,18 @@ def _from_format_1(old: Database, new: Database) -> None:
     for table in ("filed", "recent"):
         for rows in old.stream(f"SELECT * FROM {table} ORDER BY rowid"):
             trips = [_trip(old, row, count + n) for n, row in enumerate(rows, 1)]
-            put_trips(new, trips, KEY_TABLES[-1])
+            put_trips(new, list(map(_with_source, trips)))
             count += len(rows)
-    new.select("INSERT INTO roads SELECT DISTINCT sent_as, 0, NULL FROM trips")
+    _number_copies(new)
+    roads = convert_roads(new, [], "", FormerMap())
     waiting = {
         (segment, slot): len(cell[2])
         for rows in old.stream("SELECT changes FROM cells ORDER BY position")
         for (blob,) in rows
         for segment, slot, cell in _FORMER_CELLS.decode(blob)
     }
-    log = append_log(new, LogEnd(), (Entry(*at, n, 0, None) for at, n in waiting.items() if n))
+    entries = [FormerEntry(*at, count) for at, count in waiting.items()]
+    log = convert_log(new, entries, roads, FormerMap(), USUAL, frozenset())
     settings = {row[0]: row[1] for row in old.select("SELECT * FROM settings")}
     former = msgpack.decode(settings.get("state", b"\x80"), type=_FormerState)
     switches = msgspec.json.decode(settings.get("switches", b"{}"), type=Switches)
@@ -183,7 +267,7 @@ def _trip(old: Database, row: Row, number: int) -> Trip:
         raise StoreDamaged(old.path, f"a trip cannot be read ({error})") from None
     trip.number = number
     if id is None:
-        trip.sent = True
+        trip.sent = 1
     elif not (from_file := _FILE_ROW.fullmatch(id)):
         trip.id = id
     elif from_file[1]:

@@ -25,7 +25,7 @@ from hivewise.node.store import journal
 from hivewise.node.store.locking import readers_kept_out
 from hivewise.node.store.schema import FORMAT as FORMAT
 from hivewise.node.store.schema import KEY_TABLES as KEY_TABLES
-from hivewise.node.store.schema import SCHEMA
+from hivewise.node.store.schema import NAME, SCHEMA
 from hivewise.node.store.scrub import scrub, written_free_pages
 from hivewise.node.store.spare_journal import SpareJournal, format_in
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
@@ -423,7 +423,7 @@ def stored_ids(folder: Path) -> set[str]:
         return set()
     uri = f"{path.resolve().as_uri()}?mode=rw"  # it may have to undo a commit that a kill broke
     with explained(path), closing(sqlite3.connect(uri, uri=True)) as connection:
-        return {id for (id,) in connection.execute("SELECT id FROM trips WHERE id NOT NULL")}
+        return {id for (id,) in connection.execute(f"SELECT {NAME} FROM trips WHERE id NOT NULL")}
 
 
 def sealed(content: bytes) -> bytes:

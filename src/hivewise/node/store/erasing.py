@@ -102,7 +102,7 @@ def _names_stored_roads(erasure: Pinned, roads: Roads) -> bool:
     if erasure.area is not None or len(erasure.places) < len(named):
         return False
     rows = [row for key, row in roads.described().items() if _id_of(key, roads) in named]
-    stored = {row.lies_at.road if row else None for row in rows}
+    stored = {row.seen.road if row else None for row in rows}
     return stored == {place.road for place in erasure.places}
 
 
@@ -115,7 +115,9 @@ def _followed(erasure: Pinned, city: CityMap, roads: Roads) -> Pinned | None:
         ids = {now.segment for place in erasure.places if (now := change.find(place))}
         # A road that the map has lost goes by its old id, and may not be the one that was meant.
         rows = roads.described(ids).values()
-        is_clear = all(row is None or change.find(row.lies_at) for row in rows)
+        is_clear = all(
+            row is None or change.find(Place(row.seen.geographic, row.seen.road)) for row in rows
+        )
         if len(ids) < len(set(erasure.segments)) or not is_clear:
             return None
         erasure = replace(erasure, segments=sorted(ids))
@@ -134,17 +136,17 @@ def pinned(
         return erasure
     keys = roads.in_use()
     if erasure.segments is not None:
-        named = set(erasure.segments)
-        keys = {key for key in keys if _id_of(key, roads) in named}
+        keys &= roads.called(erasure.segments)
     if (area := erasure.area) is not None:
         on_map = area.segments(city) if city else set()
         rows = _lacking(city, roads) if city else roads.described()
         # Coordinates that may be another map's count only if the area means nothing on this one.
-        places = {
-            k: row.lies_at for k, row in rows.items() if row and (row.is_placed or not on_map)
-        }
+        places = {k: row.seen for k, row in rows.items() if row and (row.is_placed or not on_map)}
         keys = {
-            k for k in keys if roads.now(k) in on_map or (k in places and area.reaches(places[k]))
+            k
+            for k in keys
+            if on_map.intersection(roads.counts_for(k))
+            or (k in places and area.reaches(Place(places[k].geographic, places[k].road)))
         }
         if by_middles and city and erasure.segments is not None and erasure.ids is None:
             lying = {k: city.segments[now] for k in keys if (now := roads.now(k)) in on_map}
@@ -168,7 +170,7 @@ def _neighbours(
         by_id.setdefault(_id_of(key, roads), {})[key] = road
     spared: set[RoadKey] = set()
     for named in by_id.values():
-        if not any(key in roads.moved or key[1] for key in named):
+        if not any(roads.now(key) != key[0] or key[1] for key in named):
             continue
         meant = {key for key, road in named.items() if _holds(area, road, city)}
         for _ in named:  # it may have been rebuilt several times
@@ -216,7 +218,7 @@ def _lacking(city: CityMap, roads: Roads) -> dict[RoadKey, Described | None]:
 
 def _off_map(city: CityMap, roads: Roads) -> dict[RoadKey, Segment]:
     """Where each road that the map lacks would lie on it."""
-    places = {key: row.lies_at for key, row in _lacking(city, roads).items() if row}
+    places = {key: row.seen for key, row in _lacking(city, roads).items() if row}
     return {key: place.road for key, place in places.items() if place.geographic == city.geographic}
 
 
@@ -251,13 +253,13 @@ def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
         _check_middles(erasure, city, table)
         return
     roads, named = table.roads, set(erasure.segments)
-    ids = sorted({sent for (sent, _), now in roads.moved.items() if now is None and sent in named})
+    ids = sorted({key[0] for key in roads.described(named) if roads.now(key) is None})
     if not ids:
         return
     found = matching(pinned(replace(erasure, segments=ids), city, roads), table)
     keys, rows = {trip.road for trips in found for trip in trips}, roads.described(ids)
     driven = {roads.now(key) for key in keys}
-    taken_over = {roads.now(key) for key in keys if key in roads.moved}
+    taken_over = {roads.now(key) for key in keys if roads.now(key) != key[0]}
     lost = [key for key in keys if roads.now(key) is None and key[0] in driven]
     unclear = {k[0] for k in lost if k[0] in taken_over or not _is_rebuilt(rows.get(k), k[0], city)}
     if unclear:
@@ -285,8 +287,8 @@ def _is_rebuilt(row: Described | None, segment: int, city: CityMap) -> bool:
     """Whether a segment lies where a lost road did, so that a rider takes the two for one."""
     if row is None or (road := city.segments.get(segment)) is None:
         return True  # nothing tells them apart
-    is_near = _overlap(road, row.lies_at.road, city)
-    return is_near and row.is_placed and row.lies_at.geographic == city.geographic
+    is_near = _overlap(road, row.seen.road, city)
+    return is_near and row.is_placed and row.seen.geographic == city.geographic
 
 
 def matching(erasure: Pinned, table: TripTable) -> Iterator[list[Trip]]:

@@ -8,12 +8,9 @@ from itertools import pairwise
 from math import inf
 from typing import Final
 
-import msgspec
-from msgspec import msgpack
-
 from hivewise.model.citymap import CityMap
 from hivewise.model.ends import driven
-from hivewise.model.holdback import FEWEST_LEGS, LATEST_S, LONGEST_TRIP_S, HeldTrip, HoldBack, Leg
+from hivewise.model.holdback import FEWEST_LEGS, LATEST_S, LONGEST_TRIP_S, HoldBack, Leg
 from hivewise.model.observation import MAX_SECONDS, Observation
 from hivewise.model.pieces import LONGEST_LEG_S, Driven, find_pieces
 from hivewise.node.store.trip_ends import TripEnds
@@ -141,15 +138,3 @@ def _untimed_trips(legs: list[Driven], city: CityMap) -> dict[Driven, float]:
         for lasts_s in [sum(leg[2] for leg in trip.legs)]
         for leg in trip.legs
     }
-
-
-class _FormatTwo(msgspec.Struct):
-    held: list[tuple[list[Leg], float, float, float, int]] = []
-
-
-def formerly_held(state: bytes) -> tuple[HeldTrip, ...]:
-    """The trips that a store of format 2 was holding back. Their waits start again."""
-    held = HoldBack(b"")
-    trips = msgpack.decode(state, type=_FormatTwo).held
-    held.add((leg for legs, *_ in trips for leg in legs), uptime_s())
-    return held.trips

@@ -1,92 +1,90 @@
-"""Learns contexts afresh from their stored trips, in little memory."""
+"""Learns one road afresh from its stored observations, a few thousand at a time."""
 
-from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Final
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from typing import TypeAlias
 
-from hivewise.model.context import Context, context_of, split
-from hivewise.model.history import trips_of
-from hivewise.model.moments import is_a_step
-from hivewise.model.publishing import Cell, Model, Timed
-from hivewise.model.sifting import counted
+from hivewise.model.context import Context
+from hivewise.model.publishing import Model, Timed
 from hivewise.node.store.false_dates import SetBacks, true_day
 
-_SAMPLES_A_STEP: Final = 50_000
+Samples: TypeAlias = list[tuple[int, Timed]]
+"""With their observations' numbers, in order of arrival."""
 
 
 def relearn(
     model: Model,
-    samples: Iterable[tuple[int, Timed]],
-    waiting: Mapping[Context, int],
+    parts: Iterable[Samples],
+    waiting: Callable[[Context], int],
     erased: Mapping[Context, Sequence[int]],
-    set_backs: SetBacks = (),
-) -> dict[Context, int]:
-    """Teaches an empty model numbered samples, oldest first. Returns what `ahead_of` finds.
+    set_backs: SetBacks,
+) -> Generator[int, None, dict[Context, int]]:
+    """Teaches an empty model. Yields the size of each part, and returns what `ahead_of` finds.
 
-    The last `waiting` trips of a context, counting the `erased` numbers, had not been published.
-    They are taught last and apart, so that they go on waiting for a whole step.
+    The last `waiting` of a context, counting the `erased` numbers, had not been published. They
+    are taught last and apart, so that they go on waiting for a whole step.
     """
     ahead: dict[Context, int] = {}
-    latest: defaultdict[Context, deque[tuple[int, Timed]]] = defaultdict(deque)
+    latest: defaultdict[Context, Samples] = defaultdict(list)
+
+    def teach(step: list[Timed]) -> None:
+        if step:
+            model.apply(model.learn(step, model.version))
+
     step: list[Timed] = []
-
-    def teach() -> None:
-        ahead.update(ahead_of(model, step, ahead))
-        model.apply(model.learn(step, model.version))
+    for part in filter(None, parts):
+        for context, kept in latest.items():
+            published = max(0, len(kept) - waiting(context))
+            step += [sample for _, sample in kept[:published]]
+            del kept[:published]
+        teach(step)
         step.clear()
-
-    for number, sample in samples:
-        if set_backs and (day := true_day(set_backs, number, sample[1])) != sample[1]:
-            ahead.update(ahead_of(model, [sample], ahead))
-            sample = sample[0], day, sample[2]
-        if most := waiting.get(sample[0]):
-            (kept := latest[sample[0]]).append((number, sample))
-            if len(kept) > most:
-                step.append(kept.popleft()[1])
-        else:
-            step.append(sample)
-        if len(step) >= _SAMPLES_A_STEP:
-            teach()
+        ahead |= ahead_of(model, (sample for _, sample in part), ahead)
+        for number, sample in part:
+            if set_backs:
+                sample = (sample[0], true_day(set_backs, number, sample[1]), *sample[2:])
+            latest[sample[0]].append((number, sample))
+        yield len(part)
     unpublished = []
     for context, kept in latest.items():
-        numbers = sorted([*(number for number, _ in kept), *erased.get(context, ())])
-        first = numbers[-waiting[context] :][0]
-        step += [sample for number, sample in kept if number < first]
-        unpublished += [sample for number, sample in kept if number >= first]
-    teach()
-    step += unpublished
-    teach()
+        last: Iterable[int] = ()
+        if count := waiting(context):
+            last = set(sorted({*(number for number, _ in kept), *erased.get(context, ())})[-count:])
+        step += [sample for number, sample in kept if number not in last]
+        unpublished += [sample for number, sample in kept if number in last]
+    teach(step)
+    teach(unpublished)
     return ahead
 
 
-def inherited(cells: Mapping[Context, Cell], heirs: Mapping[int, int]) -> dict[Context, Cell]:
-    """Under a new map's ids. Those of segments that have no heir are left out."""
-    found = ((*split(context), cell) for context, cell in cells.items())
-    return {context_of(heirs[s], slot): cell for s, slot, cell in found if s in heirs}
-
-
-def unmoved(old: Mapping[Context, Cell], new: Mapping[Context, Cell]) -> dict[Context, Cell]:
-    """The cells to keep, as learning them again would move them by less than a step."""
-    return {context: cell for context, cell in old.items() if _too_like(cell, new.get(context))}
-
-
-def _too_like(old: Cell, new: Cell | None) -> bool:
-    """Whether both are published, and so close that the two answers would give away a trip."""
-    if new is None or not (old.evidence.count and new.evidence.count) or old.history == new.history:
-        return False
-    return not is_a_step(counted(trips_of(old.history)), counted(trips_of(new.history)))
+def refiled(
+    before: Iterable[Samples], after: Iterable[Samples], waiting: Mapping[Context, int]
+) -> Generator[int, None, Counter[Context]]:
+    """Those that waited for a step by one clock's hours go on waiting in their new contexts."""
+    latest = {context: deque[int](maxlen=count) for context, count in waiting.items()}
+    for part in before:
+        for number, sample in part:
+            if sample[0] in latest:
+                latest[sample[0]].append(number)
+        yield len(part)
+    numbers, found = set[int]().union(*latest.values()), Counter[Context]()
+    for part in after:
+        found.update(sample[0] for number, sample in part if number in numbers)
+        yield len(part)
+    return found
 
 
 def ahead_of(
     model: Model, samples: Iterable[Timed], known: Mapping[Context, int]
 ) -> dict[Context, int]:
-    """For each context with a trip dated after the model's day, the first such date.
+    """For each context with an observation dated after the model's day, the first such date.
 
-    The model takes such a trip for today's. If it was the clock that was wrong, the trip would look
-    old for good, so its context is learned again once that date has come.
+    The model takes such a one for today's. If it was the clock that was wrong, it would look old
+    for good, so its road is learned again once that date has come.
     """
     today, first = model.today.toordinal(), dict[Context, int]()
-    for context, day, _ in samples:
-        if day >= today + 1:
-            first[context] = min(int(day), first.get(context) or known.get(context, int(day)))
+    for sample in samples:
+        if sample[1] >= today + 1:
+            context, day = sample[0], int(sample[1])
+            first[context] = min(day, first.get(context) or known.get(context, day))
     return first

@@ -1,398 +1,315 @@
-"""Keeps each trip with the road that it was made on, whatever the map does.
+"""The roads that a store has observations on, and what each is on the present map.
 
-A segment's id means something only on one map. So a trip is stored with the id that it was sent
-under and a generation, and the two name a row that describes the road as the map then had it.
-Each new map is searched for those roads, and the row gains what is found, so that the next search
-starts from there. A road's trips count for the segment that is found, and are set aside while there
-is none. No trip is rewritten, so any change of map can be undone.
+An observation points to one of these rows, and the row holds the permanent id. So a new map
+rewrites no observation, and any change of map can be undone.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from itertools import chain, count
-from typing import Final, NamedTuple
+from itertools import count
+from typing import Final, NamedTuple, TypeAlias
 
-import msgspec
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from hivewise.model.citymap import CityMap, Segment, junctions
-from hivewise.model.context import Context, context_of, split
-from hivewise.model.same_road import MapChange, Place, Twin, Way, as_long, landmarks_of, sample_of
+from hivewise.model.citymap import CityMap, junctions
 from hivewise.node.store.database import Database, sealed, unsealed
-from hivewise.node.store.lost_cells import Groups, Lost
-from hivewise.node.store.lost_cells import RoadKey as RoadKey
+from hivewise.node.store.placing import AppIds as AppIds
+from hivewise.node.store.placing import Described as Described
+from hivewise.node.store.placing import LastMap, Road, describe, placed, set_aside_under
+from hivewise.node.store.trip import RoadKey as RoadKey
+from hivewise.node.store.trip import Trip
 
 _CUT_SHORT: Final = 0.99
-"""A map with less than this share of the last one's segments draws a warning."""
+"""A CSV with less than this share of the last one's segments draws a warning."""
 _IDS_SHOWN: Final = 5
-_MOST_LATER: Final = 6
-"""Descriptions of a road after the first. They find it again if an earlier map is put back."""
-_SURVEYS: Final = 2
-"""A road's length may drift by this many surveys' worth. More would make its trips' times wrong."""
-_REVISION: Final = 1
-"""Of the rules for finding a road. Under new ones, the same map is searched again."""
+_ROAD: Final = msgpack.Decoder(Road)
+
+_Kinds: TypeAlias = list[tuple[RoadKey, bool]]
+"""Rows, each with whether it has times with an offset, or times without. It may have both."""
 
 
-class Described(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    geographic: bool
-    road: Segment
-    """As it was when its trips were made."""
-    later: tuple[Place, ...] = ()
-    """As later maps had it, the latest first."""
-    lost_at: Place | None = None
-    """While the map lacks it: where it would lie, if the coordinates have changed since."""
-    is_placed: bool = True
-    """False once a map that lacks it had nothing in common with the one before."""
-    has_double: bool = False
-    """Whether it was lost among roads like it, one of which may later be alone and have its id."""
-    has_old_junctions: bool = False
-    """Whether the junctions were given new ids while it was lost."""
-    ways: tuple[Way, Way] = (None, None)
-    is_alone: bool = False
-    twins: tuple[Twin, ...] = ()
-    """These three are of its first `Place`."""
+class Meaning(NamedTuple):
+    """Of an id that an app sends."""
 
-    @property
-    def places(self) -> tuple[Place, ...]:
-        first = Place(self.geographic, self.road, 0.0, self.ways, self.is_alone, self.twins)
-        return *self.later, first
-
-    @property
-    def lies_at(self) -> Place:
-        return self.lost_at or self.places[0]
-
-    def seen_at(self, place: Place) -> "Described":
-        if not self.later and (place.geographic, place.road) == (self.geographic, self.road):
-            return replace(self, ways=place.ways, is_alone=place.is_alone, twins=place.twins)
-        earlier = (p for p in self.later if p.road != place.road)
-        return replace(self, later=(place, *earlier)[:_MOST_LATER])
+    key: RoadKey
+    row: Road
+    same: _Kinds
+    """The rows of that road, whatever ids it has had."""
+    former: _Kinds
+    """The rows of other roads that the id has named."""
 
 
 class Followed(NamedTuple):
-    changed: set[int]
-    """The segments that gain or lose trips, to be learned again."""
-    waiting: Mapping[Context, int]
-    """How many of each context's trips wait for a step, under the new ids."""
-    groups: Groups = Groups()
-
-
-class _LastMap(msgspec.Struct, frozen=True):
-    """The map under which the stored model was learned."""
-
-    segments: int = 0
-    landmarks: list[Place] = []
-    moved: list[tuple[int, int, int | None]] = []
-    waiting: list[tuple[int, int, dict[int, int]]] = []
-    revision: int = 0
-    lost: list[Lost] = []
-
-
-_DESCRIBED: Final = msgpack.Decoder(Described)
+    moves: set[tuple[int, int]]
+    """Each `Road.filed_under` before and after, wherever some observations come or go."""
+    retold: set[int]
+    """Other segments to learn again, as a road that their observations turn into has changed."""
+    redrawn: set[int]
+    """Those that have the same observations, but another description."""
 
 
 class Roads:
+    """It changes in memory, and `save` stores the changes."""
+
     def __init__(self, database: Database, city: CityMap) -> None:
-        """Call `follow` before the model is used: until then, trips lie as on the last map."""
+        """Until `follow` is called, the rows lie as on the map of `last`."""
         self._database, self._city = database, city
-        self._name, last = "", _LastMap(revision=_REVISION)
-        self._in_doubt = False
-        """Whether it is not known where the stored model took the trips to lie."""
-        for name, value in database.select("SELECT digest, CAST(value AS BLOB) FROM last_map"):
+        self._rows: dict[RoadKey, Road] = {}
+        self._sent_as: defaultdict[int, set[RoadKey]] = defaultdict(set)
+        self._filed: defaultdict[int, set[RoadKey]] = defaultdict(set)
+        self._unsaved: set[RoadKey] = set()
+        self._undo: dict[RoadKey, Road | None] | None = None
+        self.last = LastMap()
+        self.is_damaged = False
+        """Whether it is not known where the stored model took the observations to lie."""
+        for (value,) in database.select("SELECT CAST(value AS BLOB) FROM last_map"):
             if content := unsealed(value):
-                self._name, last = name, msgpack.decode(content, type=_LastMap)
-            self._in_doubt = content is None
-        self._segments, self._segments_before = last.segments, 0
-        self._landmarks, self._revision = last.landmarks, last.revision
-        self._described: dict[RoadKey, bytes] = {}
-        """Rows that `follow` has described anew, for `save` to write."""
-        self.moved: dict[RoadKey, int | None] = {(s, g): now for s, g, now in last.moved}
-        """The roads that now have another id, and, with None, those that the map has lost."""
-        self._waiting = {(s, g): by_slot for s, g, by_slot in last.waiting}
-        """Of each lost road, how many trips were waiting for a step in each slot."""
-        self.lost_cells = last.lost
-        self._set_aside = ""
+                self.last = msgpack.decode(content, type=LastMap)
+        self._saved_last, self._segments_before = self.last, 0
+        sql = "SELECT sent_as, generation, segment, CAST(value AS BLOB) FROM roads"
+        for sent_as, generation, segment, value in database.select(sql):
+            if content := unsealed(value):
+                self._put((sent_as, generation), _ROAD.decode(content))
+            elif all(type(number) is int for number in (sent_as, generation, segment)):
+                ids = tuple((digest, segment) for digest in self.last.lineage[-1:])
+                self._put((sent_as, generation), Road(segment=segment, ids=ids, clocks=(None,)))
+                self.is_damaged = True
+        self._unsaved.clear()
         self._count_set_aside()
 
     @property
     def warnings(self) -> list[str]:
         found = [self._set_aside] if self._set_aside else []
-        if self._segments < _CUT_SHORT * self._segments_before:
+        if self.last.segments < _CUT_SHORT * self._segments_before:
             found.append(
-                f"the map has {self._segments:,} segments, and the last one had"
+                f"the map has {self.last.segments:,} segments, and the last one had"
                 f" {self._segments_before:,}; was the file cut short?"
             )
         return found
 
-    @contextmanager
-    def on_trial(self) -> Iterator[None]:
-        """Undoes a `follow` if the block fails. That replaces each field, and changes none."""
-        before = dict(vars(self))
-        try:
-            yield
-        except BaseException:
-            vars(self).update(before)
-            raise
-
-    def follow(self, city: CityMap, waiting: Mapping[Context, int]) -> Followed:
-        """`waiting` is under the last map's ids. It writes nothing."""
-        self._city = city
-        if self.is_on(city):
-            return Followed(set(), waiting)
-        described = {} if self.is_saved() else dict(self._described)
-        rows = dict(self._rows())
-        changes = [MapChange(city, self._landmarks)]
-        traced: dict[Place, Segment] = {}
-        driven = CityMap([])
-        if self._revision != _REVISION or not self._landmarks:
-            # The rows may be of a map before the last, and are all that is left of it.
-            known = [row.lies_at for row in map(_decoded, rows.values()) if row]
-            changes.append(MapChange(city, landmarks_of(known)))
-            traced = changes[-1].by_neighbours(known)
-            driven = CityMap(replace(place.road, segment=n) for n, place in enumerate(known))
-        was_searched = self._name == city.digest  # by release 0.5.0, whose name had no revision
-        is_renumbered = self._revision != _REVISION and self._is_copied(changes[0], city)
-        changed: set[int | None] = set(city.segments) if self._in_doubt else set()
-        moves: dict[RoadKey, tuple[int | None, int | None]] = {}
-        for key, value in rows.items():
-            before = now = self.moved.get(key, key[0])
-            if value is None:
-                if row := _describe(key[0], city):
-                    described[key] = _encoded(row)
-                    changed.add(now)  # its trips could not be checked against it before
-            elif (row := _decoded(value)) is None:
-                now = None
-            else:
-                clue = traced.get(row.lies_at)
-                if was_searched and before is not None and not clue:
-                    clue = changes[0].bears_out(row.lies_at, before)
-                elif self._revision != _REVISION and before is not None and not clue:
-                    clue = _past_the_last_map(row.lies_at, before, changes[0], is_renumbered)
-                now, after = _followed(_directed(row, before, city, driven), changes, clue, city)
-                if after != row:
-                    described[key] = _encoded(after)
-            moves[key] = before, now
-            if now != before:
-                changed |= {before, now}
-        waiting = self._carry_waiting(waiting, moves)
-        groups = Groups() if self._in_doubt else Groups.of(moves)
-        self.moved = {key: now for key, (_, now) in moves.items() if now != key[0]}
-        self._name, self._revision, self._in_doubt = _name_of(city), _REVISION, False
-        self._segments, self._segments_before = len(city.segments), self._segments
-        self._landmarks = [Place(city.geographic, r) for r in sample_of(city)]
-        self._described = described
-        self._count_set_aside()
-        return Followed({segment for segment in changed if segment is not None}, waiting, groups)
-
-    def _is_copied(self, change: MapChange, city: CityMap) -> bool:
-        """Whether a map is the last one again, but for ids, as far as the store can tell."""
-        copies = [any(map(mark.is_copied_by, change.alike(mark))) for mark in self._landmarks]
-        return self._segments == len(city.segments) and bool(copies) and all(copies)
-
-    def _carry_waiting(
-        self, waiting: Mapping[Context, int], moves: Mapping[RoadKey, tuple[int | None, int | None]]
-    ) -> Mapping[Context, int]:
-        """Trips that waited for a step go on waiting, or the new map would publish them alone."""
-        by_segment: dict[int, dict[int, int]] = {}
-        for context, trips in waiting.items():
-            segment, slot = split(context)
-            by_segment.setdefault(segment, {})[slot] = trips
-        # A segment's roads share its counts, and so do those that were lost with each other.
-        carried: dict[int | None, Counter[Context]] = {}
-        aside = {}
-        for key, (before, now) in moves.items():
-            by_slot = self._waiting.get(key, {}) if before is None else by_segment.get(before, {})
-            if by_slot and now is not None:
-                counts = carried.setdefault(before, Counter())
-                for slot, trips in by_slot.items():
-                    counts[context_of(now, slot)] = max(counts[context_of(now, slot)], trips)
-            elif by_slot:
-                aside[key] = by_slot
-        self._waiting = aside
-        total = Counter[Context]()
-        for counts in carried.values():
-            total.update(counts)
-        return total
-
-    def is_on(self, city: CityMap) -> bool:
-        return _name_of(city) == self._name
-
-    def is_saved(self) -> bool:
-        return self._database.select("SELECT digest FROM last_map") == [(self._name,)]
-
-    def save(self) -> None:
-        """Inside the transaction that stores the model which was learned under this map."""
-        if not self.is_saved():
-            rows = [(*key, place) for key, place in self._rows() if key in self._described]
-            self._database.put("roads", rows)
-            self._save_last_map()
-
-    def generations(self, segments: Iterable[int]) -> dict[int, int]:
-        """Inside a transaction: for new trips on these segments of the present map."""
-        self.save()
-        city, fresh = self._city, set(segments)
-        sql = "SELECT segment, generation, place FROM roads WHERE segment IN"
-        rows = list(self._database.where_in(sql, list(fresh)))
-        found = {s: g for s, g, row in rows if (s, g) not in self.moved and _is(row, s, city)}
-        taken = {(s, g) for s, g, _ in rows} | self._described.keys()
-        new = {
-            s: next(g for g in count() if (s, g) not in taken and (s, g) not in self.moved)
-            for s in fresh - found.keys()
-        }
-        put = [(s, g, (row := _describe(s, city)) and _encoded(row)) for s, g in new.items()]
-        self._database.put("roads", put)
-        return found | new
-
     def now(self, key: RoadKey) -> int | None:
-        """A road's id on the present map. None if its trips are set aside."""
-        return self.moved.get(key, key[0])
+        """A road's permanent id, which may be a retired one. None if it has none."""
+        return row.segment if (row := self._rows.get(key)) else None
+
+    def row(self, key: RoadKey) -> Road | None:
+        return self._rows.get(key)
 
     def counts_for(self, key: RoadKey) -> tuple[int, ...]:
         """The segments that learn from a road's observations: itself, its successors or none."""
-        return () if (now := self.now(key)) is None else (now,)
+        return tuple(segment for segment, _ in row.heirs) if (row := self._rows.get(key)) else ()
 
-    def has(self, segment: int) -> bool:
-        """Whether the present map has that id."""
-        return segment in self._city.segments
+    def leading_to(self, segments: Iterable[int]) -> set[int]:
+        """Those whose observations turn into these."""
+        keys = {key for segment in segments for key in self._filed.get(segment, ())}
+        rows = self._rows.items() if keys else ()
+        return self.filed_under([*keys, *(k for k, row in rows if not keys.isdisjoint(row.exits))])
 
-    def former_ids(self) -> dict[int, set[int]]:
-        """For each segment with trips that were sent under other ids, those ids."""
-        found: dict[int, set[int]] = {}
-        for (sent, _), now in self.moved.items():
-            if now is not None:
-                found.setdefault(now, set()).add(sent)
+    def filed_under(self, keys: Iterable[RoadKey] | None = None) -> set[int]:
+        rows = self._rows.values() if keys is None else filter(None, map(self._rows.get, keys))
+        return {segment for row in rows if row.clocks for segment in row.filed_under}
+
+    def filed(self, segment: int) -> set[RoadKey]:
+        return {key for key in self._filed.get(segment, ()) if self._rows[key].clocks}
+
+    def segments(self) -> set[int]:
+        """All that observations count for, or turn into."""
+        return {segment for row in self._rows.values() for segment, _ in row.heirs}
+
+    def called(self, segments: Iterable[int]) -> set[RoadKey]:
+        """By permanent id, by a successor's, or if it has no permanent id, by its app's."""
+        found = set[RoadKey]()
+        for id in segments:
+            found |= self.filed(id) | {k for k in self._sent_as.get(id, ()) if self.now(k) is None}
         return found
 
     def in_use(self) -> set[RoadKey]:
-        rows = self._database.select("SELECT DISTINCT sent_as, generation FROM trips")
-        return {(sent, generation) for sent, generation in rows}
-
-    def sent_as(self, segments: Collection[int]) -> set[int]:
-        """The ids under which trips on these segments may be stored."""
-        return {*segments, *(sent for (sent, _), now in self.moved.items() if now in segments)}
-
-    def drop_unused(self, erased_on: Set[RoadKey]) -> None:
-        """Inside the transaction that erased trips: a road's row would show where they were."""
-        self.lost_cells = [one for one in self.lost_cells if erased_on.isdisjoint(one.roads)]
-        self.save()
-        used = self.in_use()
-        unused = [key for key, _ in self._rows() if key not in used]
-        self._database.delete("roads", "segment = ? AND generation = ?", unused)
-        if self.moved:
-            self._save_last_map()
-            self._count_set_aside()
-
-    def forget_all(self) -> None:
-        self._set_aside, self.lost_cells = "", []
+        return {key for key, row in self._rows.items() if row.clocks}
 
     def described(self, ids: Collection[int] | None = None) -> dict[RoadKey, Described | None]:
-        """The roads with trips, or those sent under these ids. None if no map has had one."""
-        return {key: _decoded(value) for key, value in self._rows(ids)}
+        """The roads with observations, or those sent under these ids. None if no map had one."""
+        keys = self._rows if ids is None else (k for id in ids for k in self._sent_as.get(id, ()))
+        return {key: row.described for key in keys if (row := self._rows[key]).clocks}
 
-    def _rows(self, ids: Collection[int] | None = None) -> Iterator[tuple[RoadKey, object]]:
-        sql, database = "SELECT * FROM roads", self._database
-        some = () if ids is None else database.where_in(f"{sql} WHERE segment IN", list(ids))
-        for segment, generation, value in database.select(sql) if ids is None else some:
-            yield (segment, generation), self._described.get((segment, generation), value)
+    def clocks(self, sent_as: int) -> set[int | None]:
+        return {clock for key in self._sent_as.get(sent_as, ()) for clock in self._rows[key].clocks}
 
-    def _save_last_map(self) -> None:
-        keys = [key for key, _ in self._rows() if key in self.moved] if self.moved else []
-        moved = [(*key, self.moved[key]) for key in keys]
-        waiting = [(*key, self._waiting[key]) for key in keys if key in self._waiting]
-        last = _LastMap(
-            self._segments, self._landmarks, moved, waiting, self._revision, self.lost_cells
+    def meaning(self, id: int, ids: AppIds | None) -> Meaning:
+        """It changes nothing: `note` keeps the row, if it is a new one and is used."""
+        rows = {key: self._rows[key] for key in self._sent_as.get(id, ())}
+        key, row = self._row_for(id, ids, rows)
+        same = {k for k, other in rows.items() if _may_be_one(row, other)}
+        if row.segment is not None:
+            same |= {k for k in self.filed(row.segment) if self.now(k) == row.segment}
+        return Meaning(key, row, self._kinds(same), self._kinds(rows.keys() - same))
+
+    def _row_for(
+        self, id: int, ids: AppIds | None, rows: Mapping[RoadKey, Road]
+    ) -> tuple[RoadKey, Road]:
+        city, road = self._city, None
+        is_current = ids is None or ids.city is city or city.shares_ids_with(ids.city.lineage)
+        permanent = id if ids is None else ids.permanent(id) if is_current else None
+        if permanent is not None and (permanent in city.segments or permanent in city.retired):
+            its_map, road = city, city.segments.get(permanent) or city.retired[permanent].road
+        else:
+            permanent, its_map = None, ids.map if ids else city
+            road = its_map.segments.get(id)
+        for key, row in rows.items():
+            if (row.described and row.described.road) == road and permanent in (None, row.segment):
+                return key, row
+        key = next((id, generation) for generation in count() if (id, generation) not in rows)
+        row = Road(aside=set_aside_under(key))
+        if road is not None:
+            known = [(its_map.digest, road.segment), *([(ids.map.digest, id)] if ids else [])]
+            row = replace(row, described=describe(its_map, road), ids=tuple(dict.fromkeys(known)))
+            if permanent is not None or not is_current:
+                row = placed({key: row}, LastMap(), city, None)[key]
+        return key, row
+
+    def _kinds(self, keys: Iterable[RoadKey]) -> _Kinds:
+        return sorted({(k, clock is not None) for k in keys for clock in self._rows[k].clocks})
+
+    def note(self, new: Iterable[Trip], meanings: Iterable[Meaning]) -> None:
+        """Keeps the rows that new observations point to."""
+        drafts = {meaning.key: meaning.row for meaning in meanings}
+        for key, clock in {(trip.road, trip.clock) for trip in new}:
+            if clock not in (row := self._rows.get(key) or drafts[key]).clocks:
+                self._put(key, replace(row, clocks=(*row.clocks, clock)))
+        if any(row.described and not row.heirs and not row.clocks for row in drafts.values()):
+            self._count_set_aside()
+
+    def note_exit(self, key: RoadKey, exit: Meaning) -> int:
+        if exit.key not in self._rows:
+            self._put(exit.key, exit.row)
+        if exit.key not in (row := self._rows[key]).exits:
+            self._put(key, row := replace(row, exits=(*row.exits, exit.key)))
+        return row.exits.index(exit.key)
+
+    def is_on(self, city: CityMap, ids: AppIds | None) -> bool:
+        is_same = self.last.lineage[-1:] == (city.digest,) and not self.is_damaged
+        return is_same and self.last.apps_map == (ids.map if ids else city).digest
+
+    def follow(self, city: CityMap, ids: AppIds | None) -> Followed:
+        if self.is_on(city, ids):
+            self._city = city
+            return Followed(set(), set(), set())
+        before, after = dict(self._rows), placed(self._rows, self.last, city, ids)
+        self._segments_before = 0 if len(city.lineage) > 1 else self.last.segments
+        self._city, self.last, self.is_damaged = city, LastMap.of(city, ids), False
+        changed = {key for key, row in after.items() if row != before[key]}
+        for key in changed:
+            self._put(key, after[key])
+        self._count_set_aside()
+        moved = {key for key in changed if before[key].heirs != after[key].heirs}
+        driven = [(before[key], row) for key, row in after.items() if row.clocks]
+        pairs = [(old, new) for old, new in driven if old.heirs != new.heirs]
+        moves = {(a, b) for old, new in pairs for a in old.filed_under for b in new.filed_under}
+        touched = {segment for move in moves for segment in move}
+        stay = {s for old, new in driven if old.heirs == new.heirs for s in old.filed_under}
+        turning = self.filed_under(k for k, row in after.items() if not moved.isdisjoint(row.exits))
+        return Followed(
+            moves | {(s, s) for s in stay & touched}, turning, self.filed_under(changed)
         )
-        self._database.delete("last_map")
-        self._database.put("last_map", [(self._name, sealed(msgpack.encode(last)))])
+
+    def drop(self, emptied: Collection[RoadKey]) -> set[RoadKey]:
+        """A row would show where erased observations were. Returns the roads that led there."""
+        exits = {exit for key in emptied if key in self._rows for exit in self._rows[key].exits}
+        for key in emptied:
+            self._put(key, None)
+        leading = set[RoadKey]()
+        for key, row in list(self._rows.items()) if emptied else ():
+            exits.difference_update(row.exits)
+            if (
+                left := tuple(None if exit in emptied else exit for exit in row.exits)
+            ) != row.exits:
+                self._put(key, replace(row, exits=left))
+                leading.add(key)
+        for key in filter(None, exits):
+            if key in self._rows and not self._rows[key].clocks:
+                self._put(key, None)
+        self._count_set_aside()
+        return leading
+
+    def forget_all(self) -> None:
+        """For a file that is about to be destroyed."""
+        for key in list(self._rows):
+            self._put(key, None)
+        self._saved_last, self._set_aside = LastMap(), ""
+
+    @contextmanager
+    def on_trial(self) -> Iterator[None]:
+        """Undoes the block's changes if it fails. Put it round their transaction."""
+        before = self._city, self.last, self._segments_before
+        self._undo = undo = dict[RoadKey, Road | None]()
+        try:
+            yield
+        except BaseException:
+            self._undo, (self._city, self.last, self._segments_before) = None, before
+            for key, row in undo.items():
+                self._put(key, row)
+            self._count_set_aside()
+            raise
+        finally:
+            self._undo = None
+
+    def is_saved(self) -> bool:
+        return not self._unsaved and self._saved_last is self.last
+
+    def save(self) -> None:
+        """Inside a transaction. Call `saved` once that has been committed."""
+        gone = [key for key in self._unsaved if key not in self._rows]
+        self._database.delete("roads", "sent_as = ? AND generation = ?", gone)
+        kept = {key: self._rows[key] for key in sorted(self._unsaved) if key in self._rows}
+        put_roads(self._database, kept, None if self._saved_last is self.last else self.last)
+
+    def saved(self) -> None:
+        self._unsaved, self._saved_last = set(), self.last
+
+    def _put(self, key: RoadKey, row: Road | None) -> None:
+        old = self._rows.pop(key, None)
+        if self._undo is not None:
+            self._undo.setdefault(key, old)
+        self._unsaved.add(key)
+        self._sent_as[key[0]].discard(key)
+        for segment in old.names if old else ():
+            self._filed[segment].discard(key)
+        if row is not None:
+            self._rows[key] = row
+            self._sent_as[key[0]].add(key)
+            for segment in row.names:
+                self._filed[segment].add(key)
 
     def _count_set_aside(self) -> None:
-        lost = {key for key, now in self.moved.items() if now is None}
-        ids = sorted({key[0] for key, _ in self._rows() if key in lost}) if lost else []
+        rows = self._rows.items()
+        ids = sorted(
+            {key[0] for key, row in rows if row.clocks and row.described and not row.heirs}
+        )
         shown = ", ".join(map(str, ids[:_IDS_SHOWN])) + ", ..." * (len(ids) > _IDS_SHOWN)
         self._set_aside = shown and (
-            f"the trips on {len(ids):,} of the roads are set aside, since the map no longer has"
-            f" them with the same place, length and direction (their ids were {shown}). They count"
-            " again under a map that does, or can be erased"
+            f"the observations on {len(ids):,} of the roads are set aside, since the map lacks"
+            f" those roads or leaves them in doubt (their ids were {shown}). They count again under"
+            " a map that has them. To say which road is which, use a map from `hivewise map build"
+            " NEW --after OLD`"
         )
 
 
-def _followed(
-    row: Described, changes: list[MapChange], clue: Segment | None, city: CityMap
-) -> tuple[int | None, Described]:
-    """A road's id on the new map, if it has one, and its row from then on."""
-    change, last = changes[0], row.places[0]
-    for found in chain(_candidates(row, changes), [clue]):
-        if found and as_long(found, row.road, _SURVEYS):
-            row = replace(
-                row, lost_at=None, is_placed=True, has_double=False, has_old_junctions=False
-            )
-            return found.segment, row.seen_at(Place.of(city, found))
-    lies_at = change.carried(row.lies_at)
-    row = replace(row, has_double=row.has_double or change.has_alike(lies_at))
-    row = replace(row, has_old_junctions=row.has_old_junctions or change.renames_junctions)
-    # A road that comes between its junctions on a later map may be another.
-    lost = change.carried(last) if change.is_redrawn else last
-    row = row.seen_at(lost._replace(is_alone=False))
-    named = city.segments.get(last.road.segment)
-    if lies_at.geographic != city.geographic and named and junctions(named) == junctions(last.road):
-        return None, replace(row, lost_at=Place(city.geographic, named))  # no other clue is left
-    lost_at = None if lies_at.road == row.places[0].road else lies_at
-    return None, replace(row, lost_at=lost_at, is_placed=row.is_placed and change.is_placed)
+def put_roads(database: Database, rows: Mapping[RoadKey, Road], last: LastMap | None) -> None:
+    values = [(*key, row.segment, sealed(msgpack.encode(row))) for key, row in rows.items()]
+    database.put("roads", values)
+    if last is not None:
+        database.delete("last_map")
+        database.put("last_map", [(sealed(msgpack.encode(last)),)])
 
 
-def _directed(row: Described, last_id: int | None, city: CityMap, driven: CityMap) -> Described:
-    """Release 0.5.0 kept no `ways`. If id and junctions disagree, other stored roads give them."""
-    named = None if last_id is None else city.segments.get(last_id)
-    if not driven.segments or row.later or row.lost_at or any(row.ways) or named is None:
-        return row
-    is_traded = junctions(named) == junctions(row.road)[::-1]
-    return replace(row, ways=Place.of(driven, row.road).ways) if is_traded else row
+def _may_be_one(row: Road, other: Road) -> bool:
+    """Of two rows with one app id: whether a log's equal rows on both are the same leg.
 
-
-def _past_the_last_map(
-    first: Place, last_id: int, change: MapChange, is_renumbered: bool
-) -> Segment | None:
-    """Release 0.5.0 kept a road's first description, and of the last map only the road's id."""
-    alike = change.alike(first)
-    if len(alike) != 1 or junctions(alike[0]) != junctions(first.road) or change.renames_junctions:
-        return None
-    return alike[0] if is_renumbered or alike[0].segment == last_id else None
-
-
-def _candidates(row: Described, changes: list[MapChange]) -> Iterator[Segment | None]:
-    last = row.places[0]
-    for change in changes:
-        place = change.carried(last) if change.is_redrawn else last
-        found = change.find(place, exactly=row.has_old_junctions)
-        if found and (not row.has_double or junctions(found) == junctions(last.road)):
-            yield found
-    # These may be in other coordinates, where a road that is merely like one proves nothing.
-    yield from map(changes[0].unchanged, row.places)
-
-
-def _name_of(city: CityMap) -> str:
-    return f"{city.digest}/{_REVISION}"
-
-
-def _describe(segment: int, city: CityMap) -> Described | None:
-    road = city.segments.get(segment)
-    return Described(city.geographic, road).seen_at(Place.of(city, road)) if road else None
-
-
-def _is(value: object, segment: int, city: CityMap) -> bool:
-    """Whether a row was made for the road as the present map has it."""
-    road = city.segments.get(segment)
-    if value is None or road is None:
-        return value is road
-    row = _decoded(value)
-    return row is not None and (row.geographic, row.road) == (city.geographic, road)
-
-
-def _encoded(row: Described) -> bytes:
-    return sealed(msgpack.encode(row))
-
-
-def _decoded(value: object) -> Described | None:
-    content = unsealed(value)
-    return _DESCRIBED.decode(content) if content else None
+    They are unless the id has gone to another road. One that was split, joined, or rebuilt between
+    the same junctions is no other road to its log.
+    """
+    if row.described is None or other.described is None or not row.names.isdisjoint(other.names):
+        return True
+    return not other.heirs and junctions(row.described.seen.road) == junctions(
+        other.described.seen.road
+    )

@@ -22,6 +22,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
 from hivewise.model.context import SLOTS, Context, context_of, slot_distance, slots_like, split
 from hivewise.model.observation import Observation
+from hivewise.model.offsets import offsets_of
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
 from hivewise.node.store import erasing
@@ -70,19 +71,22 @@ class Store:
         """If it is a list, the id of each erased trip is added to it."""
         self.delay: StoreError | None = None
         """Why an erasure has not yet left the disk, if so."""
-        self._zone, self._freshness = zone, freshness
+        if zone is not UTC:
+            calendar = replace(calendar, zone=str(zone), offsets=offsets_of(str(zone)))
+        self._zone, self._freshness = calendar.clock, freshness
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
         with explained(folder):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._database, self._controls = Database(folder), ControlFiles(folder, stamp)
-        self._tally = Tally(folder)
+        self._tally, self._is_open = Tally(folder), False
         try:
             if self._database.is_restored_format_1():
                 self._controls.store_lost()
             if not (self._controls.exist() or self._database.path.exists()):
                 self._database.open()  # with no room, a first start ends before it leaves a mark
             self._open(city, today, calendar)
+            self._is_open = True
         except BaseException as error:
             if isinstance(error, StoreDamaged):
                 self._controls.store_lost()
@@ -121,7 +125,7 @@ class Store:
             self._keep_erasures_to_their_roads(city, state)
         wishes = self.wishes
         if state is None:
-            state = State(today, wishes, revision=REVISION, calendar=calendar)
+            state = State(today, wishes, revision=REVISION)
         if on_disk is None or state.wishes.secret not in (b"", wishes.secret):
             # No erasure that was asked of this folder was about this store.
             state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
@@ -135,7 +139,7 @@ class Store:
         self._private = private = PrivateRoads(city, wishes)
         state = state.with_pause(private.shares)
         self._stored = StoredModel(
-            self._database, state, city, today, calendar, self._zone, private, self._freshness
+            self._database, state, city, today, calendar, private, self._freshness
         )
         self._stored.adopt(on_disk)
         self._database.accept()
@@ -190,7 +194,7 @@ class Store:
         former = self._stored
         self._database.close()
         try:
-            self._open(former.city, self.today, former.state.calendar)
+            self._open(former.city, self.today, former.calendar)
         finally:
             if self._stored is not former:
                 self._stored.succeed(former)
@@ -380,7 +384,9 @@ class Store:
         """If it raises, the last map is still in force."""
         if self.wishes.pending:
             self._wish(replace(self.wishes, pending=tuple(map(self._pinned, self.wishes.pending))))
-        self._stored.follow(city)
+        self._stored.follow(
+            city, (lambda _: True) if self._erasure_waits() else PrivateRoads(city, self.wishes)
+        )
         self._to_erase = self._doomed()
         self._review(self.today)
         self._stored.save()
@@ -438,6 +444,9 @@ class Store:
             ) from error
 
     def close(self) -> None:
+        if self._is_open:
+            self._is_open = False
+            self._stored.close()
         self._tally.settle()
         self._database.close()
 
@@ -480,6 +489,9 @@ class Store:
                 wishes = past_the_gap(self.wishes)  # not sooner, as the store must have saved it
                 self._wish(replace(wishes, erased=stored.state.erased, pending=wishes.pending[1:]))
             if stored.state.scrub_due:
+                while stored.is_busy:
+                    stored.work()
+                stored.purge()
                 self._database.scrub()
                 stored.state = replace(stored.state, scrub_due=False)
             self.delay = None
@@ -562,8 +574,7 @@ class Store:
         def record(trips: list[Trip]) -> int:
             nonlocal erased
             if trips:
-                may_have_equals = erasure.ids or table.former_zones or table.roads.moved
-                stay = table.contents_like(trips) if may_have_equals else set()
+                stay = table.contents_like(trips)
                 alone = Trip.counted_content if erasure.ids else Trip.content
                 names = (t.numbered_content() if t.content() in stay else alone(t) for t in trips)
                 if erasure.missed_at:  # they only count: a later copy may have these trips anew
@@ -571,7 +582,7 @@ class Store:
                 self._controls.keep_fingerprints(erased, names)
                 erased += len(trips)
             if self.erased_ids is not None:
-                ids.extend(trip.id for trip in trips if trip.id)
+                ids.extend(trip.name for trip in trips if trip.name)
             return erased
 
         self._stored.delete(found, record)

@@ -1,22 +1,33 @@
 """What a store knows about itself."""
 
 from datetime import date
+from typing import TypeVar
 
 import msgspec
 from msgspec import msgpack
+from msgspec.structs import asdict, replace
 
-from hivewise.model.calendar import USUAL, Calendar
-from hivewise.model.confidence import NO_PRIOR
+from hivewise.model.confidence import NO_PRIOR, Prior
 from hivewise.model.holdback import HeldTrip
 from hivewise.node.store.cell_log import LogEnd
 from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import Database, StoreDamaged, sealed, unsealed
 from hivewise.node.store.false_dates import SetBacks
-from hivewise.node.store.freshness import formerly_held
+
+_Kept = TypeVar("_Kept")
+
+
+class _Latest(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of `State` that every commit changes. They have a small table to themselves."""
+
+    version: int = 0
+    count: int = 0
+    changed_at: int = 0
+    log: LogEnd = LogEnd()
 
 
 class State(msgspec.Struct, frozen=True):
-    """Written in every commit, twice, so that one damaged copy loses nothing."""
+    """Written twice, so that one damaged copy loses nothing."""
 
     today: date
     wishes: Wishes
@@ -26,22 +37,19 @@ class State(msgspec.Struct, frozen=True):
     version: int = 0
     count: int = 0
     revision: int = 0
-    calendar: Calendar = USUAL
     """The rules under which the cells were learned. Revision 0 has them learned again."""
-    prior: float = NO_PRIOR
+    prior: Prior = msgspec.field(default=NO_PRIOR, name="priors")
     """The model's, kept so that a restart does not move what is published."""
+    owes_prior: bool = False
+    """Whether that is to be renewed once every road has been learned again."""
     map_digest: str = ""
     log: LogEnd = LogEnd()
     shifts: int = 0
     """The digest of the `Ends` that gave the learned trips their hours."""
     held: tuple[HeldTrip, ...] = msgspec.field(default=(), name="holding")
     scrub_due: bool = False
-    by_old_calendar: tuple[int, ...] = ()
-    """Segments with a context that a new calendar would have moved by less than a step."""
     cut_loose: tuple[int, ...] = ()
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
-    zones: tuple[str, ...] = ()
-    """The city's, since the first trip with an offset. The cells were learned by the last."""
     line: int = 0
     """Copies of a store share it for as long as one only continues the other."""
     set_backs: SetBacks = ()
@@ -55,23 +63,37 @@ class State(msgspec.Struct, frozen=True):
     def with_pause(self, shares: bool) -> "State":
         if shares or self.paused:
             return self
-        return msgspec.structs.replace(self, paused=(self.today, self.prior != NO_PRIOR))
+        return replace(self, paused=(self.today, self.prior != NO_PRIOR))
 
     @property
     def lost_prior(self) -> bool:
         """Whether it was renewed during a pause, and so from no context at all."""
         return self.paused not in (None, (self.today, self.prior != NO_PRIOR))
 
-    def save(self, database: Database) -> None:
-        value = sealed(msgpack.encode(self))
-        database.put("state", [(1, value), (2, value)])
+    def save(self, database: Database, on_disk: "State | None" = None) -> None:
+        _put(database, "latest", _Latest(self.version, self.count, self.changed_at, self.log))
+        blank = asdict(_Latest())
+        if on_disk is None or replace(on_disk, **blank) != replace(self, **blank):
+            _put(database, "state", replace(self, **blank))
 
     @staticmethod
     def load(database: Database) -> "State | None":
-        for (value,) in database.select("SELECT CAST(value AS BLOB) FROM state"):
-            if content := unsealed(value):
-                state = msgpack.decode(content, type=State)
-                return msgspec.structs.replace(state, held=state.held + formerly_held(content))
+        state, latest = kept_in(database, "state", State), kept_in(database, "latest", _Latest)
+        if state and latest:
+            return replace(state, **asdict(latest))
         if database.select("SELECT 1 FROM state UNION ALL SELECT 1 FROM trips LIMIT 1"):
             raise StoreDamaged(database.path, "its checksums do not match")
         return None
+
+
+def kept_in(database: Database, table: str, kind: type[_Kept]) -> _Kept | None:
+    """The first sound copy."""
+    for (value,) in database.select(f"SELECT CAST(value AS BLOB) FROM {table}"):
+        if content := unsealed(value):
+            return msgpack.decode(content, type=kind)
+    return None
+
+
+def _put(database: Database, table: str, kept: object) -> None:
+    value = sealed(msgpack.encode(kept))
+    database.put(table, [(1, value), (2, value)])

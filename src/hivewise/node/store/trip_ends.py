@@ -44,7 +44,7 @@ class _AsDriven:
             self._keys |= new
             for id, key in new.items():
                 if row := rows.get(key):
-                    name = self._names.setdefault(row.places[0].road, id)
+                    name = self._names.setdefault(row.seen.road, id)
                     self.segments[id] = road = replace(row.road, segment=name)
                     self._in_degrees |= {road} if row.geographic else set()
         for id, trip in sound:
@@ -52,8 +52,7 @@ class _AsDriven:
             yield trip.number, (starts_s, id, seconds, journey)
 
     def on_map(self, ids: Iterable[int]) -> frozenset[int]:
-        found = (self._roads.now(self._keys[id]) for id in ids)
-        return frozenset(segment for segment in found if segment is not None)
+        return frozenset(s for id in ids for s in self._roads.counts_for(self._keys[id]))
 
 
 class TripEnds:

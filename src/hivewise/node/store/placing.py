@@ -1,0 +1,220 @@
+"""What a store's roads are on a new map.
+
+A road's id is told if the new map was built after one on which the store knew it, or if the apps'
+map is such a one. Only the rest are compared with the map, by the function that `map build` uses.
+"""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from hashlib import blake2s
+from typing import Final, Protocol, Self
+
+import msgspec
+from msgspec import msgpack
+from msgspec.structs import astuple, replace
+
+from hivewise.model.carrying import ROUNDING_M, Carry, as_long, with_its_junctions
+from hivewise.model.citymap import CityMap, Segment, Successor, junctions
+from hivewise.model.comparing import Comparison, compare, witnesses
+from hivewise.node.store.trip import RoadKey
+
+SET_ASIDE: Final = 2**63
+"""No segment has an id from here on, so the model's cache files set-aside roads under those."""
+_MOST_IDS: Final = 8
+_LANDMARKS: Final = 32
+
+
+class AppIds(Protocol):
+    """How the ids that apps send stand to the permanent ones."""
+
+    @property
+    def city(self) -> CityMap:
+        """The map that it translates into."""
+
+    @property
+    def map(self) -> CityMap:
+        """The apps' own."""
+
+    def permanent(self, id: int, /) -> int | None: ...
+
+
+class Sighting(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A road as the last map that had it described it. It moves with a new origin."""
+
+    map: str
+    """Equal for sightings that share their ids and coordinates."""
+    geographic: bool
+    road: Segment
+    witnesses: bytes
+    """The roads at its ends, packed, since only a comparison reads them."""
+
+
+class Described(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    geographic: bool
+    road: Segment
+    """As it was when it was driven."""
+    seen: Sighting
+    is_placed: bool = True
+    """False once a map that lacks it had nothing in common with the one before."""
+    has_junctions: bool = True
+    """False once a map that lacks it has given its junctions to a like road."""
+
+
+class Road(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    described: Described | None = None
+    """None until a map has had its id."""
+    segment: int | None = None
+    """Its permanent id."""
+    heirs: tuple[tuple[int, float], ...] = ()
+    """The open roads that it counts for, and by how much a time scales on each."""
+    aside: int = SET_ASIDE
+    ids: tuple[tuple[str, int], ...] = ()
+    """The digests of some maps, the latest first, and its id on each."""
+    clocks: tuple[int | None, ...] = ()
+    """Each `Trip.clock` that it has had. Empty if it is only a road that others turn into."""
+    exits: tuple[RoadKey | None, ...] = ()
+    """The roads that its observations turn into. One that was erased leaves a blank."""
+
+    @property
+    def filed_under(self) -> list[int]:
+        return [segment for segment, _ in self.heirs] or [self.aside]
+
+    @property
+    def names(self) -> set[int]:
+        return {*self.filed_under, *([] if self.segment is None else [self.segment])}
+
+
+class LastMap(msgspec.Struct, frozen=True):
+    """The map on which the rows lie."""
+
+    lineage: tuple[str, ...] = ()
+    apps_map: str = ""
+    segments: int = 0
+    landmarks: Sighting | None = None
+    """Roads from all over it. A store may have too few of its own to show how the next differs."""
+
+    @classmethod
+    def of(cls, city: CityMap, ids: AppIds | None) -> Self:
+        zones = city.zones[:: len(city.zones) // _LANDMARKS + 1]
+        marks = [road for zone in zones for road in city.in_zone(zone)[: _LANDMARKS // len(zones)]]
+        seen = Sighting(_name(city), city.geographic, marks[0], packed(marks)) if marks else None
+        return cls(city.lineage, (ids.map if ids else city).digest, len(city.segments), seen)
+
+
+def describe(city: CityMap, road: Segment) -> Described:
+    others = witnesses(city, road) if road.segment in city.segments else []
+    seen = Sighting(_name(city), city.geographic, road, packed(others))
+    return Described(city.geographic, road, seen)
+
+
+def packed(roads: Sequence[Segment]) -> bytes:
+    return zlib.compress(msgpack.encode([astuple(road)[:7] for road in roads]), wbits=-9)
+
+
+def _unpacked(roads: bytes) -> list[Segment]:
+    return [Segment(*road) for road in msgpack.decode(zlib.decompress(roads, wbits=-9))]
+
+
+def set_aside_under(what: object) -> int:
+    return SET_ASIDE | int.from_bytes(blake2s(repr(what).encode(), digest_size=8).digest())
+
+
+def placed(
+    rows: Mapping[RoadKey, Road], last: LastMap, city: CityMap, ids: AppIds | None
+) -> dict[RoadKey, Road]:
+    keeps_ids = city.shares_ids_with(last.lineage)
+    digests = {digest for row in rows.values() for digest, _ in row.ids}
+    renamings = {digest: city.renaming_of(digest) for digest in digests}
+
+    def told(key: RoadKey, row: Road) -> int | None:
+        if keeps_ids and row.segment is not None:
+            return row.segment
+        for digest, id in row.ids:
+            if renaming := renamings[digest]:
+                return renaming.permanent.get(id, id)
+            if ids and digest == ids.map.digest and (found := ids.permanent(id)) is not None:
+                return found
+        if row.described is None and not row.ids and key[0] in (ids.map if ids else city).segments:
+            return ids.permanent(key[0]) if ids else key[0]
+        return None
+
+    found = {key: told(key, row) for key, row in rows.items()}
+    is_new = last.lineage[-1:] != (city.digest,)  # what this very map left in doubt is so still
+    off_map = (rows[key] for key, id in found.items() if id is None or id not in city.segments)
+    sought = [row.described.seen for row in off_map if row.described and is_new]
+    if last.landmarks and any(seen.map == last.landmarks.map for seen in sought):
+        sought.insert(0, last.landmarks)
+    results = _compared(sought, city)
+    after = dict(rows)
+    for key, row in rows.items():
+        id, successors, was = found[key], list[Successor](), row.described
+        if was and is_new and (id is None or id not in city.segments):
+            result = results[was.seen.map, was.seen.geographic]
+            if id is None:
+                id = _kept(was, result, last, city)
+                successors += result.successors.get(was.seen.road.segment, ())
+            if id is None or id not in city.segments:
+                row = replace(row, described=_carried(was, result.carry, city))
+        if id is not None or is_new:
+            after[key] = _settled(row, id, successors, city)
+    return after
+
+
+def _compared(roads: list[Sighting], city: CityMap) -> dict[tuple[str, bool], Comparison]:
+    """Once for each map that they were last seen on."""
+    maps: defaultdict[tuple[str, bool], dict[int, Segment]] = defaultdict(dict)
+    for seen in roads:
+        (known := maps[seen.map, seen.geographic])[seen.road.segment] = seen.road
+        for other in _unpacked(seen.witnesses):
+            known.setdefault(other.segment, other)
+    return {name: compare(known.values(), city, geographic=name[1]) for name, known in maps.items()}
+
+
+def _kept(row: Described, result: Comparison, last: LastMap, city: CityMap) -> int | None:
+    was, id = row.seen.road, result.kept.get(row.seen.road.segment)
+    if id is None or (now := city.segments.get(id)) is None:
+        return id
+    # Its length may drift by two surveys' worth in all. More would make its times wrong.
+    if not as_long(row.road.length_m, (row.road.length_m + now.length_m) / 2):
+        return None
+    if last.lineage and last.landmarks and row.seen.map == last.landmarks.map:
+        return id
+    # Its witnesses know nothing of the maps since, on which ids may have passed to like roads.
+    was = result.carry(was) if result.carry else was
+    is_there = city.distance_m(now, was.x, was.y) <= ROUNDING_M or was.segment == id
+    has_junctions = row.has_junctions and junctions(was) == junctions(now)
+    return id if is_there and (has_junctions or not last.lineage) else None
+
+
+def _settled(row: Road, id: int | None, successors: Sequence[Successor], city: CityMap) -> Road:
+    described, ids = row.described, row.ids
+    if id is not None and (road := city.segments.get(id)):
+        successors = [Successor(id, 1.0)]
+        if described is None:
+            described = describe(city, road)
+        elif (described.seen.map, described.seen.road) != (_name(city), road):
+            described = Described(described.geographic, described.road, describe(city, road).seen)
+        if not (ids and ids[0][1] == id and ids[0][0] in city.lineage):
+            ids = tuple(dict.fromkeys([(city.digest, id), *ids]))[:_MOST_IDS]
+    elif id is not None:
+        successors = city.successors(id)
+    heirs = tuple((heir.segment, heir.share / heir.covers) for heir in successors)
+    # Roads that are set aside together stay together, since they share their waiting counts.
+    aside = set_aside_under((city.digest, row.heirs)) if row.heirs and not heirs else row.aside
+    return replace(row, described=described, segment=id, heirs=heirs, aside=aside, ids=ids)
+
+
+def _carried(row: Described, carry: Carry | None, city: CityMap) -> Described:
+    """Moves a road that the map lacks as the others moved, so that an area still finds it."""
+    if with_its_junctions(city, row.seen.road):
+        row = replace(row, has_junctions=False)
+    if carry is None or (road := carry(row.seen.road)) == row.seen.road:
+        return replace(row, is_placed=carry is not None)
+    others = packed([carry(other) for other in _unpacked(row.seen.witnesses)])
+    seen = Sighting(f"{row.seen.map}/{city.frame}", city.geographic, road, others)
+    return replace(row, seen=seen, is_placed=True)
+
+
+def _name(city: CityMap) -> str:
+    return f"{city.register}/{city.frame}"
