@@ -5,6 +5,7 @@ import pytest
 
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.store.store import Store
+from hivewise.node.store.trip_table import TripTable
 
 
 @pytest.fixture
@@ -49,3 +50,11 @@ _NOT_YET_COMPARED = re.compile(
 def pytest_itemcollected(item):
     if _NOT_YET_COMPARED.search(item.name):
         item.add_marker(pytest.mark.xfail(reason="the strict comparison does not tell these yet"))
+
+
+@pytest.fixture
+def reads(monkeypatch):
+    """The roads whose observations are read from now on, to be learned again."""
+    found, read = [], TripTable.on_roads
+    monkeypatch.setattr(TripTable, "on_roads", lambda t, keys: found.append(keys) or read(t, keys))
+    return found

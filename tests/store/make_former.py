@@ -1,8 +1,8 @@
 """Has an earlier release write a phone's data folder:  python make_former.py HIVEWISE OUT.tar.gz
 
-`former_1.tar.gz` is from release 0.3.0 (62e2e14), `former_2.tar.gz` from 0.4.0 (1b72971), and
-`former_3.tar.gz` from 0.5.0 (43d7d4b). The node is killed, as phones' apps are, so its latest
-commits are in the -wal file.
+`former_1.tar.gz` is from release 0.3.0 (62e2e14), `former_2.tar.gz` from 0.4.0 (1b72971),
+`former_3.tar.gz` from 0.5.0 (43d7d4b), and `former_4.tar.gz` from 0.6.0 (8358577). The node is
+killed, as phones' apps are, so the latest commits of the first three are in the -wal file.
 """
 
 import json
@@ -54,7 +54,7 @@ def main(hivewise, out, home):
         return json.load(build_opener(ProxyHandler({})).open(request))
 
     (home / "map.csv").write_text(MAP)
-    (home / "hivewise.toml").write_text(CONFIG)
+    (home / "hivewise.toml").write_text(CONFIG + "hide_ends = false" * ("0.6.0" in run("--version")))
     for words in ("ca create ca", "ca request phone keys", "ca enrol ca keys/device.csr keys"):
         run(words)
     node = subprocess.Popen([hivewise, "node", "--config", "hivewise.toml"], cwd=home)

@@ -1,4 +1,4 @@
-"""Folders that releases 0.3.0 to 0.5.0 really wrote open whole. See `make_former.py`."""
+"""Folders that releases 0.3.0 to 0.6.0 really wrote open whole. See `make_former.py`."""
 
 import json
 import os
@@ -37,10 +37,8 @@ def city(tmp_path):
     return read_map(tmp_path / "map.csv")
 
 
-@pytest.fixture(params=[1, 2, 3])
-def former(request, tmp_path):
-    """Unpacks it, and returns what the old release last reported."""
-    with tarfile.open(Path(__file__).with_name(f"former_{request.param}.tar.gz")) as archive:
+def unpack(name, tmp_path):
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.gz")) as archive:
         for member in archive:
             (path := tmp_path / member.name).parent.mkdir(exist_ok=True)
             path.write_bytes(archive.extractfile(member).read())
@@ -48,6 +46,12 @@ def former(request, tmp_path):
                 os.utime(path, (member.mtime, member.mtime))
     for note in tmp_path.glob("data/controls.*.original"):  # an upgrade finds the files it left
         note_original(note.with_suffix(""))
+
+
+@pytest.fixture(params=[1, 2, 3, 4])
+def former(request, tmp_path):
+    """Unpacks it, and returns what the old release last reported."""
+    unpack(f"former_{request.param}", tmp_path)
     return json.loads((tmp_path / "report.json").read_text()) | {"format": request.param}
 
 
