@@ -44,6 +44,7 @@ def start(data, city, stop):
 
 _NOT_YET_COMPARED = re.compile(
     r"keep_them.*survey|other_carriageway|taken_for_another\[32|few_roads_are|both move-0"
+    r"|covers_all_that_its_road"
 )
 
 

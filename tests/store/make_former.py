@@ -54,7 +54,9 @@ def main(hivewise, out, home):
         return json.load(build_opener(ProxyHandler({})).open(request))
 
     (home / "map.csv").write_text(MAP)
-    (home / "hivewise.toml").write_text(CONFIG + "hide_ends = false" * ("0.6.0" in run("--version")))
+    (home / "hivewise.toml").write_text(
+        CONFIG + "hide_ends = false" * ("0.6.0" in run("--version"))
+    )
     for words in ("ca create ca", "ca request phone keys", "ca enrol ca keys/device.csr keys"):
         run(words)
     node = subprocess.Popen([hivewise, "node", "--config", "hivewise.toml"], cwd=home)

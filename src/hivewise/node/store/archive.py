@@ -20,7 +20,7 @@ from hivewise.node.config import Config
 from hivewise.node.hooks import Hooks
 from hivewise.node.ids import AppIds
 from hivewise.node.store.freshness import Freshness
-from hivewise.node.store.store import Receipt, Store
+from hivewise.node.store.store import Receipt, Store, StoreError
 from hivewise.node.threads import Worker
 
 GROUP: Final = 5000
@@ -30,6 +30,8 @@ CONTEXTS_A_TURN: Final = 4000
 """Routing hears of changes to a larger model in parts, and serves questions between them."""
 IMPORT_PUBLISHES_S: Final = 1.0
 """While further batches wait, routing hears of steps only this often: it is a third of the work."""
+
+_RETRY_S: Final = 5.0
 
 Result = TypeVar("Result")
 _ByZone: TypeAlias = dict[int | None, dict[Context, Estimate | None]]
@@ -52,6 +54,8 @@ class Archive:
         self._published_at = 0.0
         self._waiting: deque[_Waiting] = deque()
         self._committing: asyncio.Task[None] | None = None
+        self._may_be_busy = asyncio.Event()
+        self._working = asyncio.create_task(self._work())
 
     @classmethod
     async def load(cls, config: Config, ids: AppIds, calendar: Calendar, hooks: Hooks) -> Self:
@@ -62,7 +66,7 @@ class Archive:
             )
         worker = Worker("store")
         stamp = config.credentials / "controls-stamp"
-        opening = partial(Store, calendar=calendar, zone=zone, freshness=freshness, stamp=stamp)
+        opening = partial(Store, calendar=calendar, freshness=freshness, stamp=stamp, ids=ids)
         try:
             opened = worker.submit(opening, config.data, ids.city, config.today_by(calendar))
             return cls(worker, await asyncio.wrap_future(opened), ids)
@@ -72,6 +76,7 @@ class Archive:
 
     async def close(self) -> None:
         """Even if it is cancelled, the store is closed by the time it ends."""
+        self._working.cancel()
         try:
             if self._committing is not None:
                 await self._committing
@@ -94,6 +99,17 @@ class Archive:
         finally:
             await self._publish()
 
+    async def _work(self) -> None:
+        """Long work goes in slices, and other calls take their turns between them."""
+        while True:
+            self._may_be_busy.clear()
+            while self.store.is_busy:
+                try:
+                    await self.change(self.store.work)
+                except StoreError:
+                    await asyncio.sleep(_RETRY_S)
+            await self._may_be_busy.wait()
+
     def _queue(self, publication: Publication) -> None:
         """On the worker's thread."""
         zone_of = self.store.city.zone_of
@@ -104,6 +120,8 @@ class Archive:
 
     async def _publish(self) -> None:
         """Routing goes over the whole of each zone that changes, so parts are cut by zone."""
+        if self.store.is_busy:
+            self._may_be_busy.set()
         zones = self._unpublished
         while self._arriving:
             self._latest, by_zone = self._arriving.popleft()
@@ -128,8 +146,7 @@ class Archive:
         await self.change(partial(self._follow, ids, calendar))
 
     def _follow(self, ids: AppIds, calendar: Calendar) -> None:
-        if ids.city.digest != self.store.city.digest:
-            self.store.set_map(ids.city)
+        self.store.set_map(ids.city, ids)
         self.ids = ids
         self.store.set_calendar(calendar)
 
@@ -151,7 +168,8 @@ class Archive:
     async def _commit_all(self) -> None:
         while self._waiting:
             group, size = [], 0
-            while self._waiting and size < GROUP:
+            ids = self._waiting[0][1]
+            while self._waiting and size < GROUP and self._waiting[0][1] is ids:
                 group.append(self._waiting.popleft())
                 size += len(group[-1][0])
             await self._commit(group)
@@ -175,20 +193,16 @@ class Archive:
 
     def _store_group(self, group: list[_Waiting]) -> list[Receipt | Exception]:
         """On the worker's thread."""
-        batches = [self._in_permanent_ids(some, ids) for some, ids, _ in group]
-        receipts = iter(self.store.add([b for b in batches if not isinstance(b, BadRequest)])[0])
-        return [b if isinstance(b, BadRequest) else next(receipts) for b in batches]
+        receipts, _ = self.store.add([some for some, _, _ in group], group[0][1])
+        return [
+            _in_doubt(some[receipt.ambiguous[0]]) if receipt.ambiguous else receipt
+            for (some, _, _), receipt in zip(group, receipts, strict=True)
+        ]
 
-    def _in_permanent_ids(
-        self, observations: Sequence[Observation], ids: AppIds
-    ) -> Sequence[Observation] | BadRequest:
-        try:
-            self.ids.check_unchanged(ids, (o.segment for o in observations))
-        except BadRequest as error:
-            return error
-        renamed = []
-        for o in () if self.ids.same else observations:
-            if (permanent := self.ids.permanent(o.segment)) is None:
-                return self.ids.why_not_open(o.segment)
-            renamed.append(replace(o, segment=permanent))
-        return renamed or observations
+
+def _in_doubt(o: Observation) -> BadRequest:
+    return BadRequest(
+        f"on an earlier map, segment {o.segment} was another road, which has observations from"
+        f" {o.wall_time:%Y-%m-%d %H:%M} or later; none of these rows was stored. Say which map's"
+        " ids they have, with `hivewise observe --map FILE`"
+    )

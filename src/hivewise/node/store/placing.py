@@ -38,6 +38,8 @@ class AppIds(Protocol):
 
     def permanent(self, id: int, /) -> int | None: ...
 
+    def successors(self, id: int, /) -> Sequence[Successor]: ...
+
 
 class Sighting(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A road as the last map that had it described it. It moves with a new origin."""
@@ -157,7 +159,7 @@ def placed(
             if id is None or id not in city.segments:
                 row = replace(row, described=_carried(was, result.carry, city))
         if id is not None or is_new:
-            after[key] = _settled(row, id, successors, city)
+            after[key] = settled(row, id, successors, city)
     return after
 
 
@@ -187,7 +189,7 @@ def _kept(row: Described, result: Comparison, last: LastMap, city: CityMap) -> i
     return id if is_there and (has_junctions or not last.lineage) else None
 
 
-def _settled(row: Road, id: int | None, successors: Sequence[Successor], city: CityMap) -> Road:
+def settled(row: Road, id: int | None, successors: Sequence[Successor], city: CityMap) -> Road:
     described, ids = row.described, row.ids
     if id is not None and (road := city.segments.get(id)):
         successors = [Successor(id, 1.0)]

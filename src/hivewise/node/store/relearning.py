@@ -4,9 +4,11 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from typing import TypeAlias
 
+from hivewise.model.citymap import Segment
 from hivewise.model.context import Context
 from hivewise.model.publishing import Model, Timed
 from hivewise.node.store.false_dates import SetBacks, true_day
+from hivewise.node.store.placing import SET_ASIDE
 
 Samples: TypeAlias = list[tuple[int, Timed]]
 """With their observations' numbers, in order of arrival."""
@@ -31,21 +33,20 @@ def relearn(
         if step:
             model.apply(model.learn(step, model.version))
 
-    step: list[Timed] = []
     for part in filter(None, parts):
+        early: list[Timed] = []
         for context, kept in latest.items():
-            published = max(0, len(kept) - waiting(context))
-            step += [sample for _, sample in kept[:published]]
-            del kept[:published]
-        teach(step)
-        step.clear()
+            surplus = max(0, len(kept) - waiting(context) - 1)
+            early += [sample for _, sample in kept[:surplus]]
+            del kept[:surplus]
+        _without_a_step(model, early)
         ahead |= ahead_of(model, (sample for _, sample in part), ahead)
         for number, sample in part:
             if set_backs:
                 sample = (sample[0], true_day(set_backs, number, sample[1]), *sample[2:])
             latest[sample[0]].append((number, sample))
         yield len(part)
-    unpublished = []
+    step, unpublished = [], []
     for context, kept in latest.items():
         last: Iterable[int] = ()
         if count := waiting(context):
@@ -55,6 +56,14 @@ def relearn(
     teach(step)
     teach(unpublished)
     return ahead
+
+
+def _without_a_step(model: Model, samples: list[Timed]) -> None:
+    """All wait, as on a withheld road that the map lacks. Else the last few might make no step."""
+    roads, private = model.roads, model.private
+    model.roads, model.private = {SET_ASIDE: Segment(0, 0, 0, 0, 0, 0, 0)}, lambda _: True
+    model.apply(model.learn(samples, model.version))
+    model.roads, model.private = roads, private
 
 
 def refiled(

@@ -17,7 +17,7 @@ from hivewise.model.citymap import CityMap, junctions
 from hivewise.node.store.database import Database, sealed, unsealed
 from hivewise.node.store.placing import AppIds as AppIds
 from hivewise.node.store.placing import Described as Described
-from hivewise.node.store.placing import LastMap, Road, describe, placed, set_aside_under
+from hivewise.node.store.placing import LastMap, Road, describe, placed, set_aside_under, settled
 from hivewise.node.store.trip import RoadKey as RoadKey
 from hivewise.node.store.trip import Trip
 
@@ -165,6 +165,8 @@ class Roads:
             row = replace(row, described=describe(its_map, road), ids=tuple(dict.fromkeys(known)))
             if permanent is not None or not is_current:
                 row = placed({key: row}, LastMap(), city, None)[key]
+            elif ids and ids.city.digest == city.digest:
+                row = settled(row, None, ids.successors(id), city)
         return key, row
 
     def _kinds(self, keys: Iterable[RoadKey]) -> _Kinds:

@@ -34,7 +34,7 @@ from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.private_roads import PrivateRoads, with_areas
-from hivewise.node.store.roads import Roads
+from hivewise.node.store.roads import AppIds, Roads
 from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally, new_line
@@ -62,6 +62,7 @@ class Store:
         zone: tzinfo = UTC,
         freshness: Freshness | None = None,
         stamp: Path | None = None,
+        ids: AppIds | None = None,
     ) -> None:
         """`today` is the city's date. Without `freshness`, no trip is held back or trimmed.
 
@@ -73,7 +74,7 @@ class Store:
         """Why an erasure has not yet left the disk, if so."""
         if zone is not UTC:
             calendar = replace(calendar, zone=str(zone), offsets=offsets_of(str(zone)))
-        self._zone, self._freshness = calendar.clock, freshness
+        self._zone, self._freshness, self._ids = calendar.clock, freshness, ids
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
         with explained(folder):
@@ -139,7 +140,7 @@ class Store:
         self._private = private = PrivateRoads(city, wishes)
         state = state.with_pause(private.shares)
         self._stored = StoredModel(
-            self._database, state, city, today, calendar, private, self._freshness
+            self._database, state, city, today, calendar, private, self._freshness, self._ids
         )
         self._stored.adopt(on_disk)
         self._database.accept()
@@ -306,7 +307,9 @@ class Store:
         doomed = self._to_erase
         return doomed is not None and segment not in doomed and segment in self.city.segments
 
-    def add(self, batches: Sequence[Sequence[Observation]]) -> tuple[list[Receipt], Publication]:
+    def add(
+        self, batches: Sequence[Sequence[Observation]], ids: AppIds | None = None
+    ) -> tuple[list[Receipt], Publication]:
         """Stores many callers' batches in one commit, and gives each its own receipt."""
         self._follow_file()
         if self._erasure_waits() or self.unsaved:
@@ -314,7 +317,7 @@ class Store:
             # An erasure that was carried out later would take these with it.
             if error := (self.delay if self._erasure_waits() else self.unsaved):
                 raise error.with_traceback(None)
-        added = self._stored.add(batches)
+        added = self._stored.add(batches, ids)
         self._follow_tally()
         if self._stored.model.misdated():
             with suppress(StoreError):  # the trips are stored, and `tend` tries again
@@ -337,6 +340,15 @@ class Store:
         with suppress(StoreError):  # a step waits until it can be stored
             self._stored.relearn_due()
             self._stored.release()
+        self._stored.save()
+
+    @property
+    def is_busy(self) -> bool:
+        return self._stored.is_busy
+
+    def work(self) -> None:
+        """One slice of whatever is too long to do at once."""
+        self._stored.work()
         self._stored.save()
 
     def renew_prior(self) -> None:
@@ -380,24 +392,23 @@ class Store:
         self.set_private_areas(areas)
         return areas
 
-    def set_map(self, city: CityMap) -> None:
+    def set_map(self, city: CityMap, ids: AppIds | None = None) -> None:
         """If it raises, the last map is still in force."""
         if self.wishes.pending:
             self._wish(replace(self.wishes, pending=tuple(map(self._pinned, self.wishes.pending))))
         self._stored.follow(
-            city, (lambda _: True) if self._erasure_waits() else PrivateRoads(city, self.wishes)
+            city,
+            (lambda _: True) if self._erasure_waits() else PrivateRoads(city, self.wishes),
+            ids,
         )
-        self._to_erase = self._doomed()
+        self._ids, self._to_erase = ids, self._doomed()
         self._review(self.today)
         self._stored.save()
 
     def set_calendar(self, calendar: Calendar) -> None:
-        if calendar != (former := self._stored).state.calendar:
-            former.save()
-            self._zone = calendar.clock
-            self._database.close()
-            self._open(former.city, self.today, calendar)
-            self._stored.succeed(former)
+        self._stored.set_calendar(calendar)
+        self._zone = calendar.clock
+        self._stored.save()
 
     def erase(self, erasure: Erasure) -> Erased:
         """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
