@@ -1,6 +1,6 @@
 # 108. A log's half-written last line was stored
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the clients, second pass
 
@@ -19,7 +19,9 @@ the others that have none.
 **What failed.** A cut elsewhere in the last column, in a cell like the others, is still stored. It is the same bytes as
 a finished file with no last line break, as many editors save it, and that must be read whole.
 
-**Test.** `tests/files/test_observation_files.py::test_a_last_line_is_left_out_only_if_it_looks_half_written`,
-which has that case as an expected failure, and
-`tests/files/test_sound_logs.py::test_a_last_line_that_ends_with_a_block_of_the_disk_is_named`. Its script
-passes on an installed build.
+**Since [rows are judged by themselves](../csv-rows.md).** The comparisons with the rows above are gone. A last line that
+lacks a cell is refused as any short row is, and the rule of 4,096 bytes stays. A line that is cut anywhere else within its last cell is
+stored, even where the fix above caught it. It has the bytes of a finished file, so no reader can tell.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_last_line_that_ends_with_a_block_of_the_disk_is_named`, and
+`tests/files/test_observation_files.py::test_a_last_line_needs_no_line_break_but_all_of_its_cells`.

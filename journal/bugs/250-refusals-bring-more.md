@@ -1,6 +1,6 @@
 # 250. One refused row got most of a sound log refused
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the last store and model fixes
 
@@ -23,5 +23,6 @@ with the remedy. 0.5.0 read those, though its manual said that a row with too fe
 **What failed.** No rule can read that log whole and store no wrong number, since a row that lacks its seconds has
 the same bytes as a sound one. A named refusal was chosen over a wrong number that nobody sees.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_log_is_read_whole_however_often_it_fills_its_last_cell`. The
-last test in that file is expected to fail.
+**Since [rows are judged by themselves](../csv-rows.md).** `--ragged` reads each of these logs whole, and the refusal names it.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_log_that_leaves_out_a_number_like_its_seconds_is_read_whole`.

@@ -1,6 +1,6 @@
 # 295. A row that was commented out with no space was stored
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients and the store, as a lead
 
@@ -18,5 +18,7 @@ that start with `#` has the same bytes.
 
 **What failed.** Nothing.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_row_that_is_commented_out_is_named`, and the two after it. The last is
-expected to fail.
+**Since [rows are judged by themselves](../csv-rows.md).** Every whole row of a log that starts with an unquoted `#` is refused,
+but for a spreadsheet's errors such as `#N/A`. The refusal names `--hash-rows`, which reads them.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_log_whose_rows_are_all_commented_out_stores_none`, and the two before it.

@@ -1,6 +1,6 @@
 # 428. A row with a split cell was stored with its columns shifted
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients
 
@@ -19,5 +19,7 @@ have none.
 **What failed.** Judging by the one narrowest row refused sound logs (436). A log in which nearly every row is split, or
 whose split rows have cells of the usual kinds, has the bytes of one with spare delimiters, which must be read.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_row_with_a_split_cell_is_named_though_its_last_is_empty`, and the two
-after it. The last is expected to fail. Its script passes on an installed build.
+**Since [rows are judged by themselves](../csv-rows.md).** A long row is refused whenever a number stands where its seconds would have
+been pushed. The refusal names `--ragged`, for a log whose rows only end in spare delimiters.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_row_with_a_split_cell_is_named_though_its_last_is_empty`, and the two after it.

@@ -15,5 +15,6 @@ release did this.
 
 **What failed.** Nothing.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_map_s_short_rows_are_counted_over_the_whole_file`, and the next. Its
-script passes on an installed build.
+**Since [rows are judged by themselves](../csv-rows.md).** Such a map needs `map_ragged`, which the refusal names.
+
+**Test.** `tests/files/test_sound_logs.py::test_a_map_whose_writer_leaves_out_empty_last_cells_is_read_as_advised`.

@@ -1,6 +1,6 @@
 # 544. A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test of the last fixes to reading files
 
@@ -16,4 +16,7 @@
 **What failed.** Nothing was built. The rule for `#` asks whether the cell would look like its neighbours without the mark. For these marks it
 would refuse sound rows: one id in 4,096 starts with `//` in base64, and with `--` in its form for URLs.
 
-**Test.** `tests/files/test_sound_logs.py::test_a_row_that_another_mark_comments_out_before_its_id_is_not_stored` is expected to fail.
+**Since [rows are judged by themselves](../csv-rows.md).** `//t4` is a sound id, and nothing in the row says otherwise. To refuse it
+would drop sound rows from every large log with base64 ids. The manual says that only `#` starts a comment.
+
+**Test.** `tests/files/test_sound_logs.py::test_an_id_may_start_with_a_mark_that_makes_a_comment_in_other_formats`.
