@@ -81,3 +81,30 @@ async def test_a_damaged_small_file_is_named_or_written_anew(town, name):
         (folder.path / name).unlink()
     node, _ = await town.start("box")
     assert (folder.url(), folder.token()) == (node.api, node.token)
+
+
+async def test_a_log_in_another_maps_ids_is_stored_under_the_nodes(town, box):
+    header, *roads = (town.folder / "segments.csv").read_text().splitlines(keepends=True)
+    shifted = [f"{n},{road.partition(',')[2]}" for n, road in enumerate(roads, 11)]
+    (town.folder / "old.csv").write_text(header + "".join(shifted) + "5,900,901,0,5000,70,9\n")
+    rows = [f"{s},2027-01-04T08:{n:02},rain,60\n" for n, s in enumerate([12, 12, 12, 5, 6])]
+    (town.folder / "log.csv").write_text(HEADER + "".join(rows))
+    for counts in ("3 stored, 0 already", "0 stored, 3 already"):
+        result = await hivewise_command("observe log.csv --map old.csv --config box/node.toml")
+        assert counts in result.stdout and result.exit_code == 1
+        assert "line 5: segment 5 of --map is no single road" in result.stderr
+        assert "line 6: segment 6 is not on the map" in result.stderr
+    assert [await box[1].erase(segments=[id]) for id in (12, 2)] == [0, 3]
+
+
+async def test_the_options_that_refusals_name_read_the_log(town, box):
+    (town.folder / "log.csv").write_text(
+        f"id,{HEADER[:-1]},Mode,delay\n#1,2,2027-01-04T08:10,rain,60,,\n"
+        "2,2,2027-01-04T08:11,rain,60,eco,\n3,2,2027-01-04T08:12,rain,60,7,,\n"
+    )
+    command = "observe log.csv --config box/node.toml"
+    options = "--hash-rows", "--ignore-column mode", "--ragged"
+    refused = await hivewise_command(command)
+    assert "0 stored" in refused.stdout and all(option in refused.stderr for option in options)
+    stored = await hivewise_command(" ".join([command, *options]))
+    assert (stored.exit_code, "3 stored" in stored.stdout) == (0, True)

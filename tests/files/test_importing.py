@@ -26,6 +26,7 @@ def imported(tmp_path, monkeypatch, *files, is_loaded=True):
         time_zone="Europe/Copenhagen",
     )
     status.map_digest = read_map(city).digest if is_loaded else "an earlier map's"
+    status.network_map = status.map_digest
     node = SimpleNamespace(
         status=lambda: status,
         _observe_itemized=lambda some: sent.extend(some) or Itemized(len(some), 0),

@@ -5,14 +5,16 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from datetime import UTC, tzinfo
 from functools import partial
 from heapq import merge
 from itertools import chain, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final, NamedTuple
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import typer
+from msgspec.structs import replace
 
 from hivewise.api.device import Itemized, Status
 from hivewise.api.errors import BadRequest, Conflict, HivewiseError
@@ -39,6 +41,7 @@ from hivewise.maps.sources import open_map
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.config import local_path, path_text
+from hivewise.node.ids import AppIds
 
 if TYPE_CHECKING:
     from hivewise.blocking import BlockingClient
@@ -113,6 +116,9 @@ def observe(
     mode: Annotated[
         str | None, typer.Option(help="car, bus, bike or walk, for the rows that name none.")
     ] = None,
+    logs_map: Annotated[
+        Path | None, typer.Option("--map", help="The map whose ids the files use.")
+    ] = None,
     ragged: Annotated[
         bool, typer.Option("--ragged", help="Rows may leave out or add empty last cells.")
     ] = False,
@@ -136,7 +142,15 @@ def observe(
     tallies, source = [Tally(path_text(path)) for path in files], source and path_text(source)
     with connect(config, api, token) as client:
         status = client.status()
-        city, zone = _map_in_force(status), ZoneInfo(status.time_zone)
+        city, zone = _map_in_force(status), _zone_of(status)
+        ids = None
+        if logs_map is not None:
+            if city is None:
+                raise BadRequest(f"--map needs {status.map} as the node loaded it; reload first")
+            own = open_map(logs_map, status.map_decimal or decimal, status.map_ragged or ragged)
+            ids = AppIds(own, city)
+        # An edition may have roads that the file lacks, and only the node knows those.
+        all_roads = city if status.network_map == status.map_digest else None
         ignored = set(map(column_name, ignore_column or ()))
         if not ignored.issubset(OPTIONAL):
             raise BadRequest(f"--ignore-column takes one of {', '.join(OPTIONAL)}")
@@ -152,14 +166,16 @@ def observe(
 
         def batches_of(path: Path, tally: Tally) -> Iterator[list[_Entry]]:
             ordered = in_time_order if status.kind == "phone" else toward_time_order
-            rows = read(path, city, zone, tally.reject)
-            return _batches(_entries(ordered(rows), tally), city)
+            entries = _entries(
+                ordered(read(path, ids.map if ids else city, zone, tally.reject)), tally
+            )
+            return _batches(_in_present_ids(entries, ids) if ids else entries, all_roads)
 
         each = list(map(batches_of, files, tallies))
         jobs = [(batches, [tally]) for batches, tally in zip(each, tallies, strict=True)]
         if status.kind == "phone":  # it hides a trip's ends only if it is given its legs together
             entries = merge(*map(chain.from_iterable, each), key=lambda entry: entry.row.wall_time)
-            jobs = [(_batches(entries, city), tallies)]
+            jobs = [(_batches(entries, all_roads), tallies)]
         for batches, counted in jobs:
             _import(client, batches, counted)
             for tally in counted * (not as_json):
@@ -177,6 +193,26 @@ def _map_in_force(status: Status) -> CityMap | None:
     except FileError:
         return None
     return on_disk if on_disk.digest == status.map_digest else None
+
+
+def _zone_of(status: Status) -> tzinfo:
+    """It orders the rows. Its rules may be old, but the node converts each time again."""
+    try:
+        return ZoneInfo(status.time_zone)
+    except ZoneInfoNotFoundError:
+        return UTC
+
+
+def _in_present_ids(entries: Iterable[_Entry], ids: AppIds) -> Iterator[_Entry]:
+    for entry in entries:
+        row = entry.row
+        if (segment := ids.permanent(row.segment)) is not None:
+            exit = None if row.next_segment is None else ids.permanent(row.next_segment)
+            yield entry._replace(row=replace(row, segment=segment, next_segment=exit))
+        elif row.segment in ids.map.segments:
+            entry.reject(f"segment {row.segment} of --map is no single road of the node's map")
+        else:
+            entry.reject(f"segment {row.segment} is not on the map that --map names")
 
 
 def _entries(rows: Iterable[Row], tally: Tally) -> Iterator[_Entry]:

@@ -26,6 +26,7 @@ _WHY: Final = {
     "trip_end": "at the ends of trips",
     "not_sharing": "since sharing is off",
 }
+_OFF_MAP: Final = " (the network's id)"
 
 Circle = Annotated[
     tuple[float, float, float] | None,
@@ -61,7 +62,10 @@ def _areas(
 
 
 def _reasons(withheld: list[Withheld]) -> list[str]:
-    segments = {why: [str(w.segment) for w in withheld if w.why == why] for why in _WHY}
+    segments = {
+        why: [f"{w.segment}{_OFF_MAP * w.off_map}" for w in withheld if w.why == why]
+        for why in _WHY
+    }
     return [
         f"{len(some):,} segments are withheld {_WHY[why]}: {' '.join(some)}"
         for why, some in segments.items()
@@ -86,8 +90,9 @@ def shared(
     if withheld:
         return typer.echo("\n".join(_reasons(roads)) or "No road is withheld.")
     lines = [
-        f"segment {c.segment:<8} {c.days} {c.hour:02}:00 {c.weather:5} {c.seconds:7.1f} s  "
-        f"confidence {c.confidence:.2f} from {c.count} or more observations, as {c.alias}"
+        f"segment {c.segment:<8} {c.mode:4} {c.days} {c.hour:02}:00 {c.weather:5} "
+        f"{c.seconds:7.1f} s  confidence {c.confidence:.2f} "
+        f"from {c.count} or more observations, as {c.alias}{_OFF_MAP * c.off_map}"
         for c in contexts
     ]
     typer.echo("\n".join([*lines, *_reasons(roads), f"{len(contexts):,} contexts are shared."]))

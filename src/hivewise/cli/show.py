@@ -14,6 +14,8 @@ def describe_reply(reply: Reply) -> str:
     why += "; worth a retry" if reply.worth_a_retry else ""
     if reply.seconds is None or reply.low_s is None or reply.high_s is None:
         lines = [f"Refused ({why})"]
+        if reply.reason == "retired":
+            lines.append(f"  {reply.detail}")
     else:
         repeated = f", repeated after {reply.age_ms} ms" if reply.age_ms else ""
         lines = [

@@ -133,7 +133,7 @@ async def _read_observations(
                 if (road := ids.road(o.segment)) is None:
                     unknown.add(o.segment)
                 else:
-                    check_possible(road, o.seconds)
+                    check_possible(road, o.seconds, o.mode)
             except ValueError as error:
                 refuse(len(observations) + len(bad), str(error))
                 continue
@@ -193,8 +193,9 @@ async def erase(device: Device, erasure: WrittenErasure) -> Erased:
     except ValueError as error:
         raise BadRequest(str(error)) from None
     fields: dict[str, Any] = asdict(erasure) | {"since": since, "until": until}
-    if erasure.ids is not None:
-        fields["ids"] = [id.strip() for id in erasure.ids]  # as they were when stored
+    for key in ("ids", "sources", "journeys"):
+        if fields[key] is not None:
+            fields[key] = [name.strip() for name in fields[key]]  # as they were when stored
     return await device.erase_trips(Erasure(**fields))
 
 

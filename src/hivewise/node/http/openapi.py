@@ -78,7 +78,7 @@ def _widen_ids(components: dict[str, Any]) -> None:
     for component in components.values():
         for name, field in component.get("properties", {}).items():
             for schema in _integers(field):
-                if name.endswith(("segment", "segments", "off_map")):
+                if name.endswith(("segment", "segments", "off_map", "successors")):
                     schema |= _SEGMENT_ID
                 elif name in ("id", "model_version"):
                     schema["format"] = "int64"
