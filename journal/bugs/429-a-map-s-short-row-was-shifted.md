@@ -1,6 +1,6 @@
 # 429. A map's row that lacked a cell was loaded with its columns shifted
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the independent test of the clients
 
@@ -18,7 +18,5 @@ those of a later column.
 **What failed.** Among many short rows a faulty one is still loaded, and so is one whose slipped number is like no
 other. Each has the bytes of a sound row, and a stricter rule kept nodes from starting (437).
 
-**Since [rows are judged by themselves](../csv-rows.md).** Any such row refuses the map, however many there are. The refusal names
-`map_ragged`, for a map whose writer leaves out empty last cells.
-
-**Test.** `tests/files/test_sound_logs.py::test_a_map_s_row_that_lacks_its_length_is_named`, and the next.
+**Test.** `tests/files/test_sound_logs.py::test_a_map_s_row_that_lacks_its_length_is_named`, which has an expected
+failure, and the next. Its script passes on an installed build.
