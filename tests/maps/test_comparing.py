@@ -98,6 +98,11 @@ def test_a_street_is_followed_through_any_two_changes(followed, ids, junctions, 
     assert followed(STREET, renumbered(STREET, ids, junctions, y=y), [50]) == [50 + ids]
 
 
+def test_a_survey_may_move_half_of_the_roads_each_way(followed):
+    moved, ids = [replace(r, y=15 if r.from_node % 3 else -15) for r in STREET], [50, 60, 70]
+    assert followed(STREET, moved, ids) == ids
+
+
 # Service roads
 
 TOWN = [Segment(n, n, n + 1, 300 * n, n % 3 * 90, 200 + 7 * n, 20) for n in range(40) if n != 30]

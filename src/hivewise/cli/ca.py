@@ -22,11 +22,12 @@ from hivewise.maps.sources import import_map, open_edition, open_map
 from hivewise.model.aliases import ALIAS_MARK, alias
 from hivewise.model.calendar import DAY_NAMES
 from hivewise.node.config import load_config
+from hivewise.node.editions.following import held_edition
 from hivewise.node.runtime.kept import read_bulletin
 from hivewise.pki import authority as ca
 from hivewise.pki.certs import Credentials
 from hivewise.pki.disk import make_folder, write_new
-from hivewise.pki.edition import EDITION_FILE, Edition, edition_in, signed_in
+from hivewise.pki.edition import EDITION_FILE, NO_EDITION, Edition, edition_in, signed_in
 from hivewise.pki.identity import (
     AUTHORITY_FILE,
     KEY_FILE,
@@ -345,10 +346,17 @@ def _recover(signer: ca.Authority, sources: list[Path]) -> None:
     files = [each for each in sources if each.is_file() and signed_in(each) is not None]
     bulletins = [read_bulletin(each, signer.roots) for each in sources if each not in files]
     editions = [open_edition(each, signer.roots) for each in files]
+    folders = [each for each in sources if (each / "edition-held").exists()]
+    editions += [held_edition(each, signer.roots) or (NO_EDITION, None) for each in folders]
     if bulletins or not files:
         signer.recover(*bulletins)
     for edition, city in editions:
         publishing.take_up(signer, edition, city)
+    if sources and not editions:
+        typer.echo(
+            "Those files do not show the edition in use."
+            " Before you publish one, recover from a whole data folder."
+        )
 
 
 @app.command()
@@ -429,6 +437,7 @@ def _zones(
         except Unavailable:
             raise BadRequest("an alias depends on the zone, so give the city's --map") from None
         map, decimal = config.map, decimal or config.map_decimal
+        ragged = ragged or config.map_ragged
     city = open_map(map, decimal, ragged)
     if segment is None:
         return city.zones

@@ -1,9 +1,12 @@
 """Reads a segments CSV."""
 
 import re
-from collections.abc import Callable, Iterator
+from array import array
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from hashlib import file_digest
+from itertools import islice, starmap
 from math import inf, isfinite
 from pathlib import Path
 from typing import Final
@@ -22,7 +25,7 @@ _IN_DEGREES: Final = (*_IDS, "lon", "lat", *_SIZES)
 TRAITS: Final = ("signal", "crossing", "ferry", "modes")
 _MARKS: Final = dict.fromkeys(("1", "1.0", "true", "t", "yes", "y"), True)
 _MARKS.update(dict.fromkeys(("", "0", "0.0", "false", "f", "no", "n"), False))
-_LIMIT: Final = 2**63
+_BATCH: Final = 256
 
 
 def read_map(path: Path | str, decimal: DecimalMark | None = None, ragged: bool = False) -> CityMap:
@@ -40,14 +43,15 @@ def read_map(path: Path | str, decimal: DecimalMark | None = None, ragged: bool 
 @lru_cache(maxsize=1)  # any more would keep the maps that a process has left behind
 def _read(path: Path, decimal: DecimalMark | None, ragged: bool, _: tuple[bytes, int]) -> CityMap:
     table, segments = SegmentTable(path, decimal, ragged), dict[int, Segment]()
-    for line, segment in table:
-        if segments.setdefault(segment.segment, segment) != segment:
-            raise table.repeated(line, segment.segment)
+    for lines, roads in table:
+        for line, road in zip(lines, roads, strict=True):
+            if segments.setdefault(road.segment, road) != road:
+                raise table.repeated(line, road.segment)
     return CityMap(segments.values(), geographic=table.geographic)
 
 
 class SegmentTable:
-    """Yields each row's line and segment, and keeps none of them. Raises `FileError`."""
+    """Yields some rows' lines and segments at a time, and keeps none. Raises `FileError`."""
 
     def __init__(self, path: Path, decimal: DecimalMark | None = None, ragged: bool = False):
         self._path, self._decimal, self._ragged = path, decimal, ragged
@@ -59,7 +63,7 @@ class SegmentTable:
         self.on_unread: Callable[[str, FileError], object] = lambda column, error: None
         """For a trait that is not understood. That is no error: the column may be the map's own."""
 
-    def __iter__(self) -> Iterator[tuple[int, Segment]]:
+    def __iter__(self) -> Iterator[tuple[Sequence[int], list[Segment]]]:
         path, columns = self._path, _IN_DEGREES if self.geographic else COLUMNS
         # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.
         measures = _SIZES if self.geographic else columns[3:]
@@ -72,16 +76,14 @@ class SegmentTable:
             ragged=self._ragged,
         )
         spread, count = _Spread(), 0
-        for count, (line, cells) in enumerate(rows, 1):
-            try:
-                segment = _segment(cells[: len(columns)], self.geographic)
-            except ValueError as error:
-                raise FileError(path, line, str(error)) from None
-            if count > MAX_ROADS:
-                raise FileError(path, line, f"a map may have at most {MAX_ROADS:,} segments")
-            if spread.is_small and not self.geographic:
-                spread.add(segment)
-            yield line, self._marked(segment, line, cells) if self.traits else segment
+        while batch := list(islice(rows, _BATCH)):
+            lines, cells = zip(*batch, strict=True)
+            roads = _plain(cells, self.geographic) or list(map(self._written, lines, cells))
+            if (count := count + len(roads)) > MAX_ROADS:
+                raise FileError(path, None, f"a map may have at most {MAX_ROADS:,} segments")
+            for road in roads if spread.is_small and not self.geographic else ():
+                spread.add(road)
+            yield lines, list(map(self._marked, roads, lines, cells)) if self.traits else roads
         if not count:
             raise FileError(path, None, "the map has no segments")
         if spread.is_plainly_degrees:
@@ -90,6 +92,12 @@ class SegmentTable:
 
     def repeated(self, line: int, segment: int) -> FileError:
         return FileError(self._path, line, f"segment {segment} is already on the map")
+
+    def _written(self, line: int, cells: list[str]) -> Segment:
+        try:
+            return _segment(cells, self.geographic)
+        except ValueError as error:
+            raise FileError(self._path, line, str(error)) from None
 
     def _marked(self, segment: Segment, line: int, cells: list[str]) -> Segment:
         traits = {}
@@ -109,37 +117,32 @@ def _modes(cell: str) -> tuple[Mode, ...] | None:
     return tuple(mode for mode in MODES if mode in words) if words.issubset(MODES) else None
 
 
+def _plain(rows: Sequence[list[str]], geographic: bool) -> list[Segment]:
+    """Reads whole columns at once. Empty unless all are sound, and as a program writes them."""
+    columns = list(zip(*rows, strict=True))[: len(COLUMNS)]
+    with suppress(ValueError, OverflowError):
+        ids = [array("q", map(int, column)) for column in columns[:3]]
+        xs, ys, *sizes = measures = [tuple(map(float, column)) for column in columns[3:]]
+        if geographic:
+            xs, ys = zip(*map(project, xs, ys), strict=True)
+        is_sound = isfinite(sum(map(sum, measures))) and min(map(min, sizes)) >= 0
+        if is_sound and "_" not in "".join(map("".join, columns)):
+            return list(starmap(Segment, zip(*ids, xs, ys, *sizes, strict=True)))
+    return []
+
+
 def _segment(cells: list[str], geographic: bool) -> Segment:
-    road = _plain(cells) or _written(cells, geographic)
-    for name, id in zip(_IDS, (road.segment, road.from_node, road.to_node), strict=True):
-        if not -_LIMIT <= id < _LIMIT:
+    segment, from_node, to_node = ids = list(map(integer, cells, _IDS))
+    for name, id in zip(_IDS, ids, strict=True):
+        if not -(2**63) <= id < 2**63:
             raise ValueError(f"{name} {id} does not fit in 64 bits with a sign")
     if geographic:
-        x, y = project(road.x, road.y)
-        road = replace(road, x=x, y=y)
-    if road.length_m < 0 or road.free_flow_s < 0:
-        raise ValueError("length_m and free_flow_s cannot be negative")
-    return road
-
-
-def _plain(cells: list[str]) -> Segment | None:
-    """As a program writes it. A node's first start waits for a whole city of these."""
-    id, start, end, x, y, length_m, free_flow_s = cells
-    try:
-        measures = float(x), float(y), float(length_m), float(free_flow_s)
-        road = Segment(int(id), int(start), int(end), *measures)
-    except ValueError:
-        return None
-    return road if isfinite(sum(measures)) and "_" not in "".join(cells) else None
-
-
-def _written(cells: list[str], geographic: bool) -> Segment:
-    segment, from_node, to_node = map(integer, cells, _IDS)
-    if geographic:
-        x, y = _degrees(cells[3], "lon"), _degrees(cells[4], "lat")
+        x, y = project(_degrees(cells[3], "lon"), _degrees(cells[4], "lat"))
     else:
         x, y = number(cells[3], "x"), number(cells[4], "y")
     length_m, free_flow_s = map(number, cells[5:], _SIZES)
+    if length_m < 0 or free_flow_s < 0:
+        raise ValueError("length_m and free_flow_s cannot be negative")
     return Segment(segment, from_node, to_node, x, y, length_m, free_flow_s)
 
 

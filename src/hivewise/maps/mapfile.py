@@ -6,6 +6,7 @@ from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property, lru_cache
+from math import inf
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -19,6 +20,7 @@ from hivewise.maps.layout import (
     MAGIC,
     RETIRED_AT,
     ROW,
+    WORDS,
     Details,
     Head,
     RevisionName,
@@ -80,11 +82,11 @@ class MapFile(CityMap):
     def marks_stops(self) -> bool:
         return any(any(traits_in(bits)[:2]) for bits in self._totals.traits)
 
-    def in_zone(self, zone: int) -> Sequence[Segment]:
-        if zone not in self.place_of:
-            return ()
-        rows = ROW.iter_unpack(self._rows.part(bisect_left(self.zones, zone)).rows)
-        return [_segment(row) for row in rows if not row[8]]
+    def in_zone(self, zone: int, south: float = -inf, north: float = inf) -> list[Segment]:
+        rows = self.part_of(zone).rows
+        ys = enumerate(memoryview(rows).cast("d")[4::WORDS])
+        found = [ROW.unpack_from(rows, n * ROW.size) for n, y in ys if south <= y <= north]
+        return [_segment(row) for row in found if not row[8]]
 
     def parts(self) -> Iterator[ZonePart]:
         return map(self._rows.part, range(len(self.zones)))
@@ -173,7 +175,7 @@ def _checked(path: Path) -> tuple[memoryview, bytes]:
 
 
 class _Lookup(Mapping[int, _Value]):
-    """Remembers its latest answers, which it then gives without running any Python."""
+    """Remembers its latest answers."""
 
     def __init__(
         self,
@@ -181,13 +183,11 @@ class _Lookup(Mapping[int, _Value]):
         keys: Callable[[], Iterator[int]],
         count: int | None = None,
     ) -> None:
-        @lru_cache(maxsize=_REMEMBERED)
-        def get(key: int, default: _Value | None = None) -> _Value | None:
-            found = find(key) if isinstance(key, int) else None
-            return default if found is None else found
+        self._keys, self._count = keys, count
+        self._get = lru_cache(_REMEMBERED)(lambda key: find(key) if isinstance(key, int) else None)
 
-        self._keys, self._count, self._get = keys, count, get
-        vars(self)["get"] = get
+    def get(self, key: int, default: Any = None) -> Any:
+        return default if (found := self._get(key)) is None else found
 
     def __getitem__(self, key: int) -> _Value:
         if (found := self._get(key)) is None:

@@ -1,6 +1,7 @@
 """Opens whatever a `map` setting or argument names: a built map, an edition, or a segments CSV."""
 
 import shutil
+import time
 from array import array
 from collections.abc import Iterator
 from heapq import merge
@@ -66,10 +67,13 @@ def import_map(
 def _import_table(table: SegmentTable, path: Path) -> None:
     """Writes what `write_map` would, but holds 64 bytes for each road, and no object."""
     rows, lines, zones = bytearray(), array("I"), array("q")
-    for line, road in table:
-        rows += spelling(road).ljust(ROW.size, b"\0")
-        lines.append(line)
-        zones.append(zone_at(road.x, road.y))
+    for numbers, roads in table:
+        rows += b"".join([spelling(road).ljust(ROW.size, b"\0") for road in roads])
+        lines.extend(numbers)
+        zones.extend([zone_at(road.x, road.y) for road in roads])
+        # Each read frees the interpreter's lock too briefly for a waiting thread to take it, yet
+        # restarts that thread's wait. So without this the event loop may get no turn for seconds.
+        time.sleep(5e-5)
     id_of, everyone = memoryview(rows).cast("q")[::WORDS].__getitem__, range(len(lines))
     runs = [array("I", sorted(everyone[n : n + _AT_ONCE], key=id_of)) for n in everyone[::_AT_ONCE]]
     starts: dict[int, array[int]] = {zone: array("I") for zone in sorted(set(zones))}

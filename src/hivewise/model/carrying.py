@@ -67,12 +67,7 @@ def with_its_junctions(city: CityMap, road: Segment) -> list[Segment]:
 
 
 def in_its_place(city: CityMap, road: Segment, reach_m: float) -> list[Segment]:
-    return [
-        other
-        for zone in city.zones_near(road.x, road.y, reach_m)
-        for other in city.in_zone(zone)
-        if as_long(road.length_m, other.length_m) and apart_m(city, road, other) <= reach_m
-    ]
+    return [s for s in city.around(road.x, road.y, reach_m) if as_long(road.length_m, s.length_m)]
 
 
 def apart_m(city: CityMap, road: Segment, other: Segment) -> float:
@@ -85,16 +80,15 @@ def find_carry(
     """`sample` is some of the `roads`. They `may_stay` unless only one map is in degrees."""
     by_ids = [_pairs(sample, city, find) for find in (with_its_junctions, with_its_id)]
     for pairs in by_ids if may_stay else ():
-        stayed = [(was, now) for was, now in pairs if apart_m(city, was, now) <= reach_of(was)]
+        stayed = _in_reach(pairs, STAYS, city)
         if 2 * len(stayed) > len(pairs) and len(stayed) >= max(map(len, by_ids)) / 2:
-            shift = _middle(_point(now) - _point(was) for was, now in stayed)
-            return Carry(shift=shift) if _places(stayed) >= LEAST_PLACES else STAYS
+            return _nudge(stayed, city) if _places(stayed) >= LEAST_PLACES else STAYS
     fits = [(carry, pairs) for pairs in by_ids if (carry := _fit(pairs, city)) != UNKNOWN]
     fits = [(carry, pairs) for carry, pairs in fits if 4 * len(pairs) > len(sample)]
     if may_stay:
         there = _pairs(sample, city, lambda city, road: in_its_place(city, road, RESURVEY_M))
         if 2 * len(there) > len(sample) and _places(there) >= LEAST_PLACES:
-            fits.insert(0, (Carry(shift=_middle(_point(b) - _point(a) for a, b in there)), there))
+            fits.insert(0, (_nudge(there, city), there))
     for carry, _ in fits:
         if _has_outline((carry(road) for road in roads), city, carry.slack_m):
             return carry
@@ -108,6 +102,16 @@ def find_carry(
 
 def told_carry(sample: Sequence[Segment], city: CityMap, find: Finder) -> Carry:
     return _fit(_pairs(sample, city, find), city)
+
+
+def _nudge(pairs: _Pairs, city: CityMap) -> Carry:
+    """Their usual move, as after a small change of origin, unless that would lose any of them."""
+    nudge = Carry(shift=_middle(_point(now) - _point(was) for was, now in pairs))
+    return nudge if _in_reach(pairs, nudge, city) == pairs else STAYS
+
+
+def _in_reach(pairs: _Pairs, carry: Carry, city: CityMap) -> _Pairs:
+    return [(was, now) for was, now in pairs if apart_m(city, carry(was), now) <= reach_of(was)]
 
 
 def _pairs(sample: Sequence[Segment], city: CityMap, find: Finder) -> _Pairs:

@@ -14,7 +14,7 @@ from copy import copy
 from functools import cached_property, lru_cache
 from hashlib import blake2s
 from itertools import islice
-from math import asin, asinh, cos, cosh, degrees, hypot, pi, radians, remainder, tan, tanh
+from math import asin, asinh, cos, cosh, degrees, hypot, inf, pi, radians, remainder, tan, tanh
 from operator import attrgetter
 from typing import Final, NamedTuple, Self
 from zlib import crc32
@@ -299,8 +299,8 @@ class CityMap:
         """Whether any road has a signal or a crossing. If so, the others are taken to have none."""
         return any(road.signal or road.crossing for road in self.segments.values())
 
-    def in_zone(self, zone: int) -> Sequence[Segment]:
-        return self._by_zone.get(zone, ())
+    def in_zone(self, zone: int, south: float = -inf, north: float = inf) -> list[Segment]:
+        return [road for road in self._by_zone.get(zone, ()) if south <= road.y <= north]
 
     @cached_property
     def _by_zone(self) -> dict[int, list[Segment]]:
@@ -314,6 +314,14 @@ class CityMap:
         for zone in self.zones_near(x, y, reach_m):
             for road in self.in_zone(zone):
                 if distance_m(road, x, y, self.geographic) <= reach_m + road.length_m / 2:
+                    yield road
+
+    def around(self, x: float, y: float, reach_m: float) -> Iterator[Segment]:
+        """The roads whose midpoints are so near."""
+        reach = _span(y, reach_m, self.geographic)
+        for zone in self.zones_near(x, y, reach_m):
+            for road in self.in_zone(zone, y - reach, y + reach):
+                if distance_m(road, x, y, self.geographic) <= reach_m:
                     yield road
 
     def zones_near(self, x: float, y: float, reach_m: float) -> list[int]:

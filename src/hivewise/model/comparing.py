@@ -91,8 +91,7 @@ def compare(
         carry = find_carry(sample, roads, city, geographic == city.geographic)
     comparing = _Comparing(city, carry, same, sample)
     kept = _unchanged(roads, city, same) if geographic == city.geographic else {}
-    # A road that looks unchanged is judged with the rest if any road at its ends has changed.
-    unsure = _round_about([road for road in roads if road.segment not in kept], roads)
+    unsure = _unsure(roads, kept)
     found = comparing.judge(unsure, _round_about(unsure, roads), kept)
     return found._replace(carry=None if carry == UNKNOWN else carry)
 
@@ -124,6 +123,17 @@ def _unchanged(roads: Iterable[Segment], city: CityMap, same: Same | None) -> di
     return {was: now for was, now in kept.items() if now not in twice} if twice else kept
 
 
+def _unsure(roads: Iterable[Segment], kept: dict[int, int]) -> list[Segment]:
+    """Those that have changed, and any that may only seem not to have: one that lies beside such
+    a road, or that has no unchanged street at either end to show its direction."""
+    changed = [road for road in roads if road.segment not in kept]
+    touched = [road for road in _round_about(changed, roads) if road.segment in kept]
+    beside = set(map(junctions, changed))
+    streets = {way for road in touched for way in (junctions(road), junctions(road)[::-1])}
+    firm = {end for end, count in Counter(end for end, _ in streets).items() if count > 1}
+    return changed + [s for s in touched if junctions(s) in beside or firm.isdisjoint(junctions(s))]
+
+
 def _round_about(some: list[Segment], roads: Iterable[Segment]) -> list[Segment]:
     ends = {end for road in some for end in junctions(road)}
     return [s for s in roads if s.from_node in ends or s.to_node in ends] if some else []
@@ -140,17 +150,19 @@ class _Comparing:
         self._has_junctions = 2 * joined > len(found)
         is_shown = same or len({(road.x, road.y) for road, _ in found}) >= LEAST_PLACES
         self._if_redrawn = (self._keeps_junctions, self._keeps_ids) if is_shown else (True, True)
-        self._leads_to: dict[int, list[tuple[int, set[int]]]] = {}
+        self._leads_to: dict[int, list[tuple[int, tuple[int, ...]]]] = {}
         """For each road at an old junction: its other end, and what this one may have become."""
 
     def judge(
         self, roads: list[Segment], around: list[Segment], kept: dict[int, int]
     ) -> Comparison:
         """`around` has the `roads` and all at their ends."""
-        there = {road.segment: self._candidates(road) for road in around}
+        there = {road.segment: self._candidates(road) for road in roads}
         for road in around:
+            if (some := there.get(road.segment)) is None:
+                some = list(filter(None, [self._city.segments.get(kept[road.segment])]))
             for end in (0, 1):
-                leads = junctions(road)[1 - end], {junctions(s)[end] for s in there[road.segment]}
+                leads = junctions(road)[1 - end], tuple({junctions(s)[end] for s in some})
                 self._leads_to.setdefault(junctions(road)[end], []).append(leads)
         for road in roads:
             if there[road.segment] or self._carry == UNKNOWN:
