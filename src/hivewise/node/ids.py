@@ -6,20 +6,25 @@ table. Any other file is compared with the edition, once.
 """
 
 from collections.abc import Callable, Iterable
-from typing import Self
+from typing import Final, Self
 
 import msgspec
 
 from hivewise.api.errors import BadRequest
+from hivewise.model.carrying import STAYS
 from hivewise.model.citymap import CityMap, Renaming, Segment, Successor
 from hivewise.model.comparing import compare
 
+_SAMPLED_ZONES: Final = 32
 
-class RetiredRoad(BadRequest):
-    def __init__(self, message: str, successors: list[int]) -> None:
+
+class RoadNotOpen(BadRequest):
+    """The id is sound, but the network's map has no such road at present."""
+
+    def __init__(self, message: str, successors: list[int] | None) -> None:
         super().__init__(message)
         self.successors = successors
-        """Those that the apps' map has ids for."""
+        """Of a retired road: those that the apps have ids for. None if it is new, or in doubt."""
 
 
 class Table(msgspec.Struct, frozen=True):
@@ -28,13 +33,15 @@ class Table(msgspec.Struct, frozen=True):
     renamed: dict[int, int] = {}
     lost: dict[int, tuple[Successor, ...]] = {}
     """The roads that the network lacks, or that are in doubt, with any roads that they became."""
+    same_frame: bool = True
+    """Whether the two maps have the same coordinates."""
 
     @classmethod
     def between(cls, own: CityMap, city: CityMap) -> Self:
         found = compare(own.segments.values(), city, geographic=own.geographic)
         renamed = {id: kept for id, kept in found.kept.items() if id != kept}
         lost = {id: found.successors.get(id, ()) for id in own.segments if id not in found.kept}
-        return cls(renamed, lost)
+        return cls(renamed, lost, found.carry == STAYS)
 
 
 class AppIds:
@@ -48,13 +55,16 @@ class AppIds:
         self.city = city
         """The network's."""
         renaming = city.renaming_of(own.digest)
-        self._lost: dict[int, tuple[Successor, ...]] = {}
         self.same = city.digest in own.lineage if renaming is None else not renaming.permanent
         """Whether the apps use permanent ids. They may then name roads that their map lacks."""
-        if renaming is None:
-            table = Table() if self.same else compared(own, city)
-            renaming, self._lost = Renaming.of(table.renamed), table.lost
-        self._renaming = renaming
+        table = Table(same_frame=own.frame == city.frame)
+        if renaming is None and not self.same:
+            table = compared(own, city)
+        elif renaming is not None:
+            table = Table(same_frame=_mostly_in_place(own, city, renaming))
+        self._renaming, self._lost = renaming or Renaming.of(table.renamed), table.lost
+        self.drawn_on = city if table.same_frame else own
+        """The map on which the apps' areas lie."""
 
     def permanent(self, id: int) -> int | None:
         if self.same:
@@ -62,6 +72,9 @@ class AppIds:
         if id in self._lost or id not in self.map.segments:
             return None
         return self._renaming.permanent.get(id, id)
+
+    def is_open(self, id: int) -> bool:
+        return (permanent := self.permanent(id)) is not None and permanent in self.city.zone_of
 
     def own(self, permanent: int) -> int | None:
         """The apps' id for one of the network's roads, if they have one."""
@@ -82,6 +95,13 @@ class AppIds:
         permanent = self.permanent(id)
         return self._lost.get(id, ()) if permanent is None else self.city.successors(permanent)
 
+    def meant_by(self, drawn: Iterable[int]) -> set[int]:
+        """The permanent ids for some roads of `drawn_on`, and for the roads that they became."""
+        if self.drawn_on is self.city:
+            return set(drawn)
+        each = ((self.permanent(id), *(s.segment for s in self.successors(id))) for id in drawn)
+        return {id for ids in each for id in ids if id is not None}
+
     def check_unchanged(self, before: "AppIds", ids: Iterable[int]) -> None:
         """For a call that began under other ids."""
         for id in ids if before.map is not self.map else ():
@@ -96,6 +116,8 @@ class AppIds:
             f"{len(self._lost):,} of the {len(self.map.segments):,} roads on this node's map are"
             " not on the network's, or are in doubt; give this node the network's map"
         )
+        if self.city.digest in self.map.lineage[:-1]:
+            return ["this node's map is newer than the network's; publish it to put it in force"]
         return [text] if self._lost else []
 
     def why_not_open(self, id: int) -> BadRequest:
@@ -104,10 +126,23 @@ class AppIds:
             known = len((self.city if self.same else self.map).segments)
             return BadRequest(f"segment {id} is not among the {known:,} on this node's map")
         heirs = [self.own(heir.segment) for heir in self.successors(id)]
+        if not heirs and ((road := self.permanent(id)) is None or road not in self.city.retired):
+            return RoadNotOpen(f"segment {id} is on this node's map, but not the network's", None)
         named = [heir for heir in heirs if heir is not None]
-        text = f"segment {id} is not on the network's present map"
+        text = f"segment {id} is retired"
         if named:
             text += f"; its successors are {', '.join(map(str, named))}"
         if len(named) < len(heirs):
             text += "; give this node the new map, whose ids name the roads that replace it"
-        return RetiredRoad(text, named)
+        return RoadNotOpen(text, named)
+
+
+def _mostly_in_place(own: CityMap, city: CityMap, renaming: Renaming) -> bool:
+    """An edition keeps the ids of the files that it was built from, but not their coordinates."""
+    stayed = moved = 0
+    for zone in own.zones[:: len(own.zones) // _SAMPLED_ZONES + 1]:
+        for was in own.in_zone(zone)[:1]:
+            if now := city.segments.get(renaming.permanent.get(was.segment, was.segment)):
+                is_there = (now.x, now.y) == (was.x, was.y)
+                stayed, moved = stayed + is_there, moved + (not is_there)
+    return stayed > moved

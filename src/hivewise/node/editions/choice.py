@@ -83,4 +83,5 @@ def choose(own: Held, held: Held, heard: Sequence[Held]) -> Held:
     present = [each for each in others if each.first_hand and each.rank[:2] == best.rank[:2]]
     if present:
         best = max(present, key=lambda each: (each.name == held.name, each.since))
-    return best if best is mine else replace(best, first_hand=False)
+    is_no_news = best.name == mine.name and best.rank <= mine.rank
+    return mine if is_no_news else replace(best, first_hand=False)

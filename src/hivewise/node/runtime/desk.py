@@ -30,7 +30,7 @@ from hivewise.model.context import (
 from hivewise.node.config import Config
 from hivewise.node.editions.disputes import EVERY_DAY
 from hivewise.node.http.deadline import Deadline, question_margin_s
-from hivewise.node.ids import AppIds, RetiredRoad
+from hivewise.node.ids import AppIds, RoadNotOpen
 from hivewise.node.runtime.driver import Driver
 from hivewise.node.runtime.withheld import better_of
 from hivewise.node.runtime.workload import Workload
@@ -127,6 +127,7 @@ class Desk:
         """None while the node is not in the network, or is leaving it."""
         self.withheld: Callable[[Context], Outcome | None] = lambda context: None
         self.own_nearby: Callable[[Context], tuple[int, Answer] | None] = lambda context: None
+        self.on_strange_road: Callable[[], None] = lambda: None
         self.admitted: Callable[[], bool] = lambda: True
         """Whether this device's own certificate is in order."""
         self.waits = [0] * (len(WAIT_BUCKETS_S) + 1)
@@ -164,9 +165,10 @@ class Desk:
     def context(
         self, segment: int, hour: int, weather: Weather, date: dt.date | None, mode: Mode = "car"
     ) -> Context:
-        """From an app's id. Raises BadRequest, or its kind `RetiredRoad`."""
+        """From an app's id. Raises BadRequest, or its kind `RoadNotOpen`."""
         road = segment if self._same_ids else self.ids.permanent(segment)
         if road is None or not self.is_open(road):
+            self.on_strange_road()
             raise self.ids.why_not_open(segment)
         if date is not None:
             return road << SLOT_BITS | _SLOTS[self.calendar.days_of(date)][mode][weather][hour]
@@ -270,7 +272,7 @@ class Desk:
             context = self.context(
                 question.segment, hour, question.weather, question.date, question.mode
             )
-        except RetiredRoad as error:
+        except RoadNotOpen as error:
             return invalid(self.new_id(), error)
         margin_s = question_margin_s(question.deadline_ms)
         deadline = Deadline(self.driver, arrived, question.deadline_ms, margin_s)
@@ -333,7 +335,8 @@ class Batch:
 
 
 def invalid(query_id: int, error: Exception) -> Reply:
-    if isinstance(error, RetiredRoad):
+    if isinstance(error, RoadNotOpen):
         heirs = error.successors
-        return Reply(query_id, "refusal", [], "retired", detail=str(error), successors=heirs)
+        reason: Reason = "no_route" if heirs is None else "retired"
+        return Reply(query_id, "refusal", [], reason, detail=str(error), successors=heirs)
     return Reply(query_id, "refusal", [], "invalid", detail=str(error))

@@ -45,7 +45,7 @@ class Passage:
 
     def _pieces(self, leg: int, road: Segment) -> list[_Piece]:
         ids, id = self._ids, self._route[leg]
-        if (permanent := ids.permanent(id)) is not None and permanent in ids.city.segments:
+        if ids.is_open(id):
             return [_Piece(leg, road, 1.0)]
         heirs = ids.successors(id)
         left = [_Piece(leg, ids.city.segments[heir.segment], heir.covers) for heir in heirs]

@@ -45,6 +45,7 @@ ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
 """Incoming handshakes at once. A phone that volunteers meets the same crowd with less memory."""
 _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
+_CALL_FOR_NEWS_EVERY_S: Final = 60.0
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
 
@@ -74,7 +75,8 @@ class Peering:
         self._reloading = asyncio.Lock()
         self._reload_failure = ""
         self._newcomer, self._first_joined_at = False, inf
-        self._check_paths_at = 0.0
+        self._check_paths_at = self._call_for_news_at = 0.0
+        desk.on_strange_road = self._call_for_news
 
         self._memory_file = MemoryFile(config.data / "router-memory")
         self._memory = self._memory_file.load()
@@ -338,6 +340,14 @@ class Peering:
             self._remember(router.memory())
         if event == "will_sleep":
             await self._flush()
+
+    def _call_for_news(self) -> None:
+        """A phone at rest has no link, so its app may have heard of a new road before it has."""
+        if (router := self._desk.router) is not None and clock() > self._call_for_news_at:
+            self._call_for_news_at = clock() + _CALL_FOR_NEWS_EVERY_S
+            with self._driver:
+                if not router.status().neighbours:
+                    router.notify("woke")
 
     async def leave(self) -> None:
         router, self._desk.router = self._desk.router, None

@@ -49,6 +49,8 @@ async def _plan(
         dt.datetime.combine(date, time_of_day(text)) for text in (route.time, *route.also_at)
     )
     ids, calendar = desk.ids, desk.calendar
+    if not all(ids.is_open(id) for id in route.segments):
+        desk.on_strange_road()
     passage = Passage(ids, route.segments)
     roads = passage.roads
     ends = arrived + inside(route.deadline_ms, SENDING_S)
