@@ -108,3 +108,17 @@ async def test_the_options_that_refusals_name_read_the_log(town, box):
     assert "0 stored" in refused.stdout and all(option in refused.stderr for option in options)
     stored = await hivewise_command(" ".join([command, *options]))
     assert (stored.exit_code, "3 stored" in stored.stdout) == (0, True)
+
+
+async def test_old_rows_wait_for_the_users_word_once_an_id_has_named_two_roads(town, box):
+    path, command = town.folder / "segments.csv", "observe log.csv --config box/node.toml"
+    (town.folder / "log.csv").write_text(HEADER + "12,2027-01-04T08:10,rain,60\n" * 3)
+    assert "3 stored" in (await hivewise_command(command)).stdout
+    header, *roads = path.read_text().splitlines(keepends=True)
+    path.rename(town.folder / "old.csv")
+    path.write_text(header + "".join(f"{n},{r.partition(',')[2]}" for n, r in enumerate(roads, 11)))
+    await box[1].reload()
+    refused = await hivewise_command(command)
+    assert refused.exit_code == 1 and "--map" in refused.stderr
+    assert "0 stored, 3 already" in (await hivewise_command(f"{command} --map old.csv")).stdout
+    assert "3 stored" in (await hivewise_command(f"{command} --map segments.csv")).stdout

@@ -15,13 +15,17 @@ class TooLarge(BadRequest):
     """The request is past a limit on its size."""
 
 
-class Conflict(BadRequest):
-    """Observations have ids that name different ones. Nothing of the call was stored."""
+class BadObservations(BadRequest):
+    """The store refuses some of a call's observations. Nothing of the call was stored."""
 
     def __init__(self, message: str, positions: Sequence[int] = ()) -> None:
         super().__init__(message)
         self.positions = list(positions)
         """Of each such observation in the call, from 0."""
+
+
+class Conflict(BadObservations):
+    """Observations have ids that name different ones."""
 
 
 class NotAllowed(HivewiseError):

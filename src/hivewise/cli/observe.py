@@ -39,7 +39,7 @@ from hivewise.files.observations import (
 from hivewise.files.table import FileError, column_name
 from hivewise.maps.sources import open_map
 from hivewise.model.citymap import CityMap
-from hivewise.model.observation import Observation
+from hivewise.model.observation import MAX_ID_BYTES, Observation
 from hivewise.node.config import local_path, path_text
 from hivewise.node.ids import AppIds
 
@@ -154,6 +154,8 @@ def observe(
         ignored = set(map(column_name, ignore_column or ()))
         if not ignored.issubset(OPTIONAL):
             raise BadRequest(f"--ignore-column takes one of {', '.join(OPTIONAL)}")
+        if source and len(source.encode()) > MAX_ID_BYTES:
+            raise BadRequest(f"--source may have at most {MAX_ID_BYTES} bytes")
         read = partial(
             read_rows,
             decimal=decimal,
@@ -208,7 +210,9 @@ def _in_present_ids(entries: Iterable[_Entry], ids: AppIds) -> Iterator[_Entry]:
         row = entry.row
         if (segment := ids.permanent(row.segment)) is not None:
             exit = None if row.next_segment is None else ids.permanent(row.next_segment)
-            yield entry._replace(row=replace(row, segment=segment, next_segment=exit))
+            yield entry._replace(
+                row=replace(row, segment=segment, next_segment=exit, map_told=True)
+            )
         elif row.segment in ids.map.segments:
             entry.reject(f"segment {row.segment} of --map is no single road of the node's map")
         else:

@@ -21,7 +21,7 @@ from hivewise.api.device import (
     Withheld,
 )
 from hivewise.api.encoding import check_not_rounded
-from hivewise.api.errors import BadRequest, Conflict
+from hivewise.api.errors import BadObservations, BadRequest, Conflict
 from hivewise.api.notices import Notice
 from hivewise.api.questions import Question, Route
 from hivewise.api.replies import Reply, Trip
@@ -95,7 +95,12 @@ async def observe(device: Device, upload: Upload) -> Stored:
     """Store observations: all of them, durably, or none."""
     if upload.bad:
         return Itemized(0, 0, bad=upload.bad)
-    receipt = await device.observe(upload.observations, upload.ids)
+    try:
+        receipt = await device.observe(upload.observations, upload.ids)
+    except BadObservations as error:
+        if not upload.itemize:
+            raise
+        return Itemized(0, 0, bad=dict.fromkeys(error.positions, str(error)))
     if receipt.conflict is not None:
         cause = f"id {receipt.conflict!r} names a different observation; nothing was stored"
         raise Conflict(cause, receipt.conflicts)
