@@ -63,7 +63,7 @@ async def test_a_reload_keeps_no_earlier_map_and_shows_its_warnings(town, box):
         path.write_text(header + "".join(rows[:size]))
         result = await hivewise_command(f"reload --config {town.folder}/box/node.toml")
         assert f"the map has {size} segments" in result.stdout
-    maps = [o for o in gc.get_objects() if type(o) is CityMap]
+    maps = [o for o in gc.get_objects() if issubclass(type(o), CityMap)]
     assert [len(m.segments) for m in maps if len(m.segments) in (97, 93, 89)] == [89]
 
 

@@ -166,8 +166,9 @@ def erase(
         typer.echo(f"Erased {erased.erased:,} observations.")
     if erased.unplaced:
         typer.echo(
-            "There are also trips on segments that are not on the map, and may lie in that area."
-            f" Erase them with --segment: {' '.join(map(str, erased.unplaced))}"
+            "There are also trips on roads that are not on the map, and may lie in that area."
+            " Erase them with a wider area, or with --segment:"
+            f" {' '.join(map(str, erased.unplaced))}"
         )
     if erased.pending or erased.unplaced:
         raise typer.Exit(1)
