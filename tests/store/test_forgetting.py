@@ -10,7 +10,7 @@ from statistics import fmean
 import pytest
 from msgspec.structs import replace
 
-from hivewise.model import publishing
+from hivewise.model import cells
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.node.store.store import Store
@@ -158,7 +158,7 @@ def recovered(story, folder):
 
 @pytest.mark.parametrize("story", FORGETTING)
 def test_subtraction_does_recover_trips_from_a_fine_grid(story, tmp_path, monkeypatch):
-    monkeypatch.setattr(publishing, "rounded", lambda e: replace(e, mean=round(e.mean, 2)))
+    monkeypatch.setattr(cells, "rounded", lambda e: replace(e, mean=round(e.mean, 2)))
     assert recovered(story, tmp_path) > 0.8
 
 

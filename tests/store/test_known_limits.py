@@ -1,11 +1,10 @@
 """What a store has no record of."""
 
-from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.citymap import CityMap
 from hivewise.node.originals import note_original
 from hivewise.node.store.cache import Cache
-from hivewise.node.store.database import FILE_NAME
 from tests.known.issues import should, unless_spared
-from tests.store.trips import ROAD, add, erase, replace_store, shown
+from tests.store.trips import ROAD, add, erase, shown
 
 
 @unless_spared("release 0.5.0 kept no count of a lost road's waiting trips")
@@ -37,19 +36,3 @@ def test_erased_trips_are_not_shared_after_the_disk_image_is_rolled_back(
         for note in list(tmp_path.rglob("*.original.*")):
             note_original(note.with_suffix("").with_suffix(""), note.suffix[1:])
     should(ROAD not in shown(start(stamp=stamp)), "they are shared again")
-
-
-@unless_spared("a missed erase describes only up to 10 of its roads (361)")
-def test_a_missed_erase_of_many_roads_outlasts_new_ids(start, stop, data, struck):
-    def start_on(first):
-        roads = (Segment(first + n, n, n + 1, 1000.0 * n, 0.0, 200.0, 20.0) for n in range(20))
-        return start(city=CityMap(roads))
-
-    add(start_on(1), 55, 60, 65)
-    stop()
-    copy = (data / FILE_NAME).read_bytes()
-    replace_store(data)
-    erase(start_on(100), segments=[*range(100, 110 + struck)])
-    stop()
-    replace_store(data, copy)
-    should(not start_on(200).count, "the erase was dropped")

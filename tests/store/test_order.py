@@ -11,6 +11,7 @@ from hivewise.files.maps import read_map
 from hivewise.model.areas import Area
 from hivewise.node.config import load_config
 from hivewise.node.hooks import Hooks
+from hivewise.node.ids import AppIds
 from hivewise.node.store.archive import Archive
 from hivewise.node.store.store import StoreUnwritable
 from tests.client.town import Town, eventually, trips
@@ -64,7 +65,7 @@ async def test_a_resumption_is_not_undone_by_the_suspension_before_it(device):
 
 async def test_an_erase_takes_the_trips_that_came_before_it_and_no_others(device):
     def observe(segment):
-        return device.observe(trips(segment), device.city)
+        return device.observe(trips(segment), device.ids)
 
     with store_is_busy(device):
         erase = device.erase_trips(Erasure(everything=True))
@@ -93,7 +94,8 @@ async def test_a_control_that_cannot_be_saved_holds_and_is_not_confirmed(device)
 
 async def test_a_close_that_is_cancelled_leaves_no_work_under_way(tmp_path):
     config = load_config(Town(tmp_path).configure("box"))
-    archive = await Archive.load(config, read_map(config.map), Hooks())
+    city = read_map(config.map)
+    archive = await Archive.load(config, AppIds(city, city), config.calendar, Hooks())
     done = threading.Event()
     work = archive._worker.submit(done.wait)
     (closing,) = await begin(archive.close())

@@ -14,10 +14,12 @@ from msgspec.structs import replace
 from hivewise.api.device import AreaChanges, Switches
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
+from hivewise.model.revising import revise
 from hivewise.node.store import controls
 from hivewise.node.store.database import FILE_NAME, KEY_TABLES, Database, stored_ids
 from hivewise.node.store.sealed_erasures import SealedErasures
 from hivewise.node.store.store import Store, StoreUnwritable
+from hivewise.node.store.stored_model import StoredModel
 from tests.store.trips import (
     MORNING,
     OTHER_ROAD,
@@ -201,13 +203,13 @@ def test_a_change_of_areas_keeps_the_others_and_is_all_or_nothing(phone):
 
 
 def test_a_kill_just_after_an_erase_commits_forgets_no_fingerprint(phone, monkeypatch):
-    def delete_and_die(*args, delete=Store._delete, **named):
+    def delete_and_die(*args, delete=StoredModel.delete, **named):
         delete(*args, **named)
         raise ZeroDivisionError
 
     phone.back_up("monday")
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr(Store, "_delete", delete_and_die)
+        patch.setattr(StoredModel, "delete", delete_and_die)
         erase(phone.start(), segments=[1])
     assert not phone.start().warnings
     assert list(shown(phone.put_back_store("monday"))) == [OTHER_ROAD]
@@ -296,7 +298,8 @@ def test_a_missed_erase_waits_only_for_the_store_that_missed_it(
     phone.back_up("tuesday")
     with monkeypatch.context() as full:
         full.setattr(
-            *(Store, "_delete") if refused == "the erase" else (Database, "transaction"), refuse
+            *(StoredModel, "delete") if refused == "the erase" else (Database, "transaction"),
+            refuse,
         )
         assert phone.put_back_store("monday").wishes.pending
     store = phone.put_back_store("tuesday") if is_exchanged else phone.start()
@@ -304,13 +307,15 @@ def test_a_missed_erase_waits_only_for_the_store_that_missed_it(
 
 
 @pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)
-@pytest.mark.parametrize("length_m", [200.0, 201.0])
+@pytest.mark.parametrize(("length_m", "is_built"), [(200.0, False), (200.0, True), (201.0, True)])
 def test_a_missed_erase_outlasts_new_maps_before_and_after_it(
-    phone, start, stop, data, city, tmp_path, filters, length_m
+    phone, start, stop, data, city, tmp_path, filters, length_m, is_built
 ):
     def start_on(roads):
-        return start(city=CityMap(roads), stamp=tmp_path / "keys/stamp")
+        maps.append(revise(maps[-1], roads) if is_built else CityMap(roads))
+        return start(city=maps[-1], stamp=tmp_path / "keys/stamp")
 
+    maps = [city]
     first, *others = city.segments.values()
     phone.back_up("monday")
     replace_store(data)
@@ -343,17 +348,7 @@ def test_a_missed_erase_follows_its_road_and_takes_no_other(
     assert change != "ids" or "trip-1-55" not in stored_ids(data)
 
 
-@pytest.mark.parametrize(
-    "filters",
-    [
-        {"segments": [1]},
-        pytest.param(
-            {"area": HOME},
-            marks=pytest.mark.xfail(strict=True, reason="known issue: the map has moved its area"),
-        ),
-    ],
-    ids=str,
-)
+@pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)
 def test_a_missed_erase_outlasts_a_new_origin(phone, start, stop, data, city, filters):
     roads = list(city.segments.values())
     phone.back_up("monday")
@@ -452,7 +447,7 @@ def test_a_backup_s_waiting_erase_takes_no_later_trips(
         raise StoreUnwritable("the disk is full")
 
     with monkeypatch.context() as full:
-        full.setattr(Store, "_delete", refuse)
+        full.setattr(StoredModel, "delete", refuse)
         assert erase(phone.start(), segments=[1]).pending
         phone.back_up("monday")
         phone.start().switch(Switches(relay=False))
@@ -645,7 +640,7 @@ def test_a_waiting_erase_does_not_miss_a_road_that_only_a_returning_store_has(
     replace_store(data, (tmp_path / "tuesday/data" / FILE_NAME).read_bytes())
     roads = [road for n, road in city.segments.items() if n < 9 or not new_map]
     store = start(city=CityMap(roads), stamp=tmp_path / "keys/stamp")
-    if new_map:
+    if new_map and "segments" in filters:
         assert store.wishes.lost and not shown(store)
     else:
         assert (store.count, set(shown(store))) == (6, {ROAD, OTHER_ROAD})

@@ -59,7 +59,7 @@ def files_limited_to(size):
 
 
 @contextmanager
-def full_disk():
+def full_disk(controls_bytes=32_768):
     """The controls can be overwritten in place, but no journal can grow."""
 
     @contextmanager
@@ -67,7 +67,7 @@ def full_disk():
         with files_limited_to(0), transaction(*args, **named):
             yield
 
-    with files_limited_to(32_768), patch.object(Database, "transaction", transaction):
+    with files_limited_to(controls_bytes), patch.object(Database, "transaction", transaction):
         yield
 
 

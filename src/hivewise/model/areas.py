@@ -2,13 +2,13 @@
 
 from collections.abc import Collection, Iterable
 from heapq import nsmallest
-from math import isfinite
+from math import inf, isfinite
 from typing import Final, Self
 
 import msgspec
 
+from hivewise.model.carrying import apart_m, reach_of, with_its_id, with_its_junctions
 from hivewise.model.citymap import CityMap, Segment, distance_m, project
-from hivewise.model.same_road import MapChange, Place
 
 _LANDMARKS: Final = 5
 
@@ -33,26 +33,31 @@ class Area(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     def fits(self, city: CityMap) -> bool:
         return city.geographic == (self.x is None)
 
-    def segments(self, city: CityMap, among: Iterable[Segment] | None = None) -> set[int]:
+    def segments(self, city: CityMap) -> set[int]:
         """Those of which any part may lie inside. A map gives only a midpoint and a length."""
-        centre, roads = self.centre(), city.segments.values() if among is None else among
-        return {road.segment for road in roads if self._reaches(road, centre, city.geographic)}
+        return {road.segment for road in city.near(*self.centre(), self.radius_m)}
 
-    def reaches(self, place: Place) -> bool:
-        fits = place.geographic == (self.x is None)
-        return fits and self._reaches(place.road, self.centre(), place.geographic)
+    def reaches(self, road: Segment, geographic: bool) -> bool:
+        """`geographic` is of the road's map."""
+        away_m = distance_m(road, *self.centre(), geographic)
+        return geographic == (self.x is None) and away_m <= self.radius_m + road.length_m / 2
 
-    def _reaches(self, road: Segment, centre: tuple[float, float], geographic: bool) -> bool:
-        return distance_m(road, *centre, geographic) <= self.radius_m + road.length_m / 2
+    def nearest(self, city: CityMap, count: int) -> list[Segment]:
+        """By their midpoints. It reads no more of the map than it must."""
+        (x, y), reach_m, roads = self.centre(), 100.0, list[Segment]()
+        while len(roads) < min(count, len(city.segments)) and isfinite(reach_m):
+            roads = [s for s in city.near(x, y, reach_m) if city.distance_m(s, x, y) <= reach_m]
+            reach_m *= 2
+        return nsmallest(count, roads, key=lambda road: city.distance_m(road, x, y))
 
     def check(self, city: CityMap, former: Iterable[Segment] = ()) -> None:
         """Raises ValueError for an area that would do nothing. `former` roads have left the map."""
         given = "lon and lat" if city.geographic else "x and y, in metres"
         if not self.fits(city):
             raise ValueError(f"this node's map places roads by {given}; give the area that way")
-        if not (self.segments(city) or self.segments(city, former)):
+        if not (self.segments(city) or any(self.reaches(s, city.geographic) for s in former)):
             x, y = self.centre()
-            nearest_m = min(city.distance_m(road, x, y) for road in city.segments.values())
+            nearest_m = min((city.distance_m(s, x, y) for s in self.nearest(city, 1)), default=inf)
             raise ValueError(
                 f"no road lies {self}: the nearest is {nearest_m:,.0f} m away."
                 f" The centre must be the map's {given}, in that order"
@@ -72,16 +77,26 @@ class Landmarks(msgspec.Struct, frozen=True, array_like=True):
 
     area: Area
     roads: tuple[Segment, ...]
+    frame: str = ""
+    """That of its map, if known."""
 
     @classmethod
     def of(cls, area: Area, city: CityMap, former: Collection[Segment] | None = None) -> Self:
         """`former` is all that is known of the map that it was made on, if that was another."""
-        (x, y), roads = area.centre(), city.segments.values() if former is None else former
-        nearest = nsmallest(_LANDMARKS, roads, key=lambda road: city.distance_m(road, x, y))
+        if former is None:
+            return cls(area, tuple(area.nearest(city, _LANDMARKS)), city.frame)
+        nearest = nsmallest(_LANDMARKS, former, key=lambda s: city.distance_m(s, *area.centre()))
         return cls(area, tuple(nearest))
 
     def stand(self, city: CityMap) -> bool:
         """Whether most are where they were, under any id. A street or so may have been rebuilt."""
-        change, geographic = MapChange(city), self.area.x is None
-        standing = sum(change.has_in_place(Place(geographic, road)) for road in self.roads)
-        return 2 * standing > len(self.roads)
+
+        def stands(road: Segment) -> bool:
+            alike = with_its_id(city, road) + with_its_junctions(city, road)
+            if city.frame == city.register and road.segment in city.retired:  # nothing has moved
+                alike.append(city.retired[road.segment].road)
+            return any(apart_m(city, road, other) <= reach_of(road) for other in alike)
+
+        if not self.area.fits(city):
+            return False
+        return self.frame == city.frame or 2 * sum(map(stands, self.roads)) > len(self.roads)

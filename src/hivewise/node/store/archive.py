@@ -10,7 +10,7 @@ from typing import Final, Self, TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
-from hivewise.api.errors import BadRequest, Unavailable
+from hivewise.api.errors import BadObservations, Unavailable
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import Context, split
 from hivewise.model.estimate import Estimate
@@ -20,7 +20,7 @@ from hivewise.node.config import Config
 from hivewise.node.hooks import Hooks
 from hivewise.node.ids import AppIds
 from hivewise.node.store.freshness import Freshness
-from hivewise.node.store.store import Receipt, Store, StoreError
+from hivewise.node.store.store import Receipt, Store
 from hivewise.node.threads import Worker
 
 GROUP: Final = 5000
@@ -31,7 +31,10 @@ CONTEXTS_A_TURN: Final = 4000
 IMPORT_PUBLISHES_S: Final = 1.0
 """While further batches wait, routing hears of steps only this often: it is a third of the work."""
 
-_RETRY_S: Final = 5.0
+_IN_DOUBT: Final = (
+    "on an earlier map its segment's id named another road; say which map's ids the file has, with"
+    " `hivewise observe --map FILE`"
+)
 
 Result = TypeVar("Result")
 _ByZone: TypeAlias = dict[int | None, dict[Context, Estimate | None]]
@@ -39,8 +42,7 @@ _Waiting: TypeAlias = tuple[Sequence[Observation], AppIds, asyncio.Future[Receip
 
 
 class Archive:
-    def __init__(self, worker: Worker, store: Store, ids: AppIds) -> None:
-        self.ids = ids
+    def __init__(self, worker: Worker, store: Store) -> None:
         self.store = store
         """Only its properties may be used from the loop."""
         self.model = store.publish_to(self._queue)
@@ -55,6 +57,7 @@ class Archive:
         self._waiting: deque[_Waiting] = deque()
         self._committing: asyncio.Task[None] | None = None
         self._may_be_busy = asyncio.Event()
+        self._one_slice = asyncio.Lock()
         self._working = asyncio.create_task(self._work())
 
     @classmethod
@@ -69,10 +72,14 @@ class Archive:
         opening = partial(Store, calendar=calendar, freshness=freshness, stamp=stamp, ids=ids)
         try:
             opened = worker.submit(opening, config.data, ids.city, config.today_by(calendar))
-            return cls(worker, await asyncio.wrap_future(opened), ids)
+            return cls(worker, await asyncio.wrap_future(opened))
         except BaseException:
             worker.shutdown()
             raise
+
+    @property
+    def ids(self) -> AppIds:
+        return self.store.ids
 
     async def close(self) -> None:
         """Even if it is cancelled, the store is closed by the time it ends."""
@@ -103,12 +110,17 @@ class Archive:
         """Long work goes in slices, and other calls take their turns between them."""
         while True:
             self._may_be_busy.clear()
-            while self.store.is_busy:
-                try:
-                    await self.change(self.store.work)
-                except StoreError:
-                    await asyncio.sleep(_RETRY_S)
+            await self._work_while(lambda: True)
             await self._may_be_busy.wait()
+
+    async def finish_erasing(self) -> None:
+        """Returns once the erasures that have begun are over, or the disk holds them up."""
+        await self._work_while(lambda: self.store.is_erasing)
+
+    async def _work_while(self, is_wanted: Callable[[], bool]) -> None:
+        while self.store.is_busy and is_wanted():
+            async with self._one_slice:
+                await self.change(self.store.work)
 
     def _queue(self, publication: Publication) -> None:
         """On the worker's thread."""
@@ -147,7 +159,6 @@ class Archive:
 
     def _follow(self, ids: AppIds, calendar: Calendar) -> None:
         self.store.set_map(ids.city, ids)
-        self.ids = ids
         self.store.set_calendar(calendar)
 
     async def add(self, observations: Sequence[Observation], ids: AppIds) -> Receipt:
@@ -195,14 +206,6 @@ class Archive:
         """On the worker's thread."""
         receipts, _ = self.store.add([some for some, _, _ in group], group[0][1])
         return [
-            _in_doubt(some[receipt.ambiguous[0]]) if receipt.ambiguous else receipt
-            for (some, _, _), receipt in zip(group, receipts, strict=True)
+            BadObservations(_IN_DOUBT, receipt.ambiguous) if receipt.ambiguous else receipt
+            for receipt in receipts
         ]
-
-
-def _in_doubt(o: Observation) -> BadRequest:
-    return BadRequest(
-        f"on an earlier map, segment {o.segment} was another road, which has observations from"
-        f" {o.wall_time:%Y-%m-%d %H:%M} or later; none of these rows was stored. Say which map's"
-        " ids they have, with `hivewise observe --map FILE`"
-    )

@@ -27,7 +27,6 @@ from hivewise.model.context import WEATHERS, describe_slot
 from hivewise.model.holdback import HoldBack, Leg
 from hivewise.model.observation import Observation
 from hivewise.model.offsets import offsets_of
-from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import (
     READINGS,
     Database,
@@ -49,6 +48,7 @@ from hivewise.node.store.schema import FORMAT, KEY_TABLES
 from hivewise.node.store.store_state import State, kept_in
 from hivewise.node.store.trip import time_of
 from hivewise.node.store.trip_table import Trip, count_trips, index_again, put_trips
+from hivewise.node.store.wishes import Wishes
 
 ROOM: Final = 1.6
 """Times the old file's size. With 100,000 trips the new one was 0.9 to 1.3 times as large."""

@@ -1,320 +1,316 @@
-"""Finds the trips that an erasure names."""
+"""Carries out erasures, a slice at a time, so that observations can be stored in between.
 
-from collections.abc import Iterable, Iterator
+An erasure is first saved among the controls, and its roads are withheld for as long as any of its
+rows is left. The rows are deleted, the model learns their roads again, and last the file is blanked
+wherever they lay. A restart takes it up at any point.
+"""
+
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from datetime import datetime, tzinfo
+from functools import partial
 from typing import Final
-from zlib import crc32
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
-from msgspec import msgpack
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from hivewise.api.device import Erasure
-from hivewise.model.areas import Area, Landmarks
-from hivewise.model.citymap import CityMap, Segment
-from hivewise.model.same_road import MapChange, Place
-from hivewise.node.store.clocks import zones_named
-from hivewise.node.store.database import StoreError
-from hivewise.node.store.roads import Described, RoadKey, Roads
-from hivewise.node.store.trip_table import Trip, TripTable, microseconds
+from hivewise.api.device import Erased, Erasure
+from hivewise.node.ids import AppIds
+from hivewise.node.store import erased_roads
+from hivewise.node.store.controls import ControlFiles
+from hivewise.node.store.database import Database, StoreError, StoreUnwritable
+from hivewise.node.store.roads import RoadKey
+from hivewise.node.store.stored_model import StoredModel
+from hivewise.node.store.trip_table import Trip, microseconds
+from hivewise.node.store.wishes import Pinned, Wishes, past_the_gap
 
-_TWO_DAYS_US: Final = 2 * 86_400_000_000  # more than any two zones differ by
+SLICE: Final = 5000
+"""The most rows that one commit deletes."""
+_SMALLEST_SLICE: Final = 50
+"""One road's rows may lie on every page, so a disk with little room gets smaller slices."""
+_SEARCHED_A_ROW: Final = 100
+"""A slice looks through so many rows for each that it may delete."""
+_ZONES_APART_US: Final = 26 * 3_600_000_000
 _MOST_LISTED: Final = 400
 """Roads, of all the erasures that wait. So many fit in the room that the controls have reserved."""
-_MOST_PLACES: Final = 10
-"""Segments that a sealed erasure describes. More would show in its size."""
+_MOST_UNPLACED: Final = 100
+_ROADS_A_STATEMENT: Final = 5000
 
 
-class Pinned(Erasure, frozen=True, omit_defaults=True):
-    """An erasure that may have to wait, while the map or the store is exchanged for another."""
+@dataclass(eq=False)
+class _Job:
+    erasure: Pinned
+    roads: set[RoadKey] | None
+    """None stands for all."""
+    last: int | None = None
+    """The number of the last row that was stored before it. None until the store can be read."""
+    done: int = 0
+    """The number of the last row that it has dealt with."""
+    count: int = 0
+    is_answered: bool = True
+    """Whether its caller may have been told that the rows are erased."""
+    doomed: set[RoadKey] | None = None
+    """The roads that may still have some of its rows, once that has been looked up."""
 
-    roads: list[tuple[int, int, int]] | None = None
-    """Its segments and its area on any other map: each road's key, and its mark."""
-    map_digest: str = ""
-    """Of the map by which its segments and its area are meant."""
-    zone: str = ""
-    """By whose clock its period is meant."""
-    roads_digest: int = 0
-    """Of the roads that it names on its map. It means the same on any map that has just those."""
-    missed_at: int = 0
-    """The serial at which a store was found to have missed it. Other copies go by their keys."""
-    places: tuple[Place, ...] = ()
-    landmarks: Landmarks | None = None
-    """These two show its segments and its area to a store that missed it, on a later map."""
-    given_at: int = 0
-    """The serial at which it began to wait, if known. No store takes trips while it waits."""
+
+class Eraser:
+    def __init__(
+        self,
+        database: Database,
+        controls: ControlFiles,
+        stored: StoredModel,
+        ids: AppIds,
+        slice_rows: int,
+    ) -> None:
+        self._database, self._controls, self._stored = database, controls, stored
+        self._most = self._slice_rows = slice_rows
+        self.on_erased: Callable[[list[Trip]], None] = lambda _: None
+        bounds = dict(stored.state.erasing)
+        self._jobs = [
+            _Job(e, erased_roads.roads_of(e, ids, stored.roads), bounds.get(e.given_at))
+            for e in controls.wishes.pending
+        ]
 
     @property
-    def needs_map(self) -> bool:
-        return self.roads is None and (self.segments is not None or self.area is not None)
+    def is_behind(self) -> bool:
+        """Whether the store is older than an erasure that is over, or has yet to be emptied."""
+        state, wishes = self._stored.state, self._controls.wishes
+        return (state.emptied, state.erased) < (wishes.emptied, wishes.erased)
 
-    def is_listed_for_another(self, city: CityMap) -> bool:
-        """It then knows only the roads of the store that was in place."""
-        return self.roads is not None and self.map_digest != city.digest
+    @property
+    def has_rows_left(self) -> bool:
+        return self.is_behind or bool(self._jobs)
 
+    @property
+    def goes_first(self) -> bool:
+        """A row that is sent again after its erasure was confirmed must not pass for a repeat."""
+        return self.is_behind or any(job.is_answered or job.last is None for job in self._jobs)
 
-def as_meant(erasure: Erasure, city: CityMap, zone: tzinfo) -> Pinned:
-    roads_digest = _roads_digest(erasure, city)
-    return Pinned(
-        **asdict(erasure), map_digest=city.digest, zone=str(zone), roads_digest=roads_digest
-    )
+    def begin(self, erasure: Erasure, ids: AppIds) -> Callable[[StoreError | None], Erased]:
+        """Saves it. Returns what gives the reply, from the error that holds the work up, if any."""
+        stored, controls = self._stored, self._controls
+        roads, zone = stored.roads, stored.table.zone
+        erased_roads.check(erasure, ids, roads, zone)
+        pinned, spared = erased_roads.pin(erasure, ids, roads, zone)
+        keys = erased_roads.roads_of(pinned, ids, roads)
+        wishes = controls.erasing(partial(erased_roads.for_any_store, pinned, ids))
+        if erasure.everything:
+            emptied_at = max(wishes.emptied_at, wishes.erased_at, stored.state.changed_at)
+            wishes = replace(past_the_gap(wishes), emptied_at=emptied_at)
+            wishes = replace(wishes, emptied=wishes.emptied + 1, erased=0)
+            job, self._jobs = _Job(pinned, None, count=stored.state.count), []
+        else:
+            listed = sum(max(len(e.marks), len(e.inside or ())) for e in wishes.pending)
+            pinned = erased_roads.for_this_store(pinned, keys or (), roads, _MOST_LISTED - listed)
+            # One that is given again and again on a full disk must not use up the controls' room.
+            same = [j for j in self._jobs if replace(j.erasure, given_at=0) == pinned]
+            others = [j for j in self._jobs if not (j.is_answered and j in same)]
+            given_at = max(wishes.erased_at, stored.state.added_under)
+            self._jobs = [*others, job := _Job(replace(pinned, given_at=given_at), keys)]
+            job.is_answered = False
+        self._wish(wishes)
+        unplaced = sorted({*spared, *erased_roads.unplaced(ids, roads)}) if erasure.area else []
+        return partial(self._reply, job, unplaced[:_MOST_UNPLACED])
 
-
-def for_any_map(erasure: Pinned, city: CityMap) -> Pinned:
-    ids = sorted(set(erasure.segments or ()))[:_MOST_PLACES]
-    places = tuple(Place.of(city, city.segments[id]) for id in ids if id in city.segments)
-    landmarks = None if erasure.area is None else Landmarks.of(erasure.area, city)
-    return replace(erasure, places=places, landmarks=landmarks)
-
-
-def _roads_digest(erasure: Erasure, city: CityMap) -> int:
-    named = {*(erasure.segments or ()), *(erasure.area.segments(city) if erasure.area else ())}
-    roads = [city.segments[id] for id in sorted(named) if id in city.segments]
-    return crc32(msgpack.encode(roads)) if roads else 0
-
-
-def to_wait(by_map: Pinned, city: CityMap, roads: Roads, others: Iterable[Pinned]) -> Pinned:
-    """A long list of roads would need room on a disk that may be full, so it is put off."""
-    with suppress(StoreError):
-        by_roads = pinned(by_map, city, roads)
-        listed = sum(max(len(e.roads or ()), len(e.segments or ())) for e in (*others, by_roads))
-        if listed <= _MOST_LISTED or not roads.is_saved():
-            return by_roads
-    return by_map
-
-
-def at_start(erasure: Pinned, city: CityMap, roads: Roads, stored_map: str) -> Pinned | None:
-    """`roads` are still on the store's map. None if neither map tells what was meant."""
-    if not erasure.needs_map or city.digest == (meant := erasure.map_digest or stored_map):
-        return erasure
-    if meant == stored_map:
-        return pinned(erasure, None, roads)
-    if erasure.roads_digest and erasure.roads_digest == _roads_digest(erasure, city):
-        return replace(erasure, map_digest=city.digest)
-    if followed := _followed(erasure, city, roads):
-        return followed
-    return pinned(erasure, None, roads) if _names_stored_roads(erasure, roads) else None
-
-
-def _names_stored_roads(erasure: Pinned, roads: Roads) -> bool:
-    """Whether the store has just its roads under its ids, each exactly as it describes them."""
-    named = set(erasure.segments or ())
-    if erasure.area is not None or len(erasure.places) < len(named):
-        return False
-    rows = [row for key, row in roads.described().items() if _id_of(key, roads) in named]
-    stored = {row.seen.road if row else None for row in rows}
-    return stored == {place.road for place in erasure.places}
-
-
-def _followed(erasure: Pinned, city: CityMap, roads: Roads) -> Pinned | None:
-    """In this map's ids. None unless it has all the segments, and has not moved the area."""
-    if erasure.area is not None and not (erasure.landmarks and erasure.landmarks.stand(city)):
-        return None
-    if erasure.segments is not None:
-        change = MapChange(city)
-        ids = {now.segment for place in erasure.places if (now := change.find(place))}
-        # A road that the map has lost goes by its old id, and may not be the one that was meant.
-        rows = roads.described(ids).values()
-        is_clear = all(
-            row is None or change.find(Place(row.seen.geographic, row.seen.road)) for row in rows
-        )
-        if len(ids) < len(set(erasure.segments)) or not is_clear:
-            return None
-        erasure = replace(erasure, segments=sorted(ids))
-    return replace(erasure, map_digest=city.digest, roads_digest=_roads_digest(erasure, city))
-
-
-def pinned(
-    erasure: Pinned, city: CityMap | None, roads: Roads, *, by_middles: bool = True
-) -> Pinned:
-    """`city` is the map that `roads` are on, if that is still at hand.
-
-    On its own map its list grows, as this copy of the store may have roads that the last lacked.
-    """
-    is_meant = erasure.roads is not None and city and not erasure.is_listed_for_another(city)
-    if not (erasure.needs_map or is_meant):
-        return erasure
-    keys = roads.in_use()
-    if erasure.segments is not None:
-        keys &= roads.called(erasure.segments)
-    if (area := erasure.area) is not None:
-        on_map = area.segments(city) if city else set()
-        rows = _lacking(city, roads) if city else roads.described()
-        # Coordinates that may be another map's count only if the area means nothing on this one.
-        places = {k: row.seen for k, row in rows.items() if row and (row.is_placed or not on_map)}
-        keys = {
-            k
-            for k in keys
-            if on_map.intersection(roads.counts_for(k))
-            or (k in places and area.reaches(Place(places[k].geographic, places[k].road)))
-        }
-        if by_middles and city and erasure.segments is not None and erasure.ids is None:
-            lying = {k: city.segments[now] for k in keys if (now := roads.now(k)) in on_map}
-            lying = {k: places[k].road for k in keys if k in places} | lying
-            keys -= _neighbours(area, lying, city, roads)
-    marks = _marks(keys, roads)
-    listed = {(sent_as, generation): mark for sent_as, generation, mark in erasure.roads or ()}
-    listed |= {key: marks.get(key, 0) for key in keys}
-    return replace(erasure, roads=[(*key, listed[key]) for key in sorted(listed)])
-
-
-def _neighbours(
-    area: Area, lying: dict[RoadKey, Segment], city: CityMap, roads: Roads
-) -> set[RoadKey]:
-    """Those that an area only reaches, and whose id may be meant for another road.
-
-    That one may have been erased already, and then nothing tells of it.
-    """
-    by_id: dict[int, dict[RoadKey, Segment]] = {}
-    for key, road in lying.items():
-        by_id.setdefault(_id_of(key, roads), {})[key] = road
-    spared: set[RoadKey] = set()
-    for named in by_id.values():
-        if not any(roads.now(key) != key[0] or key[1] for key in named):
-            continue
-        meant = {key for key, road in named.items() if _holds(area, road, city)}
-        for _ in named:  # it may have been rebuilt several times
-            meant |= {k for k in named for m in meant if _is_one_road(named[k], named[m], city)}
-        spared |= named.keys() - meant
-    return spared
-
-
-def _holds(area: Area, road: Segment, city: CityMap) -> bool:
-    """Its middle, that is. A circle round one road reaches the end of the next."""
-    return city.distance_m(road, *area.centre()) <= area.radius_m
-
-
-def _is_one_road(road: Segment, other: Segment, city: CityMap) -> bool:
-    """Before and after it was rebuilt. A street beside it has other junctions at both ends."""
-    shares_an_end = road.from_node == other.from_node or road.to_node == other.to_node
-    return shares_an_end and _overlap(road, other, city)
-
-
-def _overlap(road: Segment, other: Segment, city: CityMap) -> bool:
-    return city.distance_m(road, other.x, other.y) < max(road.length_m, other.length_m) / 2
-
-
-def _marks(keys: Iterable[RoadKey], roads: Roads) -> dict[RoadKey, int]:
-    """Another copy of the store may have given a key to another road. Its mark then differs."""
-    rows = roads.described({sent_as for sent_as, _ in keys})
-    return {key: crc32(msgpack.encode(row.road)) for key, row in rows.items() if row}
-
-
-def _still_meant(listed: list[tuple[int, int, int]], roads: Roads) -> set[RoadKey]:
-    meant = {(sent_as, generation): mark for sent_as, generation, mark in listed}
-    marks = _marks(meant, roads)
-    return {key for key, mark in meant.items() if not mark or marks.get(key, mark) == mark}
-
-
-def unplaced(city: CityMap, roads: Roads) -> list[int]:
-    """Segments with trips that an area may miss, as no map told where they lie on this one."""
-    placed, lacking = _off_map(city, roads), _lacking(city, roads).items()
-    return sorted({k[0] for k, row in lacking if not (k in placed and row and row.is_placed)})
-
-
-def _lacking(city: CityMap, roads: Roads) -> dict[RoadKey, Described | None]:
-    return {k: row for k, row in roads.described().items() if roads.now(k) not in city.segments}
-
-
-def _off_map(city: CityMap, roads: Roads) -> dict[RoadKey, Segment]:
-    """Where each road that the map lacks would lie on it."""
-    places = {key: row.seen for key, row in _lacking(city, roads).items() if row}
-    return {key: place.road for key, place in places.items() if place.geographic == city.geographic}
-
-
-def _id_of(key: RoadKey, roads: Roads) -> int:
-    """Trips that are set aside go by the id that they were sent with."""
-    return key[0] if (now := roads.now(key)) is None else now
-
-
-def check(erasure: Erasure, city: CityMap, roads: Roads, zone: tzinfo) -> None:
-    """Raises ValueError for an erasure that could not do what was meant."""
-    filters = erasure.ids, erasure.segments, erasure.area, erasure.since, erasure.until
-    if erasure.everything == any(value is not None for value in filters):
-        raise ValueError("give either filters (ids, segments, area, since, until) or everything")
-    if erasure.area is not None:
-        is_on_map = erasure.area.segments(city)  # if so, a store that is locked need not be read
-        erasure.area.check(city, () if is_on_map else _off_map(city, roads).values())
-    if erasure.since is not None and erasure.until is not None:
-        since, until = erasure.since, erasure.until
-        since = since.replace(tzinfo=since.tzinfo or zone)
-        if since >= until.replace(tzinfo=until.tzinfo or zone, fold=1):
-            raise ValueError(
-                "the period is empty, as until is not after since. It ends just before until,"
-                " so for a whole day give the midnight that follows it"
+    def _reply(self, job: _Job, unplaced: list[int], delay: StoreError | None) -> Erased:
+        job.is_answered, count, done = True, job.count, job.done
+        if self.has_rows_left and (unsaved := self._controls.unsaved):
+            raise StoreUnwritable(
+                f"{unsaved}. The trips are withheld, and will be erased once there is"
+                " room; if the node restarts before that, erase them again"
             )
+        try:
+            while job in self._jobs and done < self._last_for(job):
+                trips, done = self._find(job, done, SLICE)
+                count += len(trips)
+        except StoreError as error:
+            raise StoreUnwritable(
+                f"{error}. The trips are withheld, and will be erased once the store can be read"
+            ) from error
+        left = [id for id in unplaced if self._stored.roads.described([id])]
+        return Erased(count, str(delay) if delay else None, left)
+
+    def work(self) -> None:
+        """One slice, which is all that a small erasure needs. Raises StoreError."""
+        stored = self._stored
+        if stored.state.emptied < self._controls.wishes.emptied:
+            self._empty()
+        if self.is_behind:
+            self._erase_again()
+        self.keep_bounds()
+        while self._jobs:
+            job = self._jobs[0]
+            if not self._in_the_room_left(partial(self._delete_slice, job)):
+                return
+            self._jobs = self._jobs[1:]
+            wishes = past_the_gap(self._controls.wishes)  # only now has the store saved it
+            self._wish(replace(wishes, erased=stored.state.erased))
+            self.keep_bounds()
+        self._most = self._slice_rows
+        if stored.is_busy:
+            stored.work()
+        if stored.state.scrub_due and not stored.is_busy:
+            stored.purge()
+            self._database.scrub()
+            stored.state = replace(stored.state, scrub_due=False)
+
+    def keep_bounds(self) -> None:
+        """Call it before rows are added. They take the numbers after the last that is left."""
+        bounds = [(job.erasure.given_at, self._last_for(job)) for job in self._jobs]
+        erasing = tuple(bound for bound in bounds if bound[0])
+        self._stored.state = replace(self._stored.state, erasing=erasing)
+
+    def doomed(self) -> set[int] | None:
+        """The segments to withhold until the rows that wait are gone. None stands for all."""
+        if self.is_behind:
+            return None
+        try:
+            keys = [key for job in self._jobs for key in self._doomed_by(job)]
+        except StoreError:
+            return None
+        return {segment for key in keys for segment in self._stored.roads.counts_for(key)}
+
+    def _doomed_by(self, job: _Job) -> set[RoadKey]:
+        if job.doomed is None:
+            trips, done = self._find(job, job.done, SLICE)
+            rest = job.roads if done < self._last_for(job) else set()
+            if rest is None:
+                sql = f"SELECT DISTINCT sent_as, generation FROM trips WHERE {_roughly(job)}"
+                rest = {(row[0], row[1]) for row in self._database.select(sql, done, job.last)}
+            job.doomed = rest | {trip.road for trip in trips}
+        return job.doomed
+
+    def _wish(self, wishes: Wishes) -> None:
+        self._controls.change(replace(wishes, pending=tuple(job.erasure for job in self._jobs)))
+        self._stored.state = self._controls.noted_in(self._stored.state)
+
+    def _last_for(self, job: _Job) -> int:
+        last = self._stored.table.last_number()
+        job.last = last if job.last is None else min(job.last, last)
+        return job.last
+
+    def _in_the_room_left(self, delete_slice: Callable[[], bool]) -> bool:
+        while True:
+            try:
+                return delete_slice()
+            except StoreUnwritable:
+                if self._most <= _SMALLEST_SLICE:
+                    self._most = self._slice_rows
+                    raise
+                self._most = max(_SMALLEST_SLICE, self._most // 4)
+
+    def _find(self, job: _Job, after: int, most: int) -> tuple[list[Trip], int]:
+        """Some of its rows that come after that number, and the number that the search reached."""
+        erasure, table, end = job.erasure, self._stored.table, self._last_for(job)
+        if erasure.ids is not None:
+            trips = [t for t in table.named(erasure.ids) if after < t.number <= end][:most]
+        else:
+            end = min(end, after + most * _SEARCHED_A_ROW)
+            sql = f"SELECT number FROM trips WHERE {_roughly(job)} ORDER BY number LIMIT {most}"
+            trips = table.numbered([n for (n,) in self._database.select(sql, after, end)])
+        zone = table.zone
+        if erasure.zone != str(zone):
+            with suppress(ZoneInfoNotFoundError, ValueError):
+                zone = ZoneInfo(erasure.zone)
+        reached = max(trip.number for trip in trips) if len(trips) == most else end
+        return [trip for trip in trips if _matches(job, trip, zone)], reached
+
+    def _delete_slice(self, job: _Job) -> bool:
+        """Returns whether that was the last."""
+        erasure, stored, erased = job.erasure, self._stored, self._stored.state.erased
+        found, done = self._find(job, job.done, self._most)
+        is_last = done >= self._last_for(job)
+
+        def record(trips: list[Trip]) -> int:
+            """Fingerprints must spare an equal row that stays, or that the filter would spare."""
+            if trips:
+                stay = stored.table.contents_like(trips)
+                by_label = erasure.ids or erasure.sources or erasure.journeys
+                alone = Trip.counted_content if by_label else Trip.content
+                names = [t.numbered_content() if t.content() in stay else alone(t) for t in trips]
+                # Those of a missed erasure only count: a later copy may have these rows anew.
+                names = [b"missed"] * len(trips) if erasure.missed_at else names
+                self._controls.keep_fingerprints(erased, names)
+            return erased + len(found)
+
+        if found or is_last:
+            self._delete(found, record, is_last)
+            self.on_erased(found)
+        job.done, job.count = done, job.count + len(found)
+        return is_last
+
+    def _delete(
+        self, trips: list[Trip], record: Callable[[list[Trip]], int], is_last: bool
+    ) -> None:
+        try:
+            self._stored.delete([trips], record, more=not is_last)
+        except StoreUnwritable:
+            self._most = min(self._most, len(trips))
+            raise
+
+    def _empty(self) -> None:
+        stored, wishes = self._stored, self._controls.wishes
+        stored.forget_all()
+        self._database.destroy()
+        if not wishes.erased:
+            self._controls.drop_fingerprints()
+        stored.note_emptied(wishes.emptied, wishes.erased)
+
+    def _erase_again(self) -> None:
+        """An old copy of the store has come back, with rows that were erased since."""
+        controls, before = self._controls, self._stored.state.erased
+        if not (erased := controls.fingerprints(before)):
+            self._wish(replace(controls.wishes, share=False, lost=True))
+
+        def was_erased(trip: Trip) -> bool:
+            names = trip.content(), trip.numbered_content(), trip.counted_content()
+            return any(controls.fingerprint(name) in erased for name in names)
+
+        def delete_slice() -> bool:
+            some, is_last = numbers[: self._most], len(numbers) <= self._most
+            count = controls.wishes.erased if is_last else before
+            self._delete(table.numbered(some), lambda _: count, is_last)
+            del numbers[: len(some)]
+            return is_last
+
+        table = self._stored.table
+        numbers = [trip.number for trips in table.scan() for trip in trips if was_erased(trip)]
+        while not self._in_the_room_left(delete_slice):
+            pass
 
 
-def check_ids(erasure: Pinned, city: CityMap, table: TripTable) -> None:
-    """Raises ValueError if an id would take a lost road's trips, and those of another road too."""
-    if erasure.segments is None or erasure.ids is not None:
-        return
-    if erasure.area is not None:
-        _check_middles(erasure, city, table)
-        return
-    roads, named = table.roads, set(erasure.segments)
-    ids = sorted({key[0] for key in roads.described(named) if roads.now(key) is None})
-    if not ids:
-        return
-    found = matching(pinned(replace(erasure, segments=ids), city, roads), table)
-    keys, rows = {trip.road for trips in found for trip in trips}, roads.described(ids)
-    driven = {roads.now(key) for key in keys}
-    taken_over = {roads.now(key) for key in keys if roads.now(key) != key[0]}
-    lost = [key for key in keys if roads.now(key) is None and key[0] in driven]
-    unclear = {k[0] for k in lost if k[0] in taken_over or not _is_rebuilt(rows.get(k), k[0], city)}
-    if unclear:
-        raise ValueError(
-            "nothing was erased, as each of these ids names two roads with trips, one that the map"
-            f" has lost and one that has its id now: {', '.join(map(str, sorted(unclear)))}. Give"
-            " an area as well, round the one that you mean or round both, or the trips' own ids"
-        )
+def _roughly(job: _Job) -> str:
+    """SQL for its rows between two numbers, and some others. It trusts no key, so misses none."""
+    erasure = job.erasure
+    since, until = erasure.since or datetime.min, erasure.until or datetime.max
+    first, last = (microseconds(time.replace(tzinfo=None)) for time in (since, until))
+    tests = ["number > ? AND number <= ?"]
+    if erasure.since or erasure.until:
+        tests.append(f"time BETWEEN {first - _ZONES_APART_US} AND {last + _ZONES_APART_US}")
+    if job.roads is not None and len(job.roads) <= _ROADS_A_STATEMENT:
+        tests.append(f"sent_as IN ({','.join(str(sent_as) for sent_as, _ in job.roads)})")
+    for column, names in ("source", erasure.sources), ("journey", erasure.journeys):
+        if names is not None:
+            texts = (f"CAST(x'{name.encode().hex()}' AS TEXT)" for name in names)
+            tests.append(f"{column} IN ({','.join(texts)})")
+    return " AND ".join(tests)
 
 
-def _check_middles(erasure: Pinned, city: CityMap, table: TripTable) -> None:
-    def ids_taken(*, by_middles: bool) -> set[int]:
-        found = matching(pinned(erasure, city, table.roads, by_middles=by_middles), table)
-        return {_id_of(trip.road, table.roads) for trips in found for trip in trips}
-
-    if spared := ids_taken(by_middles=False) - ids_taken(by_middles=True):
-        raise ValueError(
-            "nothing was erased. The map has changed, so an id may mean another road, and the area"
-            f" holds the middle of no road with trips under: {', '.join(map(str, sorted(spared)))}."
-            " Leave out those ids, or the area if you mean the roads that it only reaches"
-        )
-
-
-def _is_rebuilt(row: Described | None, segment: int, city: CityMap) -> bool:
-    """Whether a segment lies where a lost road did, so that a rider takes the two for one."""
-    if row is None or (road := city.segments.get(segment)) is None:
-        return True  # nothing tells them apart
-    is_near = _overlap(road, row.seen.road, city)
-    return is_near and row.is_placed and row.seen.geographic == city.geographic
-
-
-def matching(erasure: Pinned, table: TripTable) -> Iterator[list[Trip]]:
-    zone, *_ = *zones_named([erasure.zone]), table.zone
-    keys = None if erasure.roads is None else _still_meant(erasure.roads, table.roads)
-    segments = None if keys is None else {_id_of(key, table.roads) for key in keys}
-    since, until = erasure.since, erasure.until
-    found: Iterable[list[Trip]]
-    if erasure.ids is not None:
-        found = [table.named(erasure.ids)]
-    else:
-        first = microseconds((since or datetime.min).replace(tzinfo=None)) - _TWO_DAYS_US
-        last = microseconds((until or datetime.max).replace(tzinfo=None)) + _TWO_DAYS_US
-        found = table.scan(segments, first, last)
-    for trips in found:
-        if keys is not None:
-            trips = [trip for trip in trips if trip.road in keys]
-        if since or until:
-            trips = [trip for trip in trips if _within(trip, since, until, zone)]
-        yield trips
+def _matches(job: _Job, trip: Trip, zone: tzinfo) -> bool:
+    erasure = job.erasure
+    return (
+        (job.roads is None or trip.road in job.roads)
+        and (erasure.sources is None or trip.source in erasure.sources)
+        and (erasure.journeys is None or trip.journey in erasure.journeys)
+        and _within(trip, erasure.since, erasure.until, zone)
+    )
 
 
 def _within(trip: Trip, since: datetime | None, until: datetime | None, zone: tzinfo) -> bool:
     """A time in the hour that autumn repeats has two readings. With no offset, either counts."""
-    if not trip.content():
-        return True  # its time cannot be trusted, and it counts for nothing
+    if not ((since or until) and trip.content()):
+        return True  # a damaged row's time cannot be trusted, and it counts for nothing
     o = replace(trip, zone=zone).observation()
     time, zone = o.wall_time, o.time.tzinfo or zone
     return any(

@@ -9,7 +9,6 @@ erasures that it missed. The store that was in place, like the controls, can rea
 import secrets
 from collections.abc import Iterator
 from contextlib import suppress
-from hashlib import blake2b
 from pathlib import Path
 from typing import Final
 
@@ -17,32 +16,12 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from hivewise.node.store.erasing import Pinned
+from hivewise.node.store.wishes import Key, Pinned
 from hivewise.pki.disk import write_over
 
 _NONCE_BYTES: Final = 12
 _PADDED_BYTES: Final = 4000
-"""So that the size does not tell one kind of filter from another."""
-_LEAP: Final = 1024
-"""More erasures than a restore is likely to undo."""
-
-
-class Key(msgspec.Struct, frozen=True):
-    value: bytes
-    step: int = 0
-    seals_at: int = 0
-    """No erasure is sealed before this step."""
-
-    @staticmethod
-    def new() -> "Key":
-        return Key(secrets.token_bytes(32))
-
-    def after_restore(self) -> "Key":
-        """A store from the past that was undone may be many steps ahead, and cannot go back."""
-        return Key(self.value, self.step, max(self.step, self.seals_at) + _LEAP)
-
-    def following(self) -> "Key":
-        return Key(blake2b(self.value, digest_size=32, person=b"erasures").digest(), self.step + 1)
+"""So that the size tells nothing of a filter, unless it names hundreds of roads or ids."""
 
 
 class _Missed(msgspec.Struct, frozen=True):

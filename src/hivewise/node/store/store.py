@@ -2,16 +2,16 @@
 
 Every call blocks, so the node makes them from one worker thread. The rider's controls fail closed:
 each takes effect at once, whatever the disk says, and `tend` finishes what the disk put off.
+Long work is done in slices: a call does the first, and `work` the rest while the store `is_busy`.
 """
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import UTC, date, tzinfo
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
-from typing import Final
 
 from msgspec.structs import replace
 
@@ -25,8 +25,9 @@ from hivewise.model.observation import Observation
 from hivewise.model.offsets import offsets_of
 from hivewise.model.publishing import Publication, Snapshot
 from hivewise.model.rounding import REVISION
-from hivewise.node.store import erasing
-from hivewise.node.store.controls import ControlFiles, Wishes, past_the_gap
+from hivewise.node.ids import AppIds
+from hivewise.node.store import erased_roads, erasing, startup
+from hivewise.node.store.controls import ControlFiles
 from hivewise.node.store.conversion import load_state
 from hivewise.node.store.database import READINGS, Database, explained, stored_ids
 from hivewise.node.store.database import StoreDamaged as StoreDamaged
@@ -34,17 +35,13 @@ from hivewise.node.store.database import StoreError as StoreError
 from hivewise.node.store.database import StoreUnwritable as StoreUnwritable
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.private_roads import PrivateRoads, with_areas
-from hivewise.node.store.roads import AppIds, Roads
+from hivewise.node.store.roads import Roads
 from hivewise.node.store.store_state import State
 from hivewise.node.store.stored_model import StoredModel
 from hivewise.node.store.tally import Tally, new_line
 from hivewise.node.store.trip_table import Receipt as Receipt
 from hivewise.node.store.trip_table import Trip, count_trips, index_again
-
-_MOST_UNPLACED: Final = 100
-_PIECES: Final = 16
-"""Of an erasure that the disk has no room for. Each has to learn its contexts again."""
-_FEWEST_IN_A_PIECE: Final = 50
+from hivewise.node.store.wishes import Wishes, past_the_gap
 
 _log = logging.getLogger(__name__)
 
@@ -67,6 +64,7 @@ class Store:
         """`today` is the city's date. Without `freshness`, no trip is held back or trimmed.
 
         `stamp` is a file outside the folder, by which a replaced folder is noticed.
+        Without `ids`, apps use those of `city`.
         """
         self.erased_ids: list[str] | None = None
         """If it is a list, the id of each erased trip is added to it."""
@@ -74,7 +72,7 @@ class Store:
         """Why an erasure has not yet left the disk, if so."""
         if zone is not UTC:
             calendar = replace(calendar, zone=str(zone), offsets=offsets_of(str(zone)))
-        self._zone, self._freshness, self._ids = calendar.clock, freshness, ids
+        self.ids, self._freshness = ids or AppIds(city, city), freshness
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
         with explained(folder):
@@ -86,7 +84,7 @@ class Store:
                 self._controls.store_lost()
             if not (self._controls.exist() or self._database.path.exists()):
                 self._database.open()  # with no room, a first start ends before it leaves a mark
-            self._open(city, today, calendar)
+            self._open(self.ids, today, calendar)
             self._is_open = True
         except BaseException as error:
             if isinstance(error, StoreDamaged):
@@ -94,99 +92,66 @@ class Store:
             self.close()
             raise
 
-    def _open(self, city: CityMap, today: date, calendar: Calendar) -> None:
+    def _open(self, ids: AppIds, today: date, calendar: Calendar) -> None:
         for _ in range(READINGS - 1):
             with suppress(StoreDamaged):
-                return self._read_file(city, today, calendar)
+                return self._read_file(ids, today, calendar)
             self._database.read_through()
-        return self._read_file(city, today, calendar)
+        return self._read_file(ids, today, calendar)
 
-    def _read_file(self, city: CityMap, today: date, calendar: Calendar) -> None:
-        state = on_disk = load_state(self._database)
-        if state is not None and not self.unsaved:
-            self._controls.load(state.wishes, state.version, state.added_under, self._tally.is_copy)
-        elif not self.unsaved:
-            self._controls.load(went_back=self._tally.is_copy)
-        if state is not None and (rows := count_trips(self._database)) != state.count:
-            state = self._recounted(state, rows)
-        if state is not None:
-            self._controls.drop_missed_by_others(state.wishes)
-            self._controls.drop_overtaken(state.added_under)
-            state = self._spared_if_it_ran_on(state)
-        if state is not None and self._may_have_erased_trips(state):
-            self._stop_sharing()  # since some erasures may have left no trace
-            self._controls.take_up_missed(state.wishes, state.changed_at)
-        if len(self.wishes.landmarks) < len(self.wishes.areas):  # an earlier release made them
-            former = None
-            if state is not None and state.map_digest not in ("", city.digest):
-                known = Roads(self._database, city).described().values()
-                former = [row.road for row in known if row]
-            self._controls.change(with_areas(self.wishes, self.wishes.areas, city, former))
-        if self.wishes.pending and state is not None:
-            self._keep_erasures_to_their_roads(city, state)
+    def _read_file(self, ids: AppIds, today: date, calendar: Calendar) -> None:
+        on_disk = load_state(self._database)
+        rows = count_trips(self._database)
+        state = self._controls.load(on_disk, rows, self._tally.is_copy)
+        self._fit_controls_to_map(state)
         wishes = self.wishes
-        if state is None:
-            state = State(today, wishes, revision=REVISION)
-        if on_disk is None or state.wishes.secret not in (b"", wishes.secret):
-            # No erasure that was asked of this folder was about this store.
-            state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
-        elif (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
-            _log.warning("the store is older than the rider's last erasure, which is done again")
-        elif state.emptied > wishes.emptied or not wishes.pending:
-            # It is ahead if an erasure has only just been committed, and otherwise if it is from
-            # a past that a restore has undone.
-            state = replace(state, emptied=wishes.emptied, erased=wishes.erased)
-        state = replace(state, wishes=replace(wishes, pending=()), line=state.line or new_line())
-        self._private = private = PrivateRoads(city, wishes)
+        state = state or State(today, wishes, wishes.emptied, wishes.erased, revision=REVISION)
+        if rows != state.count:
+            state = self._recounted(state, rows)
+        self._private = private = PrivateRoads(ids, wishes)
+        state = replace(startup.obeying(state, wishes), line=state.line or new_line())
         state = state.with_pause(private.shares)
-        self._stored = StoredModel(
-            self._database, state, city, today, calendar, private, self._freshness, self._ids
+        self._stored = stored = StoredModel(
+            self._database, state, ids.city, today, calendar, private, self._freshness, ids
         )
-        self._stored.adopt(on_disk)
+        stored.adopt(on_disk)
         self._database.accept()
-        self._to_erase = set()
-        if wishes.pending:
-            self._withhold_doomed()
-        if state.paused and private.shares:
+        # A phone goes through all its journeys for each slice, to find their ends anew.
+        slice_rows = erasing.SLICE if self._freshness is None else 2**32
+        self._eraser = erasing.Eraser(self._database, self._controls, stored, ids, slice_rows)
+        self._eraser.on_erased = self._note_erased
+        if self._eraser.is_behind:
+            _log.warning("the store is older than the rider's last erasure, which is done again")
+        self._to_erase = self._eraser.doomed()
+        if self._to_erase != set() or wishes.areas or (state.paused and private.shares):
             self._review(today)
-        self._tend(today, in_pieces=False)  # those take too long for a start
+        self._tend(today)
         if self._follow_tally():
-            self._stored.state = replace(self._stored.state, line=new_line())
+            stored.state = replace(stored.state, line=new_line())
             self._follow_tally()
             self._controls.note_gap()
             # An erasure that was waiting has not seen the missing trips either.
             self._wish(past_the_gap(self.wishes) if wishes.pending else self.wishes)
-            self._stored.save()
+            stored.save()
 
-    def _keep_erasures_to_their_roads(self, city: CityMap, state: State) -> None:
-        roads = Roads(self._database, city)
-        found = [erasing.at_start(e, city, roads, state.map_digest) for e in self.wishes.pending]
-        may_miss = _serial_of(state) < self.wishes.gap_at and any(
-            erasure.is_listed_for_another(city) for erasure in self.wishes.pending
-        )
-        if (None in found or may_miss) and state.count:
-            self._stop_sharing()
-        if (pending := tuple(filter(None, found))) != self.wishes.pending:
-            self._controls.change(replace(self.wishes, pending=pending))
-
-    def _spared_if_it_ran_on(self, state: State) -> State:
-        """An erasure of everything did not mean the trips that a copy got later, elsewhere."""
-        wishes = self.wishes
-        ran_on = state.emptied < wishes.emptied and 0 < wishes.emptied_at < state.changed_at
-        if ran_on and state.count and state.wishes.secret == wishes.secret:
-            self._stop_sharing()
-            return replace(state, emptied=wishes.emptied, erased=0)
-        return state
-
-    def _may_have_erased_trips(self, state: State) -> bool:
-        """Whether the store may have some that doing the erasures again would miss."""
-        is_old = _serial_of(state) < self.wishes.trusted_from
-        is_own = state.wishes.secret in (b"", self.wishes.secret)
-        will_be_emptied = is_own and state.emptied < self.wishes.emptied
-        return is_old and state.count > 0 and not will_be_emptied
-
-    def _stop_sharing(self) -> None:
-        self._controls.change(replace(self.wishes, share=False, lost=True))
+    def _fit_controls_to_map(self, state: State | None) -> None:
+        """They may have been given on another map."""
+        wishes, city = self.wishes, self.ids.map
+        if len(wishes.landmarks) < len(wishes.areas):  # an earlier release made them
+            former = None
+            if state is not None and state.map_digest not in ("", city.digest):
+                known = Roads(self._database, city).described().values()
+                former = [row.road for row in known if row]
+            wishes = with_areas(wishes, wishes.areas, city, former)
+        if state is not None and state.count:
+            may_be_another = startup.serial_of(state) < wishes.gap_at
+            by_marks = [e for e in wishes.pending if not erased_roads.is_told(e, self.ids)]
+            if any(
+                may_be_another or not (e.has_all_marks or e.roads is not None) for e in by_marks
+            ):
+                wishes = replace(wishes, share=False, lost=True)
+        if wishes != self.wishes:
+            self._controls.change(wishes)
 
     def _follow_file(self) -> None:
         """Starts again from a file that has changed, so that no trip counts that is not there."""
@@ -195,7 +160,7 @@ class Store:
         former = self._stored
         self._database.close()
         try:
-            self._open(former.city, self.today, former.calendar)
+            self._open(self.ids, self.today, former.calendar)
         finally:
             if self._stored is not former:
                 self._stored.succeed(former)
@@ -203,8 +168,6 @@ class Store:
     def _recounted(self, state: State, rows: int) -> State:
         """Another program changed the trips, or the file is pieced together from two moments."""
         _log.warning("the store has %d trips, not %d; learning them again", rows, state.count)
-        if self.wishes.erased:  # whatever the state says, some of those may be back
-            self._stop_sharing()
         with suppress(StoreUnwritable), self._database.transaction(on_any_file=True):
             index_again(self._database)
         return replace(state, count=rows, revision=0)
@@ -253,8 +216,10 @@ class Store:
                 " lack the latest controls and erasures; make those again, and then turn it on"
                 " with `hivewise control --share`"
             )
-        if self.delay:
+        if self.delay and self.is_erasing:
             found.append(f"erased trips are withheld, but still on the disk: {self.delay}")
+        elif self.delay:
+            found.append(f"some roads have yet to be learned again: {self.delay}")
         if self.unsaved:
             found.append(f"the controls hold, but a restart would stop sharing: {self.unsaved}")
         return found + self._database.warnings + self._tally.warnings + self._stored.roads.warnings
@@ -310,14 +275,20 @@ class Store:
     def add(
         self, batches: Sequence[Sequence[Observation]], ids: AppIds | None = None
     ) -> tuple[list[Receipt], Publication]:
-        """Stores many callers' batches in one commit, and gives each its own receipt."""
+        """Stores many callers' batches in one commit, and gives each its own receipt.
+
+        Their segments are by `ids`, or else by those that the store was last given.
+        """
         self._follow_file()
-        if self._erasure_waits() or self.unsaved:
-            self.tend(self.today)
-            # An erasure that was carried out later would take these with it.
-            if error := (self.delay if self._erasure_waits() else self.unsaved):
-                raise error.with_traceback(None)
-        added = self._stored.add(batches, ids)
+        self._controls.retry()
+        while self._eraser.goes_first:
+            self.work()
+            if self.delay and self._eraser.goes_first:
+                raise self.delay.with_traceback(None)
+        if self.unsaved:
+            raise self.unsaved.with_traceback(None)
+        self._eraser.keep_bounds()
+        added = self._stored.add(batches, ids or self.ids)
         self._follow_tally()
         if self._stored.model.misdated():
             with suppress(StoreError):  # the trips are stored, and `tend` tries again
@@ -329,26 +300,17 @@ class Store:
         """Follows the date, publishes the trips that are due, and retries what the disk refused."""
         with suppress(StoreUnwritable):
             self._follow_file()
-        self._tend(today, in_pieces=True)
+        self._tend(today)
         self._tally.settle()
 
-    def _tend(self, today: date, *, in_pieces: bool) -> None:
+    def _tend(self, today: date) -> None:
         self._controls.retry()
-        self._carry_out_erasures(in_pieces=in_pieces)
+        self._work()
         if today != self.today:
             self._review(today)
         with suppress(StoreError):  # a step waits until it can be stored
             self._stored.relearn_due()
             self._stored.release()
-        self._stored.save()
-
-    @property
-    def is_busy(self) -> bool:
-        return self._stored.is_busy
-
-    def work(self) -> None:
-        """One slice of whatever is too long to do at once."""
-        self._stored.work()
         self._stored.save()
 
     def renew_prior(self) -> None:
@@ -376,8 +338,8 @@ class Store:
         """Replaces the list. Raises ValueError for a new area that would hide nothing."""
         for area in areas:
             if area not in self.wishes.areas:
-                area.check(self._stored.city)
-        self._wish(with_areas(self.wishes, areas, self._stored.city))
+                area.check(self.ids.drawn_on)
+        self._wish(with_areas(self.wishes, areas, self.ids.drawn_on))
         self._review(self.today)
         self._stored.save()
 
@@ -394,65 +356,67 @@ class Store:
 
     def set_map(self, city: CityMap, ids: AppIds | None = None) -> None:
         """If it raises, the last map is still in force."""
-        if self.wishes.pending:
-            self._wish(replace(self.wishes, pending=tuple(map(self._pinned, self.wishes.pending))))
-        self._stored.follow(
-            city,
-            (lambda _: True) if self._erasure_waits() else PrivateRoads(city, self.wishes),
-            ids,
-        )
-        self._ids, self._to_erase = ids, self._doomed()
+        ids = ids or AppIds(city, city)
+        self._stored.follow(city, self._withholding(ids), ids)
+        self.ids = ids
         self._review(self.today)
         self._stored.save()
 
     def set_calendar(self, calendar: Calendar) -> None:
         self._stored.set_calendar(calendar)
-        self._zone = calendar.clock
         self._stored.save()
 
     def erase(self, erasure: Erasure) -> Erased:
         """Raises ValueError for filters that cannot be meant. What remains is learned afresh."""
+        reply = self.begin_erase(erasure)
+        while self.is_erasing and self.is_busy:
+            self.work()
+        return reply()
+
+    def begin_erase(self, erasure: Erasure) -> Callable[[], Erased]:
+        """It takes effect at once. Call what it returns when no longer both erasing and busy."""
         with suppress(StoreError):  # the erasure then waits
             self._follow_file()
-        city, roads = self._stored.city, self._stored.roads
-        erasing.check(erasure, city, roads, self._zone)
-        meant = erasing.as_meant(erasure, city, self._zone)
+        reply = self._eraser.begin(erasure, self.ids)
+        if erasure.everything and self.erased_ids is not None:
+            self.erased_ids += stored_ids(self._tally.path.parent)
+        self.work()
+        return lambda: reply(self.delay)
+
+    @property
+    def is_erasing(self) -> bool:
+        """Whether anything that was erased is still on the disk."""
+        return self._eraser.has_rows_left or self._stored.state.scrub_due
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether `work` has more to do. After an error it is `tend` that tries again."""
+        return not self.delay and (self.is_erasing or self._stored.is_busy)
+
+    def work(self) -> None:
+        """Does one slice. `delay` tells of an error."""
         with suppress(StoreError):
-            erasing.check_ids(meant, city, self._stored.table)
-        wishes = self._controls.erasing(meant, city)
-        before, by_area = self.count, erasure.area is not None
-        erasure = erasing.to_wait(meant, city, roads, wishes.pending)
-        if erasure.everything:
-            if self.erased_ids is not None:
-                self.erased_ids += stored_ids(self._tally.path.parent)
-            emptied_at = max(wishes.emptied_at, wishes.erased_at, self._stored.state.changed_at)
-            wishes = replace(past_the_gap(wishes), emptied_at=emptied_at)
-            self._wish(replace(wishes, emptied=wishes.emptied + 1, erased=0, pending=()))
-        else:
-            others = [e for e in wishes.pending if replace(e, given_at=0) != erasure]
-            given_at = max(wishes.erased_at, self._stored.state.added_under)
-            self._wish(replace(wishes, pending=(*others, replace(erasure, given_at=given_at))))
-        self._carry_out_erasures(in_pieces=True)
+            self._follow_file()
+        self._work()
         self._stored.save()
         self._follow_tally()
-        count = before - self.count
-        if self._erasure_waits():
-            if self.unsaved:
-                raise StoreUnwritable(
-                    f"{self.unsaved}. The trips are withheld, and will be erased once there is"
-                    " room; if the node restarts before that, erase them again"
-                )
-            count += 0 if erasure.everything else self._count_waiting(erasure)
-        unplaced = erasing.unplaced(city, roads)[:_MOST_UNPLACED] if by_area else []
-        return Erased(count, str(self.delay) if self.delay else None, unplaced)
 
-    def _count_waiting(self, erasure: erasing.Pinned) -> int:
+    def _work(self) -> None:
+        shared = self.wishes.share
         try:
-            return sum(map(len, self._matching(erasure)))
+            self._eraser.work()
+            self.delay = None
         except StoreError as error:
-            raise StoreUnwritable(
-                f"{error}. The trips are withheld, and will be erased once the store can be read"
-            ) from error
+            self.delay = error
+        if (doomed := self._eraser.doomed()) != self._to_erase or shared != self.wishes.share:
+            self._review(self.today)
+            # Any usual spread was last taken without the withheld roads.
+            if doomed == set() and self._stored.model.prior != NO_PRIOR:
+                self._stored.renew_prior()
+
+    def _note_erased(self, trips: list[Trip]) -> None:
+        if self.erased_ids is not None:
+            self.erased_ids += [trip.name for trip in trips if trip.name]
 
     def close(self) -> None:
         if self._is_open:
@@ -471,141 +435,23 @@ class Store:
 
     def _wish(self, wishes: Wishes) -> None:
         self._controls.change(wishes)
-        self._stored.state = replace(self._stored.state, wishes=replace(self.wishes, pending=()))
+        self._stored.state = self._controls.noted_in(self._stored.state)
 
     def _review(self, today: date) -> None:
-        self._private = private = PrivateRoads(self._stored.city, self.wishes)
-        doomed = self._to_erase
-        shares = private.shares and doomed == set()
+        private, doomed = self._withhold(self.ids)
         self._stored.review(
-            today, lambda s: doomed is None or s in doomed or private(s), shares=shares
+            today,
+            lambda s: doomed is None or s in doomed or private(s),
+            shares=private.shares and doomed == set(),
         )
 
-    def _erasure_waits(self) -> bool:
-        state, wishes = self._stored.state, self.wishes
-        behind = (state.emptied, state.erased) < (wishes.emptied, wishes.erased)
-        return behind or bool(wishes.pending)
+    def _withholding(self, ids: AppIds) -> Callable[[int], bool]:
+        """It is worked out at its first use, by when the store's roads lie on that map."""
+        found = cache(partial(self._withhold, ids))
+        return lambda s: (doomed := found()[1]) is None or s in doomed or found()[0](s)
 
-    def _carry_out_erasures(self, *, in_pieces: bool) -> None:
-        stored = self._stored
-        try:
-            if stored.state.emptied < self.wishes.emptied:
-                self._empty()
-            if stored.state.erased < self.wishes.erased:
-                self._erase_again(in_pieces)
-            while self.wishes.pending:
-                erasure = self.wishes.pending[0]
-                delete = partial(self._delete, erasure=erasure)
-                self._in_the_room_left(partial(self._matching, erasure), delete, delete, in_pieces)
-                wishes = past_the_gap(self.wishes)  # not sooner, as the store must have saved it
-                self._wish(replace(wishes, erased=stored.state.erased, pending=wishes.pending[1:]))
-            if stored.state.scrub_due:
-                while stored.is_busy:
-                    stored.work()
-                stored.purge()
-                self._database.scrub()
-                stored.state = replace(stored.state, scrub_due=False)
-            self.delay = None
-        except StoreError as error:
-            self.delay = error
-        self._withhold_doomed()
-
-    def _in_the_room_left(
-        self,
-        find: Callable[[], Iterable[list[Trip]]],
-        delete_some: Callable[[Iterable[list[Trip]]], object],
-        delete_rest: Callable[[Iterable[list[Trip]]], object],
-        in_pieces: bool,
-    ) -> None:
-        """One road's trips may lie on every page, and a commit needs room for those twice."""
-        try:
-            delete_rest(find())
-        except StoreUnwritable:
-            if not in_pieces:
-                raise
-            numbers = [trip.number for trips in find() for trip in trips]
-            if len(numbers) <= (size := max(_FEWEST_IN_A_PIECE, len(numbers) // _PIECES)):
-                raise
-            self._withhold_doomed()
-            for first in range(0, len(numbers) - size, size):
-                delete_some([self._stored.table.numbered(numbers[first : first + size])])
-            delete_rest(find())
-
-    def _withhold_doomed(self) -> None:
-        if (doomed := self._doomed()) != self._to_erase:
-            self._to_erase = doomed
-            self._review(self.today)
-            # Any usual spread was last taken without the withheld roads.
-            if doomed == set() and self._stored.model.prior != NO_PRIOR:
-                self._stored.renew_prior()
-
-    def _doomed(self) -> set[int] | None:
-        """The segments that must be withheld until the erasures that wait are carried out."""
-        state, wishes = self._stored.state, self.wishes
-        if (state.emptied, state.erased) < (wishes.emptied, wishes.erased):
-            return None
-        try:
-            found = (trips for erasure in wishes.pending for trips in self._matching(erasure))
-            return {trip.segment for trips in found for trip in trips}
-        except StoreError:
-            return None
-
-    def _empty(self) -> None:
-        stored, wishes = self._stored, self.wishes
-        stored.forget_all()
-        stored.roads.forget_all()
-        self._database.destroy()
-        if not wishes.erased:
-            self._controls.drop_fingerprints()
-        stored.note_emptied(wishes.emptied, wishes.erased)
-
-    def _erase_again(self, in_pieces: bool) -> None:
-        """An old copy of the store has come back, with trips that were erased since."""
-        controls, table = self._controls, self._stored.table
-        erased = controls.fingerprints(self._stored.state.erased)
-        if not erased:
-            self._wish(replace(self.wishes, share=False, lost=True))
-            self._review(self.today)
-
-        def was_erased(trip: Trip) -> bool:
-            names = trip.content(), trip.numbered_content(), trip.counted_content()
-            return any(controls.fingerprint(name) in erased for name in names)
-
-        self._in_the_room_left(
-            lambda: (list(filter(was_erased, trips)) for trips in table.scan()),
-            partial(self._stored.delete, record=lambda _: self._stored.state.erased),
-            partial(self._stored.delete, record=lambda _: self.wishes.erased),
-            in_pieces,
-        )
-
-    def _delete(self, found: Iterable[list[Trip]], erasure: erasing.Pinned) -> None:
-        """Only ids, zones and maps tell equal rows apart. Fingerprints spare those that stay."""
-        erased, ids, table = self._stored.state.erased, list[str](), self._stored.table
-
-        def record(trips: list[Trip]) -> int:
-            nonlocal erased
-            if trips:
-                stay = table.contents_like(trips)
-                alone = Trip.counted_content if erasure.ids else Trip.content
-                names = (t.numbered_content() if t.content() in stay else alone(t) for t in trips)
-                if erasure.missed_at:  # they only count: a later copy may have these trips anew
-                    names = (b"missed" for _ in trips)
-                self._controls.keep_fingerprints(erased, names)
-                erased += len(trips)
-            if self.erased_ids is not None:
-                ids.extend(trip.name for trip in trips if trip.name)
-            return erased
-
-        self._stored.delete(found, record)
-        if self.erased_ids is not None:
-            self.erased_ids += ids
-
-    def _pinned(self, erasure: erasing.Pinned) -> erasing.Pinned:
-        return erasing.pinned(erasure, self._stored.city, self._stored.roads)
-
-    def _matching(self, erasure: erasing.Pinned) -> Iterator[list[Trip]]:
-        return erasing.matching(self._pinned(erasure), self._stored.table)
-
-
-def _serial_of(state: State) -> int:
-    return max(state.wishes.serial, state.wishes.gap_at)
+    def _withhold(self, ids: AppIds) -> tuple[PrivateRoads, set[int] | None]:
+        private = PrivateRoads(ids, self.wishes)
+        private.cover_successors(self._stored.roads)
+        self._private, self._to_erase = private, self._eraser.doomed()
+        return private, self._to_erase

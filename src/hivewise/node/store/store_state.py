@@ -10,9 +10,9 @@ from msgspec.structs import asdict, replace
 from hivewise.model.confidence import NO_PRIOR, Prior
 from hivewise.model.holdback import HeldTrip
 from hivewise.node.store.cell_log import LogEnd
-from hivewise.node.store.controls import Wishes
 from hivewise.node.store.database import Database, StoreDamaged, sealed, unsealed
 from hivewise.node.store.false_dates import SetBacks
+from hivewise.node.store.wishes import Wishes
 
 _Kept = TypeVar("_Kept")
 
@@ -56,7 +56,9 @@ class State(msgspec.Struct, frozen=True):
     changed_at: int = 0
     """When trips were last added or erased, in microseconds since 1970. It never goes back."""
     added_under: int = 0
-    """The serial of the wishes when trips were last added. No erasure of those was waiting."""
+    """The serial of the wishes when trips were last added."""
+    erasing: tuple[tuple[int, int], ...] = ()
+    """Of each erasure under way: its `given_at`, and the number of the last row before it."""
     paused: tuple[date, bool] | None = None
     """While nothing is shared, or an erase waits: the first day, and whether it had a prior."""
 

@@ -1,0 +1,210 @@
+"""Which of a store's roads an erasure names.
+
+Within one register that is a plain list of ids. No maps are compared here. Under another register,
+an erasure takes only the roads that the store knew by those ids, or that have exactly their shape.
+"""
+
+import struct
+from collections.abc import Collection, Iterable
+from datetime import tzinfo
+from hashlib import blake2b
+from operator import eq
+from typing import Final
+from zlib import crc32
+
+from msgspec import msgpack
+from msgspec.structs import asdict, replace
+
+from hivewise.api.device import Erasure
+from hivewise.model.areas import Area, Landmarks
+from hivewise.model.citymap import Segment, distance_m, junctions
+from hivewise.node.ids import AppIds
+from hivewise.node.store.roads import Described, RoadKey, Roads
+from hivewise.node.store.wishes import Pinned
+
+_SHAPE: Final = struct.Struct("<2q3d")
+
+
+def check(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> None:
+    """Raises ValueError for an erasure that could not do what was meant."""
+    if erasure.everything == (replace(erasure, everything=False) != Erasure()):
+        raise ValueError(
+            "give either filters (ids, segments, area, since, until, sources, journeys)"
+            " or everything"
+        )
+    if (area := erasure.area) is not None:
+        seen = (row.seen for row in _off_map(roads).values() if row)
+        area.check(ids.drawn_on, [at.road for at in seen if area.reaches(at.road, at.geographic)])
+    if erasure.since is not None and erasure.until is not None:
+        since, until = erasure.since, erasure.until
+        since = since.replace(tzinfo=since.tzinfo or zone)
+        if since >= until.replace(tzinfo=until.tzinfo or zone, fold=1):
+            raise ValueError(
+                "the period is empty, as until is not after since. It ends just before until,"
+                " so for a whole day give the midnight that follows it"
+            )
+
+
+def pin(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> tuple[Pinned, list[int]]:
+    """From the apps' ids to permanent ones. Raises ValueError for an id that names two roads.
+
+    That needs a plain CSV, which may give a second road the id of one that is set aside. An area
+    then says which is meant, by holding its middle. Also returns the ids under which it so spares
+    what may be the same road before it was rebuilt.
+    """
+    pinned = Pinned(**asdict(erasure), lineage=ids.city.lineage, zone=str(zone))
+    if area := erasure.area:
+        inside = sorted(ids.meant_by(area.segments(ids.drawn_on)))
+        pinned = replace(pinned, inside=inside, landmarks=Landmarks.of(area, ids.drawn_on))
+    if erasure.segments is None:
+        return pinned, []
+    reached = _reached(pinned, ids, roads)
+    permanent, others, marks, unclear, spared = [], [], set[int](), [], []
+    for id in sorted(set(erasure.segments)):
+        if (now := ids.permanent(id)) is None or (road := ids.road(id)) is None:
+            others.append(id)
+            continue
+        driven, rows = roads.filed(now) & reached, roads.described([id])
+        aside = (key for key in rows if key in reached and roads.now(key) is None)
+        lost = [row for key in aside if key not in driven and (row := rows[key])]
+        rivals = [row for row in lost if junctions(row.seen.road) != junctions(road)]
+        may_be_reused = lost or (len(ids.city.lineage) == 1 and driven - {(id, 0)})
+        is_meant = True
+        if may_be_reused and area and erasure.ids is None:
+            is_meant = _holds(area, road if ids.drawn_on is ids.city else ids.map.segments[id])
+            left = [
+                row for row in (rivals if is_meant else lost) if not _holds(area, row.seen.road)
+            ]
+            lost = [row for row in lost if row not in left]
+            spared += [id for s in left if any(map(eq, junctions(s.seen.road), junctions(road)))]
+        if not (is_meant or lost) or (driven and rivals and not area and erasure.ids is None):
+            unclear.append(id)
+        marks.update(_mark(row.road) for row in lost)
+        permanent += [now] * is_meant
+    if unclear:
+        raise ValueError(
+            "nothing was erased. The map has changed, so each of these ids may name two roads with"
+            f" trips: {', '.join(map(str, unclear))}. Give an area as well that holds the middle"
+            " of the one that you mean, or of both, or give the trips' own ids"
+        )
+    return replace(pinned, segments=others, permanent=permanent, marks=(*sorted(marks),)), spared
+
+
+def for_this_store(erasure: Pinned, keys: Collection[RoadKey], roads: Roads, room: int) -> Pinned:
+    """To wait among the controls, which have `room` for so many roads on a disk that is full."""
+    if max(len(keys), len(erasure.inside or ())) > room:
+        return replace(erasure, inside=None)
+    rows = roads.described({key[0] for key in keys})
+    marked = _marked(erasure, (row.road for key in keys if (row := rows.get(key))))
+    return replace(marked, has_all_marks=True)
+
+
+def for_any_store(erasure: Pinned, ids: AppIds) -> Pinned:
+    """A store that is away may have observations on any road that it names."""
+    lists = [set(some) for some in (erasure.permanent, erasure.inside) if some is not None]
+    named = set.intersection(*lists) if lists else ()
+    return _marked(erasure, filter(None, map(ids.city.segments.get, named)))
+
+
+def is_told(erasure: Pinned, ids: AppIds) -> bool:
+    """Whether its ids and its area mean on this map what they meant on its own."""
+    if not _has_ids(erasure, ids):
+        return erasure.segments is None and _has_area(erasure, ids)
+    return erasure.inside is not None or _has_area(erasure, ids)
+
+
+def roads_of(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey] | None:
+    """None stands for all."""
+    if erasure.segments is None and erasure.area is None:
+        return None
+    keys = _reached(erasure, ids, roads)
+    if (others := erasure.segments) is not None:
+        if (permanent := erasure.permanent) is None:  # an earlier release wrote it
+            permanent, others = others, [id for id in others if id not in ids.city.segments]
+        aside = roads.described(others if _has_ids(erasure, ids) else ())
+        keys &= _named(erasure, permanent, ids, roads) | {k for k in aside if roads.now(k) is None}
+    marks = {*erasure.marks, *(_mark(place.road) for place in erasure.places if not erasure.area)}
+    listed = {(sent_as, generation): crc for sent_as, generation, crc in erasure.roads or ()}
+    told = is_told(erasure, ids)
+    for key, row in roads.described().items() if marks or listed else ():
+        if key in listed and (not row or listed[key] in (0, crc32(msgpack.encode(row.road)))):
+            keys.add(key)
+        has_shape = row and not marks.isdisjoint(map(_mark, (row.road, row.seen.road)))
+        if has_shape and not (told and roads.counts_for(key) == (roads.now(key),)):
+            keys.add(key)
+    return keys
+
+
+def unplaced(ids: AppIds, roads: Roads) -> set[int]:
+    """Segments with trips that an area may miss, as no map told where they lie on this one."""
+    rows, geographic = _off_map(roads).items(), ids.drawn_on.geographic
+    return {
+        k[0] for k, row in rows if not (row and row.is_placed and row.seen.geographic == geographic)
+    }
+
+
+def _has_ids(erasure: Pinned, ids: AppIds) -> bool:
+    """Release 0.5.0 named no map."""
+    return ids.city.shares_ids_with(erasure.lineage or [erasure.map_digest or ids.city.digest])
+
+
+def _has_area(erasure: Pinned, ids: AppIds) -> bool:
+    if erasure.landmarks is not None:
+        return erasure.landmarks.stand(ids.drawn_on)
+    return erasure.area is None or erasure.map_digest in ("", ids.map.digest, ids.drawn_on.frame)
+
+
+def _named(erasure: Pinned, segments: Iterable[int], ids: AppIds, roads: Roads) -> set[RoadKey]:
+    """By their ids on the erasure's map. Predecessors go too, as a road learns from them."""
+    named, retired = set(segments), ids.city.retired
+    if not _has_ids(erasure, ids):
+        maps = erasure.lineage or (erasure.map_digest,)
+        known = ((key, row.ids) for key in roads.in_use() if (row := roads.row(key)))
+        return {key for key, had in known if any(on in maps and id in named for on, id in had)}
+
+    def leads_there(id: int | None) -> bool:
+        heirs = retired[id].successors if id is not None and id in retired else ()
+        return id in named or any(leads_there(heir.segment) for heir in heirs)
+
+    earlier = {key for key in _off_map(roads) if leads_there(roads.now(key))}
+    return earlier.union(*map(roads.filed, named))
+
+
+def _reached(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey]:
+    if (area := erasure.area) is None:
+        return roads.in_use()
+    keys = _named(erasure, erasure.inside or (), ids, roads)
+    if not _has_area(erasure, ids):
+        return keys
+    on_map = ids.meant_by(area.segments(ids.drawn_on))
+    if erasure.inside is None or not _has_ids(erasure, ids):
+        keys.update(*map(roads.filed, on_map))
+    keys.update(key for id in on_map for key in roads.filed(id) if roads.now(key) == id)
+    for key, row in _off_map(roads).items():
+        # Coordinates that may be another map's count only if the area means nothing on this one.
+        if (
+            row
+            and (row.is_placed or not on_map)
+            and area.reaches(row.seen.road, row.seen.geographic)
+        ):
+            keys.add(key)
+    return keys
+
+
+def _holds(area: Area, road: Segment) -> bool:
+    """Its middle, that is. A circle round one road reaches the end of the next."""
+    return distance_m(road, *area.centre(), area.x is None) <= area.radius_m
+
+
+def _off_map(roads: Roads) -> dict[RoadKey, Described | None]:
+    rows = roads.described().items()
+    return {key: row for key, row in rows if roads.counts_for(key) != (roads.now(key),)}
+
+
+def _marked(erasure: Pinned, more: Iterable[Segment]) -> Pinned:
+    return replace(erasure, marks=tuple(sorted({*erasure.marks, *map(_mark, more)})))
+
+
+def _mark(road: Segment) -> int:
+    shape = _SHAPE.pack(*junctions(road), road.x + 0.0, road.y + 0.0, road.length_m)
+    return int.from_bytes(blake2b(shape, digest_size=7).digest())
