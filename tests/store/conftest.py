@@ -42,17 +42,6 @@ def start(data, city, stop):
     return start
 
 
-_NOT_YET_COMPARED = re.compile(
-    r"keep_them.*survey|other_carriageway|taken_for_another\[32|few_roads_are|both move-0"
-    r"|covers_all_that_its_road"
-)
-
-
-def pytest_itemcollected(item):
-    if _NOT_YET_COMPARED.search(item.name):
-        item.add_marker(pytest.mark.xfail(reason="the strict comparison does not tell these yet"))
-
-
 @pytest.fixture
 def reads(monkeypatch):
     """The roads whose observations are read from now on, to be learned again."""

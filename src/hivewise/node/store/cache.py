@@ -24,8 +24,8 @@ from hivewise.node.store.false_dates import SetBacks
 from hivewise.node.store.placing import SET_ASIDE
 from hivewise.node.store.relearning import Samples, ahead_of, refiled, relearn
 
-SLICE: Final = 20_000
-"""Observations that one call of `work` learns, in about half a second."""
+SLICE: Final = 10_000
+"""Observations that one call of `work` learns."""
 _ROAD_COST: Final = 20
 """What a road takes besides its observations, counted in those."""
 
@@ -306,9 +306,10 @@ class Cache:
 
     def _entries(self, contexts: Iterable[Context], lesson: Lesson | None = None) -> Iterator[Kept]:
         taught, ahead = (lesson.publication.cells, self._ahead(lesson)) if lesson else ({}, {})
+        ahead = self._relearn_on | ahead if ahead else self._relearn_on
         for context in contexts:
             if cell := taught.get(context) or self._cell(context):
-                day = ahead.get(context) or self._relearn_on.get(context, 0)
+                day = ahead.get(context, 0)
                 yield Entry(*split(context), cell.waiting, day, cell, context in self._guarded)
 
     def _cell(self, context: Context) -> Cell | None:

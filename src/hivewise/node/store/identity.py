@@ -34,12 +34,12 @@ class Receipt(msgspec.Struct, frozen=True):
     """The places of rows whose id may mean either of two roads. None of the batch was stored."""
 
 
-class Arrival(NamedTuple):
+class Arrival(msgspec.Struct, gc=False):
     observation: Observation
     trip: Trip
     """Its row, if it is new."""
     forms: Sequence[Form]
-    """In which it may be stored already, on the road that its id names now."""
+    """In which it may be stored already, on the road that its id names now. Its own first."""
     former_forms: Sequence[Form] = ()
     """The same, on other roads that its id has named."""
     may_be_former: bool = False
@@ -81,10 +81,11 @@ class Admission:
         """The stored rows that have changed, as they were before."""
         self._numbers, self._last_stored = count(last_number + 1), last_number
         self._named: dict[str, list[Trip]] = {}
-        self._trips: dict[Form, list[Trip]] = {}
+        self._trips: dict[Form, Trip] = {}
+        """The first of each form. Most have no equal, and are spared an `_Equal`."""
         self._indexed: dict[Form, _Equal] = {}
         for trip in stored:
-            self._trips.setdefault(trip.form(), []).append(trip)
+            self._keep(trip, trip.form())
             if name := trip.name:
                 self._named.setdefault(name, []).append(trip)
 
@@ -100,12 +101,13 @@ class Admission:
 
     def _conflicts(self, batch: Sequence[Arrival]) -> list[int]:
         found, first = [], dict[tuple[str | None, str], Trip]()
-        for place, (o, own, forms, former_forms, _) in enumerate(batch):
-            if o.id:
+        for place, one in enumerate(batch):
+            if (o := one.observation).id:
+                own, forms = one.trip, (*one.forms, *one.former_forms)
                 named = [t for t in self._named.get(name_of(o.source, o.id), ()) if _may_be(t, o)]
                 named = named or [first.setdefault((o.source, o.id), own)]
                 if named[0] is not own and not any(
-                    _has_form(t, (*forms, *former_forms)) and _modes_agree(t, o) for t in named
+                    _has_form(t, forms) and _modes_agree(t, o) for t in named
                 ):
                     found.append(place)
         return found
@@ -117,19 +119,17 @@ class Admission:
             for place, one in enumerate(batch)
             if one.may_be_former and not self._labelled(one.observation, one.forms)
         }
-        named = {place: (o, former) for place, (o, _, _, former, _) in early.items() if o.id}
+        named = {n: (a.observation, a.former_forms) for n, a in early.items() if a.observation.id}
         retries = {place for place, (o, former) in named.items() if self._labelled(o, former)}
         # A log that had no ids may have been exported again with them.
         unnamed = (e.with_room(o) for o, former in named.values() for e in self._equals(former))
         is_old_log = retries or any(trip and (trip.repeat or trip.nth) for trip in unnamed)
-        return [
-            place
-            for place, (o, *_) in early.items()
-            if (is_old_log and place not in retries if o.id else o.repeat)
-        ]
+        in_files = {place for place, one in early.items() if one.observation.repeat} - named.keys()
+        return sorted(in_files.union(named.keys() - retries if is_old_log else ()))
 
     def _is_stored_anew(self, arrival: Arrival) -> bool:
-        o, trip, forms, former_forms, _ = arrival
+        o, trip = arrival.observation, arrival.trip
+        forms, former_forms = arrival.forms, arrival.former_forms
         if o.id and (named := self._named.get(name_of(o.source, o.id))):
             forms = [*forms, *(t.form() for t in named if _has_form(t, forms))]
         if former_forms or not self._trips.keys().isdisjoint(forms):
@@ -143,15 +143,21 @@ class Admission:
                 return False
             trip.copy = max((equal.trips[-1].copy + 1 for equal in equals), default=0)
         trip.number = next(self._numbers)
-        self._trips.setdefault(trip.form(), []).append(trip)
+        self._keep(trip, forms[0])
         self._label(trip, o)
         self.new.append(arrival)
         return True
 
+    def _keep(self, trip: Trip, form: Form) -> None:
+        if self._trips.setdefault(form, trip) is not trip:
+            (equal,) = self._equals([form])
+            equal.trips.append(trip)
+            equal.index(trip)
+
     def _equals(self, forms: Iterable[Form]) -> list[_Equal]:
         for form in forms:
             if form in self._trips and form not in self._indexed:
-                self._indexed[form] = _Equal(self._trips[form])
+                self._indexed[form] = _Equal([self._trips[form]])
         return [self._indexed[form] for form in forms if form in self._indexed]
 
     def _labelled(self, o: Observation, forms: Iterable[Form]) -> Trip | None:

@@ -61,6 +61,8 @@ class Roads:
         self._filed: defaultdict[int, set[RoadKey]] = defaultdict(set)
         self._unsaved: set[RoadKey] = set()
         self._undo: dict[RoadKey, Road | None] | None = None
+        self._meant_by: AppIds | None = None
+        self._meanings: dict[int, Meaning] = {}
         self.last = LastMap()
         self.is_damaged = False
         """Whether it is not known where the stored model took the observations to lie."""
@@ -137,6 +139,11 @@ class Roads:
 
     def meaning(self, id: int, ids: AppIds | None) -> Meaning:
         """It changes nothing: `note` keeps the row, if it is a new one and is used."""
+        if self._meant_by is not ids:
+            self._meant_by, self._meanings = ids, {}
+        return self._meanings.get(id) or self._meanings.setdefault(id, self._meaning(id, ids))
+
+    def _meaning(self, id: int, ids: AppIds | None) -> Meaning:
         rows = {key: self._rows[key] for key in self._sent_as.get(id, ())}
         key, row = self._row_for(id, ids, rows)
         same = {k for k, other in rows.items() if _may_be_one(row, other)}
@@ -193,6 +200,7 @@ class Roads:
         return is_same and self.last.apps_map == (ids.map if ids else city).digest
 
     def follow(self, city: CityMap, ids: AppIds | None) -> Followed:
+        self._meanings.clear()
         if self.is_on(city, ids):
             self._city = city
             return Followed(set(), set(), set())
@@ -273,6 +281,7 @@ class Roads:
         if self._undo is not None:
             self._undo.setdefault(key, old)
         self._unsaved.add(key)
+        self._meanings.clear()
         self._sent_as[key[0]].discard(key)
         for segment in old.names if old else ():
             self._filed[segment].discard(key)

@@ -8,7 +8,7 @@ import logging
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timedelta
 from math import inf
@@ -166,7 +166,9 @@ class StoredModel:
                 self._cache.owe(self.roads.filed_under(retold), withdraw=False)
                 state = _recounted(self.state, self.state.count + len(arrivals))
                 state = replace(state, added_under=state.wishes.serial, held=held.trips)
-                state = self._write(state, lesson := self._lesson(new))
+                # A later batch of the same commit may have told one of them its mode.
+                sent = {t.number: o for o, t, _, _, _ in arrivals if o.mode is t.mode}
+                state = self._write(state, lesson := self._lesson(new, sent))
         except StoreError:
             self._follow_ends(ends)  # legs that are not stored must not move an end
             raise
@@ -442,18 +444,17 @@ class StoredModel:
         is_same = self.state == self._saved and self.state.shifts == self._shifts
         return is_same and self._cache.has_only_learned and self.roads.is_saved()
 
-    def _store(self, state: State, new: Iterable[Trip] = ()) -> None:
+    def _store(self, state: State, new: Collection[Trip] = ()) -> None:
         with self._database.transaction():
             state = self._write(state, lesson := self._lesson(new))
         self._commit(state, lesson)
 
-    def _samples(self, trips: Iterable[Trip]) -> Samples:
-        return samples_of(trips, self.roads, self.ends, self.calendar, self.city)
+    def _samples(self, trips: Iterable[Trip], sent: Mapping[int, Observation] = {}) -> Samples:
+        return samples_of(trips, self.roads, self.ends, self.calendar, self.city, as_sent=sent)
 
-    def _lesson(self, new: Iterable[Trip]) -> Lesson:
-        samples = self._samples(new)
-        aside = {segment for _, s in samples if (segment := split(s[0])[0]) >= SET_ASIDE}
-        self._cache.owe(aside, withdraw=True)
+    def _lesson(self, new: Collection[Trip], sent: Mapping[int, Observation] = {}) -> Lesson:
+        samples, segments = self._samples(new, sent), self.roads.filed_under({t.road for t in new})
+        self._cache.owe([segment for segment in segments if segment >= SET_ASIDE], withdraw=True)
         publication = self._cache.lesson(samples, self._next_version()).publication
         # Figures are rounded, so some steps change none. Those keep the version.
         shown = self.model.estimates

@@ -53,6 +53,8 @@ class TripTable:
     def __init__(self, database: Database, roads: Roads, zone: tzinfo) -> None:
         self._database, self.roads, self.zone = database, roads, zone
         self._last_times: dict[RoadKey, dict[str | None, int]] = {}
+        self._latest: int | None = None
+        """No stored time is later than this."""
 
     def by_clock(self, zone: tzinfo) -> "TripTable":
         """For reading the rows as another calendar would."""
@@ -63,8 +65,9 @@ class TripTable:
         sent = {id for batch in batches for o in batch for id in (o.segment, o.next_segment)}
         meant = {id: self.roads.meaning(id, ids) for id in sent if id is not None}
         arrivals = [[self._arrival(o, meant[o.segment]) for o in batch] for batch in batches]
-        every = [one for some in arrivals for one in some]
-        forms = [form for one in every for form in (*one.forms, *one.former_forms)]
+        every = self._not_after_all([one for some in arrivals for one in some])
+        forms = [form for one in every for form in one.forms]
+        forms += [form for one in every for form in one.former_forms]
         names = [name_of(o.source, o.id) for batch in batches for o in batch if o.id]
         stored = {trip.number: trip for trip in self._find(forms, names) if trip.content()}
         admission = Admission(stored.values(), last := self.last_number())
@@ -72,32 +75,47 @@ class TripTable:
         new, before = [one.trip for one in admission.new], admission.relabelled.values()
         changed = [stored[trip.number] for trip in before]
         self.roads.note(new, meant.values())
-        for o, trip, *_ in admission.new:
-            if o.next_segment is not None:
-                trip.exit = self.roads.note_exit(trip.road, meant[o.next_segment])
+        for one in admission.new:
+            if (exit := one.observation.next_segment) is not None:
+                one.trip.exit = self.roads.note_exit(one.trip.road, meant[exit])
         self._drop_keys(before)
-        keyed = {trip.number: trip for trip in changed}
+        keys = keys_of(changed)
         if last // _KEYED_EVERY < (last + len(new)) // _KEYED_EVERY:
             unkeyed = self._read(self._database.select(f"SELECT * {_UNKEYED}"))
-            keyed = {trip.number: trip for trip in unkeyed + new} | keyed
+            keys += keys_of(trip for trip in unkeyed if trip.number not in admission.relabelled)
+            keys += [(_key(one.forms[0]), one.trip.number) for one in admission.new]
+            keys += _name_keys(new)
         put_trips(self._database, changed + new)
-        self._database.put(KEY_TABLES[0], keys_of(keyed.values()))
+        self._database.put(KEY_TABLES[0], sorted(keys))
         for trip in changed + new if self._last_times else ():
             self._last_times.pop(trip.road, None)
         pairs = zip(before, changed, strict=True)
         retold = {a.road for a, b in pairs if (a.mode, a.paused) != (b.mode, b.paused)}
         return Admitted(receipts, admission.new, retold)
 
+    def _not_after_all(self, arrivals: list[Arrival]) -> list[Arrival]:
+        """Most of a log that is imported in order is later than any stored row, and so is new."""
+        if self._latest is None and len(arrivals) > _KEYED_EVERY:  # worth a pass over the table
+            sql = "SELECT max(time) FROM trips WHERE typeof(time) = 'integer'"
+            self._latest = self._database.select(sql)[0][0] or 0
+        if (latest := self._latest) is None:
+            return arrivals
+        self._latest = max([latest, *(one.trip.time for one in arrivals)])
+        # A row with an offset may be stored by another clock.
+        return [a for a in arrivals if a.trip.time <= latest or a.trip.clock or len(a.forms) > 1 or a.former_forms]
+
     def _arrival(self, o: Observation, meaning: Meaning) -> Arrival:
         if o.time.tzinfo and (time := on_clock(o.time, self.zone)) is not o.time:
             o = replace(o, time=time)
         trip = Trip.of(o)
         trip.generation, trip.zone = meaning.key[1], self.zone
+        if meaning.row.segment is not None:
+            trip.segment = meaning.row.segment
         own = trip.form()
-        forms = [own]
+        forms: tuple[Form, ...] = (own,)
         for road, has_offset in meaning.same:
             if road != own[0] or has_offset != own[1]:
-                forms += self._forms(o, trip, road, has_offset)
+                forms = *forms, *self._forms(o, trip, road, has_offset)
         if o.map_told or not meaning.former:
             return Arrival(o, trip, forms)
         former = [form for kind in meaning.former for form in self._forms(o, trip, *kind)]
@@ -264,12 +282,12 @@ def index_again(database: Database) -> None:
 
 
 def keys_of(trips: Iterable[Trip]) -> list[tuple[int, int]]:
-    keys = []
-    for trip in filter(Trip.content, trips):
-        keys.append((_key(trip.form()), trip.number))
-        if trip.id:
-            keys += [(_name_key(str(n)), trip.number) for n in (trip.name, trip.alias) if n]
-    return sorted(keys)
+    sound = list(filter(Trip.content, trips))
+    return sorted([(_key(trip.form()), trip.number) for trip in sound] + _name_keys(sound))
+
+
+def _name_keys(trips: Iterable[Trip]) -> list[tuple[int, int]]:
+    return [(_name_key(str(n)), t.number) for t in trips if t.id for n in (t.name, t.alias) if n]
 
 
 def _road_key(sent_as: int) -> int:
