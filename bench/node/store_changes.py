@@ -10,6 +10,7 @@ import argparse
 import time
 from collections.abc import Callable
 from datetime import date, datetime, timedelta
+from itertools import pairwise
 from pathlib import Path
 from random import Random
 
@@ -33,7 +34,7 @@ def measure(name: str, call: Callable[[], Store]) -> Store:
     while getattr(store, "is_busy", False):
         store.work()
         marks.append(time.process_time())
-    longest = max((b - a for a, b in zip(marks[1:], marks[2:], strict=False)), default=0)
+    longest = max((b - a for a, b in pairwise(marks[1:])), default=0)
     print(
         f"{name}: blocked {marks[1] - marks[0]:.2f} s, then {marks[-1] - marks[1]:.1f} s in slices"
         f" of up to {longest:.2f} s; {written_mb() - before_mb:.0f} MB written",

@@ -20,6 +20,7 @@ from hivewise.files.observations import parse_observation, read_rows
 from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
+from hivewise.model.revising import revise
 from hivewise.node.originals import note_original
 from hivewise.node.store import conversion
 from hivewise.node.store.database import FILE_NAME, Database, StoreDamaged
@@ -153,7 +154,10 @@ def test_its_trips_stay_with_their_roads(former, start, city):
 def test_its_few_roads_are_found_under_a_new_origin(former, start, city):
     uneven = [Segment(n, n, n + 1, 1000.0 * n, 0.0, 10.0 * n, 200.0) for n in range(30, 50)]
     roads = (replace(road, x=road.x + 12_000) for road in (*city.segments.values(), *uneven))
-    store = start(city=CityMap(roads))
+    moved = CityMap(roads)
+    # They are all alike, so their ids may have shifted instead. Only the operator can tell.
+    assert any("map build" in warning for warning in start(city=moved).warnings)
+    store = start(city=revise(city, moved.segments.values()))
     assert not any("set aside" in warning for warning in store.warnings)
     assert erase(store, area=Area(13_000, 0, 10)).erased == 6
 

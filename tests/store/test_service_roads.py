@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
+from hivewise.model.revising import revise
 from hivewise.model.same_road import MapChange, Place, sample_of
 from hivewise.routing.messages import Road
 from hivewise.routing.other_maps import OtherMaps, describe
@@ -108,7 +109,6 @@ def test_a_service_road_that_takes_the_main_road_s_id_is_told_beside_a_third_roa
     assert other.find(describe(old, 101)) == 100
 
 
-@pytest.mark.xfail(strict=True, reason="known issue 569: a shift of ids gives nearly this map")
 @pytest.mark.parametrize("last_m", [300, 297])
 def test_three_like_roads_may_move_by_their_spacing(start, last_m):
     roads = [replace(MAIN, segment=100 + n, y=6 * n) for n in range(3)]
@@ -119,4 +119,7 @@ def test_three_like_roads_may_move_by_their_spacing(start, last_m):
     before = {context: one.seconds for context, one in shown(store).items()}
     moved = [replace(r, y=r.y - 6) for r in (*roads[:2], replace(roads[2], length_m=last_m))]
     after = shown(start(city=CityMap([*TOWN, *moved])))
+    if last_m != MAIN.length_m:  # a doubt, which the operator settles
+        assert all(before[context] == one.seconds for context, one in after.items())
+        after = shown(start(city=revise(CityMap([*TOWN, *roads]), [*TOWN, *moved])))
     assert {context: one.seconds for context, one in after.items()} == before

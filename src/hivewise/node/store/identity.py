@@ -10,7 +10,7 @@ row that has that room free. Told modes that differ are never equal.
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import count
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 from zlib import crc32
 
 import msgspec

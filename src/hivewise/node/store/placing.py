@@ -183,8 +183,9 @@ def _kept(row: Described, result: Comparison, last: LastMap, city: CityMap) -> i
     if last.lineage and last.landmarks and row.seen.map == last.landmarks.map:
         return id
     # Its witnesses know nothing of the maps since, on which ids may have passed to like roads.
-    was = result.carry(was) if result.carry else was
-    is_there = city.distance_m(now, was.x, was.y) <= ROUNDING_M or was.segment == id
+    was = result.carry(was) if result.carry and row.is_placed else was
+    is_named = row.is_placed and was.segment == id
+    is_there = is_named or city.distance_m(now, was.x, was.y) <= ROUNDING_M
     has_junctions = row.has_junctions and junctions(was) == junctions(now)
     return id if is_there and (has_junctions or not last.lineage) else None
 

@@ -31,6 +31,7 @@ from hivewise.node.store.cell_log import Changes, LogEnd, read_log, without_cell
 from hivewise.node.store.database import Database, StoreError, StoreUnwritable
 from hivewise.node.store.false_dates import after_day_change, after_erase
 from hivewise.node.store.freshness import Freshness, uptime_s
+from hivewise.node.store.identity import Arrival
 from hivewise.node.store.placing import SET_ASIDE
 from hivewise.node.store.relearning import Samples
 from hivewise.node.store.roads import AppIds, RoadKey, Roads
@@ -154,7 +155,7 @@ class StoredModel:
                 receipts, arrivals, retold = self.table.admit(batches, ids)
                 new = [one.trip for one in arrivals]
                 if self._freshness is not None:
-                    told = [(t.number, self._as_mapped(o, t)) for o, t, *_ in arrivals]
+                    told = [(one.trip.number, _as_mapped(one)) for one in arrivals]
                     old = dict(self._freshness.hold(told, held, self.city, ends))
                     self._freshness.end_journeys((o for some in batches for o in some), held)
                     free, ended = held.release(uptime_s())
@@ -167,7 +168,9 @@ class StoredModel:
                 state = _recounted(self.state, self.state.count + len(arrivals))
                 state = replace(state, added_under=state.wishes.serial, held=held.trips)
                 # A later batch of the same commit may have told one of them its mode.
-                sent = {t.number: o for o, t, _, _, _ in arrivals if o.mode is t.mode}
+                sent = {
+                    a.trip.number: o for a in arrivals if (o := a.observation).mode == a.trip.mode
+                }
                 state = self._write(state, lesson := self._lesson(new, sent))
         except StoreError:
             self._follow_ends(ends)  # legs that are not stored must not move an end
@@ -177,10 +180,6 @@ class StoredModel:
             with suppress(StoreError):
                 self.work()
         return receipts, lesson.publication
-
-    def _as_mapped(self, o: Observation, trip: Trip) -> Observation:
-        segment = self.roads.now(trip.road)
-        return o if segment in (None, o.segment) else replace(o, segment=segment)
 
     def release(self) -> None:
         """Learns the observations whose hold-back is over."""
@@ -508,6 +507,11 @@ class StoredModel:
         """
         now_us, last = time.time_ns() // 1000, self.model.version
         return now_us if last < now_us < 2**52 else last + 1 + int.from_bytes(os.urandom(3))
+
+
+def _as_mapped(arrival: Arrival) -> Observation:
+    o, segment = arrival.observation, arrival.trip.segment
+    return o if segment == o.segment else replace(o, segment=segment)
 
 
 def _recounted(state: State, count: int) -> State:

@@ -102,7 +102,11 @@ class TripTable:
             return arrivals
         self._latest = max([latest, *(one.trip.time for one in arrivals)])
         # A row with an offset may be stored by another clock.
-        return [a for a in arrivals if a.trip.time <= latest or a.trip.clock or len(a.forms) > 1 or a.former_forms]
+        return [
+            a
+            for a in arrivals
+            if a.trip.time <= latest or a.trip.clock or len(a.forms) > 1 or a.former_forms
+        ]
 
     def _arrival(self, o: Observation, meaning: Meaning) -> Arrival:
         if o.time.tzinfo and (time := on_clock(o.time, self.zone)) is not o.time:
