@@ -23,6 +23,8 @@ SET_ASIDE: Final = 2**63
 """No segment has an id from here on, so the model's cache files set-aside roads under those."""
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
+_LEAST_COVERED: Final = 0.3
+"""A smaller piece of a joined road says too little of the whole, and its stops would be scaled."""
 
 
 class AppIds(Protocol):
@@ -125,6 +127,8 @@ def set_aside_under(what: object) -> int:
 def placed(
     rows: Mapping[RoadKey, Road], last: LastMap, city: CityMap, ids: AppIds | None
 ) -> dict[RoadKey, Road]:
+    if last.landmarks and not last.lineage:
+        rows = {key: _unless_misread(row, city) for key, row in rows.items()}
     keeps_ids = city.shares_ids_with(last.lineage)
     digests = {digest for row in rows.values() for digest, _ in row.ids}
     renamings = {digest: city.renaming_of(digest) for digest in digests}
@@ -163,6 +167,13 @@ def placed(
     return after
 
 
+def _unless_misread(row: Road, city: CityMap) -> Road:
+    """Format 3 could take the next carriageway for a road. A conversion has no map to see that."""
+    now = None if row.segment is None else city.segments.get(row.segment)
+    differs = now and row.described and junctions(now) != junctions(row.described.road)
+    return replace(row, ids=()) if differs else row
+
+
 def _compared(roads: list[Sighting], city: CityMap) -> dict[tuple[str, bool], Comparison]:
     """Once for each map that they were last seen on."""
     maps: defaultdict[tuple[str, bool], dict[int, Segment]] = defaultdict(dict)
@@ -186,7 +197,11 @@ def _kept(row: Described, result: Comparison, last: LastMap, city: CityMap) -> i
     was = result.carry(was) if result.carry and row.is_placed else was
     is_named = row.is_placed and was.segment == id
     is_there = is_named or city.distance_m(now, was.x, was.y) <= ROUNDING_M
-    has_junctions = row.has_junctions and junctions(was) == junctions(now)
+    kept = (road for road in (was, *_unpacked(row.seen.witnesses)) if road.segment in result.kept)
+    has_junctions = row.has_junctions and all(
+        junctions(road) == junctions(city.segments.get(result.kept[road.segment]) or road)
+        for road in kept
+    )
     return id if is_there and (has_junctions or not last.lineage) else None
 
 
@@ -202,7 +217,11 @@ def settled(row: Road, id: int | None, successors: Sequence[Successor], city: Ci
             ids = tuple(dict.fromkeys([(city.digest, id), *ids]))[:_MOST_IDS]
     elif id is not None:
         successors = city.successors(id)
-    heirs = tuple((heir.segment, heir.share / heir.covers) for heir in successors)
+    heirs = tuple(
+        (heir.segment, heir.share / heir.covers)
+        for heir in successors
+        if heir.covers >= _LEAST_COVERED
+    )
     # Roads that are set aside together stay together, since they share their waiting counts.
     aside = set_aside_under((city.digest, row.heirs)) if row.heirs and not heirs else row.aside
     return replace(row, described=described, segment=id, heirs=heirs, aside=aside, ids=ids)
