@@ -21,3 +21,6 @@ with hivewise.BlockingClient.from_config(config) as node:
     trip = node.trip(route, "08:10", "rain")
     print(f"the trip takes {trip.seconds} s, and {trip.low_s} to {trip.high_s} s 4 times in 5")
     print(f"{trip.from_nearby + trip.from_free_flow} of its {len(trip.legs)} legs are guesses")
+
+    by_bike = node.trip(route, "08:10", "rain", mode="bike")
+    print(f"by bike it takes {by_bike.seconds} s", "(degraded)" if by_bike.degraded else "")

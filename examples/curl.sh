@@ -15,16 +15,17 @@ call() {
         "$@" "$api$path"
 }
 
-call "/v1/ask?segment=$segment&time=08:10&weather=rain"
+call "/v1/ask?segment=$segment&time=08:10&weather=rain&mode=car"
 
 call /v1/trip --data @- <<JSON
 {"segments": [$segment], "time": "08:10", "weather": "rain"}
 JSON
 
 call /v1/observations --data @- <<JSON
-[{"id": "example", "segment": $segment, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61}]
+[{"id": "example", "segment": $segment, "time": "2027-01-04T08:10:00", "weather": "rain", "seconds": 61,
+  "mode": "bus", "source": "curl-example"}]
 JSON
 
-call /v1/erase --data '{"ids": ["example"]}'
+call /v1/erase --data '{"sources": ["curl-example"]}'
 
 call /v1/status

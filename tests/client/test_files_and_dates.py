@@ -4,6 +4,7 @@ import datetime as dt
 import gc
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise import Client, Observation
 from hivewise.api.errors import BadRequest, Unavailable
@@ -118,7 +119,25 @@ async def test_old_rows_wait_for_the_users_word_once_an_id_has_named_two_roads(t
     path.rename(town.folder / "old.csv")
     path.write_text(header + "".join(f"{n},{r.partition(',')[2]}" for n, r in enumerate(roads, 11)))
     await box[1].reload()
-    refused = await hivewise_command(command)
-    assert refused.exit_code == 1 and "--map" in refused.stderr
+    (town.folder / "more.csv").write_text(
+        (town.folder / "log.csv").read_text() + "12,2027-01-05T08:10,rain,60\n"
+    )
+    refused = await hivewise_command(command.replace("log.csv", "more.csv"))
+    assert "1 stored, 0 already there, 3 bad rows" in refused.stdout
+    assert "line 4: " in refused.stderr and "--map" in refused.stderr
     assert "0 stored, 3 already" in (await hivewise_command(f"{command} --map old.csv")).stdout
     assert "3 stored" in (await hivewise_command(f"{command} --map segments.csv")).stdout
+
+
+async def test_a_source_or_a_journey_is_erased_through_every_interface(box):
+    node, client = box
+    await client.observe(replace(at(1), source=s, journey=j) for s in "abc" for j in "xyz")
+    assert await client.erase(sources=["a"], journeys=["x", "y"]) == 2
+    _, said = await http(f"{node.api}/v1/erase", "POST", node.token, json={"journeys": [" z"]})
+    assert said == {"erased": 3}
+    for words, count in (("--source b --journey x", 1), ("--source b --source c", 3)):
+        result = await hivewise_command(f"erase {words} --config box/node.toml")
+        assert f"Erased {count} " in result.stdout
+    with pytest.raises(BadRequest, match="not one string"):
+        await client.erase(sources="abc")
+    assert (await client.status()).observations == 6
