@@ -1,6 +1,6 @@
 # 427. A main road and its service road got each other's time
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the network
 
@@ -10,7 +10,7 @@ its id to the other. 0.5.0 had only the last fault.
 
 **Cause.** Each road was looked for as if nothing had lain beside it (271).
 
-**Fix.** A road's description, in a store and between peers, has its *twins*: the other roads between its junctions. A
+**Fix in 0.6.0.** A road's description, in a store and between peers, has its *twins*: the other roads between its junctions. A
 segment that keeps a road's ids stays that road unless it is more like a twin. If one of them has gone, a segment that
 is more like a twin is not this road.
 
@@ -25,5 +25,6 @@ time. With that road's id too, it is the map on which the other one closed, so n
 22 came with a closure and a move, and 2 with new ids and a move onto the other's place. A store of 0.5.0 learns its
 roads' twins at its first start, so change the map after that.
 
-**Test.** `tests/store/test_service_roads.py`, whose last test is expected to fail. Its script passes on an installed
-build.
+**How it ended.** [The strict comparison](../comparing-maps.md) keeps neither road if the one that is left is nearer to the other in place or in length. A review file settles it.
+
+**Test.** `tests/maps/test_comparing.py`.

@@ -1,6 +1,6 @@
 # 429. A map's row that lacked a cell was loaded with its columns shifted
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients
 
@@ -9,7 +9,7 @@ the same.
 
 **Cause.** The test for slipped cells (116) was made only in logs.
 
-**Fix.** It is made in maps too, if the file has under 10 rows of another width, and the row's last number lies among
+**Fix in 0.6.0.** It is made in maps too, if the file has under 10 rows of another width, and the row's last number lies among
 those of a later column.
 
 **Cost.** A sound map is refused, with the line and the remedy, if one of its few short rows ends with such a number, as
@@ -18,5 +18,6 @@ those of a later column.
 **What failed.** Among many short rows a faulty one is still loaded, and so is one whose slipped number is like no
 other. Each has the bytes of a sound row, and a stricter rule kept nodes from starting (437).
 
-**Test.** `tests/files/test_sound_logs.py::test_a_map_s_row_that_lacks_its_length_is_named`, which has an expected
-failure, and the next. Its script passes on an installed build.
+**How it ended.** Any such short row now refuses the map, and the refusal names `map_ragged`. See [CSV rows](../csv-rows.md).
+
+**Test.** `tests/files/test_sound_logs.py::test_a_map_s_row_that_lacks_its_length_is_named`.

@@ -1,6 +1,6 @@
 # 433. A grid that also fits one block further on has its trips set aside
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a comparison of the manual of 0.5.0 with the fix of 260
 
@@ -15,7 +15,7 @@ is turned, or moved by whole blocks, gives no answers. Poorer answers are labell
 
 **Cause.** The fix of 260 doubts a move that may be out by a block.
 
-**Fix.** None is possible for a lost edge. A grid that has lost its north street, and one that has lost its south street
+**Fix in 0.6.0.** None is possible for a lost edge. A grid that has lost its north street, and one that has lost its south street
 and is numbered afresh, are the same file if their origins differ by a block. Following the ids is right for one, and
 gives every road of the other the next street's time with no label, as 0.5.0 did. Change the coordinates in a map of
 their own, with the same roads, and after the upgrade.
@@ -25,6 +25,6 @@ their own, with the same roads, and after the upgrade.
 **What failed.** No fix was tried for the moves by exactly one block. There the ids say that the roads moved and the
 places say that they were numbered afresh, and only the corners decide.
 
-**Test.** `tests/store/test_exports_of_a_grid.py`:
-`test_a_grid_with_a_new_origin_is_one_file_whichever_edge_it_has_lost` shows the two files, and the next two are expected to
-fail. So is `tests/known/test_even_grids.py`, whose stories passed in 0.5.0.
+**How it ended.** [The strict comparison](../comparing-maps.md) follows a move by a block that loses a corner. A grid that loses an edge is still the same file either way, so `map build` refuses it and names `--same`, with which the operator says which it is. Peers no longer compare maps. A node that is simply given such a file sets its trips aside, and loses none.
+
+**Test.** `tests/maps/test_comparing.py`.

@@ -1,6 +1,6 @@
 # 521. New ids for roads and junctions at once set every trip aside
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the operator's tools
 
@@ -12,7 +12,7 @@ Those two were not reproduced or explained.
 
 **Cause.** A road is found by its place and length only if its id or its junctions bear that out.
 
-**Fix.** None.
+**Fix in 0.6.0.** None.
 
 **Cost.** None.
 
@@ -20,4 +20,6 @@ Those two were not reproduced or explained.
 roads, closures and turned streets, it found 10,526 of 21,368 roads, against 183. But it gave the trips of 5 of 2,701 closed or
 turned roads to another road, against none.
 
-**Test.** `tests/store/test_all_new_ids.py::test_trips_follow_new_ids_for_roads_and_junctions_at_once` is expected to fail.
+**How it ended.** [The strict comparison](../comparing-maps.md) follows an exact copy if a road at one of its ends bears it out, and none leads elsewhere.
+
+**Test.** `tests/maps/test_comparing.py`.

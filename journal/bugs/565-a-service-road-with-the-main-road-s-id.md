@@ -1,6 +1,6 @@
 # 565. An unchanged service road got the main road's trips along with its id
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the network
 
@@ -11,7 +11,7 @@ instead of its own 60 s, with no warning. 0.5.0 did the same.
 **Cause.** A segment was compared with the road's twins (427) only if one of them had gone (440). Otherwise its id was
 believed.
 
-**Fix.** A segment is not the road if it fits a twin eight times better, unless the map's usual error explains that, or
+**Fix in 0.6.0.** A segment is not the road if it fits a twin eight times better, unless the map's usual error explains that, or
 another segment can be that twin, where it was or moved along with the road.
 
 In 3,000 random towns with one to three changes, 107,574 such roads were sought by a store's rule. Wrong finds fell from
@@ -25,5 +25,6 @@ road kept its id, right finds fell from 69,496 to 69,495.
 factor of two instead of eight left 206 wrong finds after new ids instead of 298. But it set aside 9 roads that had kept
 their ids and were found before. Eight set aside none there.
 
-**Test.** `tests/store/test_service_roads.py`: three cases of `test_a_store_and_a_peer_tell_them_apart`, and a test of
-both being redrawn, which is expected to fail. Its script passes on an installed build.
+**How it ended.** [The strict comparison](../comparing-maps.md) lets a road's own id break only a tie, so two roads that are both redrawn are in doubt. A review file settles it.
+
+**Test.** `tests/maps/test_comparing.py`.

@@ -347,8 +347,9 @@ def test_through_any_exports_of_a_grid_no_road_is_taken_for_another(followed, se
 @pytest.mark.parametrize("seed", range(40))
 def test_through_any_exports_of_a_town_no_road_is_taken_for_another(seed):
     for old, new, truth, kinds in exports(Town(Random(seed)), 6):
-        kept = compare(old.segments.values(), new, geographic=old.geographic).kept
+        kept, successors, *_ = compare(old.segments.values(), new, geographic=old.geographic)
         assert kept.items() <= truth.items(), kinds
+        assert all(heir.segment == truth[id] for id in successors for heir in successors[id]), kinds
         assert len(kinds) > 1 or len(kept) > 0.8 * len(truth), kinds
 
 
@@ -393,6 +394,32 @@ def test_joined_roads_each_cover_a_part():
 def test_a_junction_may_move_along_the_street():
     found = heirs(line(0, 200, 600, first_id=10), line(0, 400, 600, first_id=20))
     assert found[12] == (Successor(20, 0.5, 0.5), Successor(22, 0.5, 1))
+
+
+def test_a_short_road_whose_junction_was_moved_is_succeeded_by_its_new_length():
+    found = compare(
+        streets(),
+        CityMap(
+            replace(r, length_m=r.length_m * 1.125) if r.segment == 9 else r for r in streets()
+        ),
+        geographic=False,
+    )
+    assert found.successors == {9: (Successor(9, 1, 0.888889),)}
+
+
+def test_a_junction_may_be_drawn_anew(followed):
+    anew = {5: -5}.get
+    roads = [
+        replace(
+            r,
+            segment=r.segment + 1,
+            from_node=anew(r.from_node, r.from_node),
+            to_node=anew(r.to_node, r.to_node),
+            y=4 * (r.from_node in (4, 5)),
+        )
+        for r in STREET
+    ]
+    assert followed(STREET, roads, [40, 50]) == [41, 51]
 
 
 NO_SPLITS = {

@@ -4,7 +4,7 @@ import hashlib
 import mmap
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, ValuesView
 from functools import cached_property, lru_cache
 from math import inf
 from pathlib import Path
@@ -69,7 +69,7 @@ class MapFile(CityMap):
         ]
         self.digest = self.revisions[-1].digest
         self.name = MapName(self.register, self.digest, checksum, len(data))
-        self.segments = _Lookup(rows.segment, rows.open_ids, self._totals.count)
+        self.segments = _Segments(rows, self._totals.count)
         self.zone_of = _Lookup(rows.zone_of, rows.open_ids, self._totals.count)
         self.retired = _Lookup(rows.retired, rows.retired_ids, rows.count - self._totals.count)
         self.lay_out(dict(zip(rows.zones, rows.places, strict=True)))
@@ -204,6 +204,24 @@ class _Lookup(Mapping[int, _Value]):
         return sum(1 for _ in self._keys()) if self._count is None else self._count
 
 
+class _Segments(_Lookup[Segment]):
+    def __init__(self, rows: "_Rows", count: int) -> None:
+        super().__init__(rows.segment, rows.open_ids, count)
+        self.in_order = rows.open_roads
+
+    def values(self) -> ValuesView[Segment]:
+        return _AllSegments(self)
+
+
+class _AllSegments(ValuesView[Segment]):
+    """A pass over the whole map needs no look-ups, and must not displace those remembered."""
+
+    _mapping: _Segments
+
+    def __iter__(self) -> Iterator[Segment]:
+        return self._mapping.in_order()
+
+
 class _Rows:
     """Rows are numbered through the whole file. Nothing here refers back to the `MapFile`, so a
     map is freed as soon as it is dropped."""
@@ -249,6 +267,9 @@ class _Rows:
     def meeting(self, junction: int) -> list[Segment] | None:
         rows = sorted({*self._by_start.places(junction), *self._by_end.places(junction)})
         return [self._road(row) for row in rows if not self._is_retired(row)] or None
+
+    def open_roads(self) -> Iterator[Segment]:
+        return (_segment(row) for row in self._all() if not row[8])
 
     def open_ids(self) -> Iterator[int]:
         return (row[0] for row in self._all() if not row[8])

@@ -13,7 +13,7 @@ from hivewise.model.citymap import CityMap, Segment, unproject
 from hivewise.model.comparing import Comparison
 
 _NONE: Final = "none"
-_VERDICTS: Final = ("doubt", "closed", "split", "joined", "redrawn", "reopened", "added")
+_VERDICTS: Final = ("doubt", "closed", "split", "joined", "resized", "redrawn", "reopened", "added")
 
 
 def write_review(
@@ -41,6 +41,7 @@ def write_review(
 def _rows(
     old: CityMap, source: CityMap, found: Comparison, decided: Mapping[int, int | None]
 ) -> Iterator[tuple[str, Segment, list[int]]]:
+    inherited = Counter(heir.segment for heirs in found.successors.values() for heir in heirs)
     for id, road in old.segments.items():
         if id in found.kept:
             now = source.segments[found.kept[id]]
@@ -48,12 +49,13 @@ def _rows(
             if id in decided or max(moved_m, abs(road.length_m - now.length_m)) > ROUNDING_M:
                 yield "redrawn", road, [now.segment]
         elif heirs := found.successors.get(id):
-            yield "split" if len(heirs) > 1 else "joined", road, [heir.segment for heir in heirs]
+            whole = "joined" if inherited[heirs[0].segment] > 1 else "resized"
+            yield "split" if len(heirs) > 1 else whole, road, [heir.segment for heir in heirs]
         else:
             yield "doubt" if id in found.doubts else "closed", road, [*found.doubts.get(id, ())]
     for id in old.retired.keys() & found.kept.keys():
         yield "reopened", old.retired[id].road, [found.kept[id]]
-    known = {*found.kept.values(), *(h.segment for some in found.successors.values() for h in some)}
+    known = {*found.kept.values(), *inherited}
     yield from (("added", road, [id]) for id, road in source.segments.items() if id not in known)
 
 

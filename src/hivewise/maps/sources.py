@@ -73,7 +73,8 @@ def _import_table(table: SegmentTable, path: Path) -> None:
         zones.extend([zone_at(road.x, road.y) for road in roads])
         # Each read frees the interpreter's lock too briefly for a waiting thread to take it, yet
         # restarts that thread's wait. So without this the event loop may get no turn for seconds.
-        time.sleep(5e-5)
+        if not len(lines) % 1024:
+            time.sleep(1e-4)
     id_of, everyone = memoryview(rows).cast("q")[::WORDS].__getitem__, range(len(lines))
     runs = [array("I", sorted(everyone[n : n + _AT_ONCE], key=id_of)) for n in everyone[::_AT_ONCE]]
     starts: dict[int, array[int]] = {zone: array("I") for zone in sorted(set(zones))}

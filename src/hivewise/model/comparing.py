@@ -59,9 +59,9 @@ class _Pair(NamedTuple):
 
     was: Segment
     now: Segment
-    has_junctions: bool
+    own_ends: int
     has_id: bool
-    """Each is False for a kind of id that most of the map has not kept."""
+    """Each is 0 for a kind of id that most of the map has not kept."""
     away_m: float
     longer_m: float
 
@@ -174,10 +174,11 @@ class _Comparing:
         kept.update(self._winners(_moved_together(possible, roads)))
 
         lost, taken = [road for road in roads if road.segment not in kept], set(kept.values())
-        copied = {pair.was for pair in pairs if pair.is_copy and pair.now.segment not in taken}
-        carried = [self._carry(road) for road in lost if road not in copied]
+        copies = [pair for pair in pairs if pair.is_copy and pair.now.segment not in taken]
+        carried = [self._carry(road) for road in set(lost) - {pair.was for pair in copies}]
+        claimed = taken | {pair.now.segment for pair in copies}
         junction_of = self._junctions(around, kept)
-        successors = find_successors(carried, self._city, junction_of, taken, self._carry.slack_m)
+        successors = find_successors(carried, self._city, junction_of, claimed, self._carry.slack_m)
         doubts = {}
         for road in lost:
             others = free[road.segment]
@@ -200,11 +201,16 @@ class _Comparing:
         return _Pair(
             was,
             now,
-            self._keeps_junctions and junctions(was) == junctions(now),
+            self._own_ends(was, now) if self._keeps_junctions else 0,
             self._keeps_ids and was.segment == now.segment and not is_turned,
             round(max(away_m, 0), 2),
             abs(was.length_m - now.length_m),
         )
+
+    def _own_ends(self, was: Segment, now: Segment) -> int:
+        """One junction is enough if the other has left the map, as when a mapper draws it anew."""
+        others = [a for a, b in zip(junctions(was), junctions(now), strict=True) if a != b]
+        return 0 if any(end in self._city.meeting() for end in others) else 2 - len(others)
 
     def _votes(self, road: Segment, end: int) -> Counter[int]:
         """What the other streets at that end take its junction to have become."""
@@ -217,12 +223,12 @@ class _Comparing:
         votes = [self._votes(pair.was, end) for end in (0, 1)]
         if self._same:
             return False
-        if pair.has_junctions:
+        if pair.own_ends == 2:
             return sum(votes[end][ends[1 - end]] - votes[end][ends[end]] for end in (0, 1)) > 0
         return any(max(votes[end].values(), default=0) > votes[end][ends[end]] for end in (0, 1))
 
     def _is_borne_out(self, pair: _Pair) -> bool:
-        ids = pair.has_junctions, pair.has_id
+        ids = pair.own_ends > 0, pair.has_id
         if not pair.is_copy:
             return any(ids) and ids == self._if_redrawn
         return any(ids) or any(self._votes(pair.was, n)[junctions(pair.now)[n]] for n in (0, 1))
@@ -277,6 +283,6 @@ def _moved_together(pairs: list[_Pair], roads: list[Segment]) -> list[_Pair]:
 
 def _beats(pair: _Pair, rival: _Pair) -> bool:
     """By its ids. A road's own id passes to the next row so easily that it only breaks a tie."""
-    if pair.has_junctions != rival.has_junctions:
-        return pair.has_junctions and (pair.is_exact or not rival.is_exact)
+    if pair.own_ends != rival.own_ends:
+        return pair.own_ends > rival.own_ends and (pair.is_exact or not rival.is_exact)
     return pair.has_id and pair.away_m <= rival.away_m and pair.longer_m <= rival.longer_m

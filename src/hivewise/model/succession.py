@@ -1,7 +1,7 @@
-"""Finds the roads that were split or joined.
+"""Finds the roads that were split or joined, or whose junctions were moved a little.
 
-A run of lost roads became a run of new ones if both lead between the same two junctions, are as
-long, and lie along each other. Laid side by side, they show each road's share of each other.
+A run of lost roads became a run of new ones if both lead between the same two junctions, are nearly
+as long, and lie along each other. Laid side by side, they show each road's share of each other.
 """
 
 from collections import Counter
@@ -9,7 +9,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Se
 from itertools import accumulate, islice, pairwise
 from typing import Final, TypeAlias
 
-from hivewise.model.carrying import apart_m, as_long, reach_of
+from hivewise.model.carrying import RESURVEY_M, apart_m, as_long, reach_of
 from hivewise.model.citymap import CityMap, Segment, Successor
 
 _MOST_RUNS: Final = 200
@@ -40,14 +40,15 @@ def find_successors(
         new_runs = list(_runs(junction_of[start], new_from, lasting))
         for old in _runs(start, lambda junction: leaving.get(junction, ()), junction_of):
             for new in new_runs:
-                is_beside = new[-1].to_node == junction_of[old[-1].to_node] and len(old + new) > 2
+                is_beside = new[-1].to_node == junction_of[old[-1].to_node]
                 if is_beside and (shares := _shares(old, new, city, slack_m)):
-                    matches.append((shares, new))
-    olds = Counter(id for shares, _ in matches for id in shares)
-    news = Counter(road for _, new in matches for road in new)
+                    matches.append((old, new, shares))
+    olds = Counter(road for old, _, _ in matches for road in old)
+    news = Counter(road for _, new, _ in matches for road in new)
     found = {}
-    for shares, new in matches:
-        if all(olds[id] == 1 for id in shares) and all(news[road] == 1 for road in new):
+    for old, new, shares in matches:
+        is_doubted = len(old + new) == 2 and as_long(old[0].length_m, new[0].length_m)
+        if not is_doubted and {*map(olds.get, old), *map(news.get, new)} == {1}:
             found.update(shares)
     return found
 
@@ -61,16 +62,17 @@ def _runs(
         if run[-1].to_node in ends:
             yield run
         else:
-            passed = {road.to_node for road in run}
+            passed = {run[-1].from_node, *(road.to_node for road in run)}
             runs += [(*run, s) for s in leaving(run[-1].to_node) if s.to_node not in passed]
 
 
 def _shares(
     old: _Run, new: _Run, city: CityMap, slack_m: float
 ) -> dict[int, tuple[Successor, ...]]:
-    """Empty unless the two are as long, and lie along each other."""
+    """Empty unless the two are nearly as long, and lie along each other."""
     old_m, new_m = (sum(road.length_m for road in run) for run in (old, new))
-    if not (old_m and new_m and as_long(old_m, new_m)):
+    is_near = as_long(old_m, new_m) or abs(old_m - new_m) <= min(RESURVEY_M, old_m / 3)
+    if not (old_m and new_m and is_near):
         return {}
     shares: dict[int, tuple[Successor, ...]] = {}
     for road, (start, end) in zip(old, _stretches(old, old_m), strict=True):
@@ -79,7 +81,8 @@ def _shares(
                 along_m = abs(start + end - first - last) / 2 * old_m
                 if apart_m(city, road, heir) > along_m + reach_of(road) + slack_m:
                     return {}
-                parts = round(both / (end - start), 6), round(both / (last - first), 6)
+                both_m = both * min(old_m, new_m)
+                parts = round(both_m / road.length_m, 6), round(both_m / heir.length_m, 6)
                 shares[road.segment] = (
                     *shares.get(road.segment, ()),
                     Successor(heir.segment, *parts),
