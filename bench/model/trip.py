@@ -3,7 +3,7 @@
     python -m bench.model.trip coverage [--observations CSV --map CSV]
     python -m bench.model.trip wait RUN [--seconds S] [--rate TRIPS_PER_S] [--seed N]
 
-`coverage` needs no network: each leg is pooled from its four most confident devices. With real
+`coverage` needs no network: each leg is pooled from all the devices that know it. With real
 observations, the last week is held out, and a trip is a chain of connected segments, each with a
 row within 15 minutes of the departure. `wait` asks the phones of a cluster that is running.
 """
@@ -16,7 +16,7 @@ import gc
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import product
 from pathlib import Path
 from random import Random
@@ -30,7 +30,7 @@ from bench.model.worlds import offers_at
 from hivewise import Client, Reply, Unavailable
 from hivewise.api.outcomes import reply_to
 from hivewise.api.questions import TRIP_DEADLINE_MS
-from hivewise.api.trips import ask_trip
+from hivewise.api.trips import ask_trip, exits_of
 from hivewise.files.maps import read_map
 from hivewise.files.observations import read_observations
 from hivewise.lab.world import World
@@ -39,8 +39,8 @@ from hivewise.lab.world.generate.city import Trip
 from hivewise.model.calendar import USUAL
 from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
-from hivewise.model.context import Context, context_of, slot_distance, split
-from hivewise.model.estimate import Estimate
+from hivewise.model.context import Context, context_of, slot_distance, slots_like, split
+from hivewise.model.estimate import Consensus, Estimate
 from hivewise.model.publishing import Model
 from hivewise.routing.interface import Answer, Outcome
 
@@ -70,24 +70,36 @@ ROADS_WITH_STOPS = {
 
 
 class Oracle:
-    """Replies as a network with perfect routing would."""
+    """Replies as a network with perfect routing would, but with no labels."""
 
-    def __init__(self, offered: dict[Context, list[Estimate]]) -> None:
-        self._experts = defaultdict(dict)
+    def __init__(
+        self, offered: dict[Context, list[Estimate]], route: Sequence[Segment] = ()
+    ) -> None:
+        self.roads, self.exits = {road.segment: road for road in route}, exits_of(route)
+        self._experts, self._verdicts = defaultdict(dict), {}
         for context, estimates in offered.items():
             segment, slot = split(context)
-            self._experts[segment][slot] = sorted(estimates, key=lambda e: -e.confidence)[:4]
+            self._experts[segment][slot] = sorted(estimates, key=lambda e: -e.confidence)
 
     async def ask_all(self, contexts: list[Context]) -> dict[Context, Reply]:
         return {context: reply_to(0, self._outcome(*split(context))) for context in contexts}
 
+    def is_disputed(self, context: Context) -> bool:
+        return self._weighed(*split(context))[2]
+
+    def _weighed(self, segment: int, slot: int) -> tuple[Consensus, int, bool]:
+        key = segment, slot, self.exits.get(segment), self.roads.get(segment)
+        if key not in self._verdicts:
+            self._verdicts[key] = weigh(self._experts[segment][slot], *key[2:])
+        return self._verdicts[key]
+
     def _outcome(self, segment: int, slot: int) -> Outcome:
-        known = self._experts[segment]
+        known = [other for other in self._experts[segment] if other in slots_like(slot)]
         if not known:
             return Outcome([], reason="unknown")
-        near = min(known, key=lambda other: slot_distance(slot, other))
-        pooled, reply, disputed = weigh(known[near])
-        answer = Answer("best", 1, known[near][reply])
+        near = slot if slot in known else min(known, key=lambda other: slot_distance(slot, other))
+        pooled, reply, disputed = self._weighed(segment, near)
+        answer = Answer("best", 1, self._experts[segment][near][reply])
         if near == slot:
             return Outcome([], answer, consensus=pooled)
         return Outcome([], reason="unknown", nearby=(near, answer), nearby_disputed=disputed)

@@ -10,7 +10,8 @@ import pytest
 
 from hivewise import BadRequest, Reply
 from hivewise.api.replies import Consensus, Nearby
-from hivewise.api.trips import CORRELATION, ask_trip
+from hivewise.api.sums import CORRELATION
+from hivewise.api.trips import ask_trip
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
 from hivewise.model.context import describe_slot, split

@@ -32,46 +32,35 @@ HOURS = {
     "a tenth stop": {8: stopping(0.1, 364.0, 0.11), 9: stopping(0.5, 38.0, 0.28)},
     "past a half": {8: stopping(0.4, 30.0, 0.1), 9: stopping(0.6, 30.0, 0.1)},
 }
-LEAPS = known_issue("a leg with stops may leap between two hours, and lie beyond both (450)")
 
 
-@pytest.mark.parametrize(
-    ("name", "legs"),
-    [
-        pytest.param(name, legs, marks=[] if (name, legs) == ("past a half", 2) else LEAPS)
-        for name in HOURS
-        for legs in (1, 2)
-    ],
-)
+@pytest.mark.parametrize("legs", [1, 2])
+@pytest.mark.parametrize("name", HOURS)
 async def test_no_time_leaps_within_a_second(name, legs):
     second = dt.timedelta(seconds=1)
     for minutes in range(0, 61, 5):
         now = at(8, 30) + dt.timedelta(minutes=minutes)
         three = await times(ROUTE[:legs], HOURS[name], now - second, now, now + second)
-        should(all(two == pytest.approx(one, rel=0.02) for one, two in pairwise(three)), three)
+        assert all(two == pytest.approx(one, rel=0.02) for one, two in pairwise(three)), three
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=[] if name == "past a half" else LEAPS) for name in HOURS]
-)
+@pytest.mark.parametrize("name", HOURS)
 async def test_a_legs_interval_lies_between_those_of_its_hours(name):
     minutes = [at(8, 30) + dt.timedelta(minutes=n) for n in range(61)]
     for series in zip(*await times(ROUTE[:1], HOURS[name], *minutes), strict=True):
-        should({min(series), max(series)} == {series[0], series[-1]}, series)
+        assert {min(series), max(series)} == {series[0], series[-1]}, series
 
 
-@known_issue("a time of 0 is not blended, so the leg leaps on the hour (449)")
 async def test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour():
     route = [replace(ROUTE[0], free_flow_s=0.0)]
     before, after = await times(route, {7: expert(37.0)}, at(7) - dt.timedelta(seconds=1), at(7))
-    should(before == pytest.approx(after, rel=0.02), (before, after))
+    assert before == pytest.approx(after, rel=0.02), (before, after)
 
 
-@known_issue("with stops on several legs, a trip's time may lie beyond both hours' (450)")
 async def test_a_trip_with_stops_on_two_legs_lies_between_its_hours():
     ask_all = offering({8: stopping(0.25, 300.0, 0.1), 9: stopping(0.6, 12.0, 0.1)}, ROUTE).ask_all
     trip = await ask_trip(ROUTE[:2], at(9), "clear", ask_all, also_at=[at(8, 30), at(9, 30)])
-    should(trip.seconds <= max(one.seconds for one in trip.also), trip.seconds)
+    assert trip.seconds <= max(one.seconds for one in trip.also), trip.seconds
 
 
 async def test_a_road_with_no_free_flow_time_keeps_a_nearby_hours_time():

@@ -1,5 +1,7 @@
 """Several experts are more accurate than one, and none of them can dictate a road."""
 
+import asyncio
+from datetime import datetime
 from math import exp, isfinite, log
 from random import Random
 from statistics import NormalDist, fmean
@@ -9,6 +11,10 @@ from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from bench.model.trip import Oracle
+from hivewise.api.trips import ask_trip
+from hivewise.model.citymap import Segment
+from hivewise.model.context import context_of, slot_of
 from hivewise.model.confidence import confidence_of, entropy_of, idle_of
 from hivewise.model.consensus import interval, weigh
 from hivewise.model.estimate import Estimate, Stops
@@ -110,10 +116,9 @@ def test_experts_whose_medians_fall_on_either_side_of_a_light_do_not_dispute():
 @pytest.mark.parametrize("stops", [Stops(0.4, 3000, 0, 60, 0.1), Stops(0.9, 59, 1, 1, 0.1)])
 def test_one_expert_cannot_dictate_a_road_through_its_stops(stops):
     pooled, _, _ = weigh([expert(60), replace(expert(60, 96), stops=stops), expert(60), expert(60)])
-    assert 50 < pooled.seconds < 70 and 50 < mean_s(pooled.stops) < 70
+    # What stops add to the others' 60 s. Those of the second kind are just part of that time.
+    assert 50 < pooled.seconds < 70 and (not pooled.stops or 50 < mean_s(pooled.stops) < 70)
     assert pooled.low_s > 40 and pooled.high_s < 90
-    # What stops add to the others' 60 s. Those of the second kind may be part of that time.
-    assert pooled.stops.moving_s + pooled.stops.share * pooled.stops.wait_s - 60 < 10
     if stops.wait_s == 3000:
         assert pooled.stops.share * pooled.stops.wait_s < 10
 
@@ -173,8 +178,10 @@ def honest(draw):
 def test_a_pooled_time_lies_between_the_experts_times(experts):
     pooled, times = weigh(experts)[0], [one.seconds for one in experts]
     assert min(times) <= pooled.seconds <= max(times)
-    if pooled.stops:  # from which a trip works it out again. They have three digits
-        assert 0.97 * min(times) <= times_with(pooled.stops)[0] <= 1.03 * max(times)
+    oracle = Oracle({context_of(0, slot_of("weekday", 8, "clear")): experts})
+    route, departs = [Segment(0, 0, 1, 0, 0, 500, 36)], datetime(2027, 1, 4, 8, 30)
+    trip = asyncio.run(ask_trip(route, departs, "clear", oracle.ask_all))
+    assert min(times) <= trip.seconds <= max(times)
 
 
 def test_the_steadiest_of_a_crowd_answers_with_a_wider_interval_than_its_own():

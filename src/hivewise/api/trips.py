@@ -9,24 +9,14 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, widened
-from hivewise.api.replies import Reply, Trip
+from hivewise.api.allowances import widened
+from hivewise.api.legs import KnownLegs, Times, between, pace_of, times_of, unhindered_s
+from hivewise.api.replies import Leg, Reply, Trip
+from hivewise.api.sums import total
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import Segment
 from hivewise.model.context import Context, Mode, Weather, context_of, with_mode
-from hivewise.model.stops import in_a_row
 
-CORRELATION: Final = 0.2
-"""Between the log times of any two legs of one trip: the same driver meets the same day."""
-SHARED_GUESS: Final = {"nearby": 0.12, "free_flow": 0.25}
-"""Added to the correlation of two legs that are filled in the same way."""
-TAIL: Final = 0.22
-"""In deviations, what rare long delays add to a leg's mean beyond what its interval shows."""
-MOST_TAIL: Final = 0.1
-"""In log time, the furthest that they lift its mean above its median. A leg with a wide interval
-is wide because its experts met those delays, so they must not be added again."""
-TAIL_CANCELS: Final = 0.98
-"""Those delays also widen a trip's interval, as if a little less of the variance cancelled."""
 SLOW_PACE: Final = 2.5
 """Legs are also asked for the hour that this multiple of the free-flow time would reach."""
 _OFTEN_RED: Final = 1 / 3  # of all trips. Rarer stops say little about the lights of other legs
@@ -49,6 +39,7 @@ class _Entry(NamedTuple):
 
 class _Walked(NamedTuple):
     segment: Segment
+    free_s: float
     entry: _Entry
     times: Times
     """Between those of its own hour and the other."""
@@ -78,28 +69,33 @@ class _Departure:
             after_s = 0.0
             for segment in route:
                 contexts += _contexts(segment, self._enter(after_s))
-                after_s += segment.free_flow_s * pace
+                after_s += unhindered_s(segment, self._first_slot) * pace
         return contexts
 
     def walk(
-        self, route: Sequence[Segment], replies: Mapping[Context, Reply], known: list[KnownLegs]
+        self,
+        route: Sequence[Segment],
+        replies: Mapping[Context, Reply],
+        known: list[KnownLegs],
+        marks_stops: bool,
     ) -> tuple[list[_Walked], list[Context]]:
         """The legs that have their replies, and the contexts that the others still need."""
         legs, missing, after_s = [], [], 0.0
         for segment, rest in zip(route, known, strict=True):
             entry = self._enter(after_s)
+            free_s = unhindered_s(segment, entry.slot)
             own, other = contexts = _contexts(segment, entry)
             if own in replies and other in replies:
                 hours = (
-                    times_of(segment, entry.slot, replies[own], rest),
-                    times_of(segment, entry.other_slot, replies[other], rest),
+                    times_of(segment, entry.slot, replies[own], rest, marks_stops),
+                    times_of(segment, entry.other_slot, replies[other], rest, marks_stops),
                 )
                 times = between(*hours, entry.weight)
-                legs.append(_Walked(segment, entry, times, *hours))
+                legs.append(_Walked(segment, free_s, entry, times, *hours))
                 after_s += times.with_delay_s
             else:
                 missing += [context for context in contexts if context not in replies]
-                after_s += segment.free_flow_s
+                after_s += free_s
         return legs, missing
 
     def _enter(self, after_s: float) -> _Entry:
@@ -133,6 +129,7 @@ async def ask_trip(
     So every leg is asked at once for each hour that it is likely to fall in or near. Only a trip
     that turns out slower or faster than that needs another round. No context is asked twice.
     `pause` is awaited between departures, so that a node can serve others meanwhile.
+    `marks_stops` says that the map marks its signals and crossings, so other roads have none.
     """
     waiting = dict(
         enumerate(_Departure(d, weather, calendar, zone, mode) for d in (departs, *also_at))
@@ -147,10 +144,10 @@ async def ask_trip(
         replies |= await ask_all(list(dict.fromkeys(wanted)))
         wanted = []
         for number, departure in list(waiting.items()):
-            legs, missing = departure.walk(route, replies, [KnownLegs()] * len(route))
+            legs, missing = departure.walk(route, replies, [KnownLegs()] * len(route), marks_stops)
             sources = {times.source for leg in legs for times in (leg.own, leg.other)}
             if not missing and "free_flow" in sources:
-                legs, missing = departure.walk(route, replies, _known(legs))
+                legs, missing = departure.walk(route, replies, _known(legs), marks_stops)
             if not missing:
                 trips[number] = _total(legs, replies)
                 del waiting[number]
@@ -184,12 +181,12 @@ def _known(legs: list[_Walked]) -> list[KnownLegs]:
     """For each leg, from the others. Their pace counts by their share of the route."""
     shown = [_shown(leg) for leg in legs]
     totals = [sum(column) for column in zip(*shown, strict=True)]
-    free_flow_s = sum(leg.segment.free_flow_s for leg in legs) or 1.0
+    free_s = sum([leg.free_s for leg in legs]) or 1.0
     each = []
     for own in shown:
-        known, slower, stops = (total - part for total, part in zip(totals, own, strict=True))
+        known, slower, stops = totals[0] - own[0], totals[1] - own[1], totals[2] - own[2]
         stops += max(1 - known, 0.0) / len(legs)  # if none is known, one leg in all may have them
-        each.append(KnownLegs(math.exp(slower / free_flow_s), stops / max(known, 1.0)))
+        each.append(KnownLegs(math.exp(slower / free_s), stops / max(known, 1.0)))
     return each
 
 
@@ -199,82 +196,35 @@ def _shown(leg: _Walked) -> tuple[float, float, float]:
     Each of its two hours counts by its weight, so that nothing leaps on the hour.
     """
     known = slower = stops = 0.0
-    entry, free_s = leg.entry, leg.segment.free_flow_s
+    entry, free_s = leg.entry, leg.free_s
     hours = (leg.own, entry.slot, 1 - entry.weight), (leg.other, entry.other_slot, entry.weight)
     for times, slot, weight in hours:
         if times.source != "free_flow":
             known += weight
-            if times.stops:
-                stops += weight * min(times.stops.share / _OFTEN_RED, 1) ** 2
-            elif times.blind:
+            if times.waits:
+                stops += weight * min(times.waits[0][1].share / _OFTEN_RED, 1) ** 2
+            elif times.allowance.blind:
                 stops += weight
-            if min(times.seconds, free_s) > 0:
-                slower += weight * free_s * math.log(times.seconds / free_s / pace_of(slot))
+            if min(times.moving[0], free_s) > 0:
+                slower += weight * free_s * math.log(times.moving[0] / free_s / pace_of(slot))
     return known, slower, stops
 
 
 def _total(walked: list[_Walked], replies: Mapping[Context, Reply]) -> Trip:
-    every = [leg.times for leg in walked]
-    moving = _moving(every)
-    seconds, low_s, high_s = moving.seconds, moving.low_s, moving.high_s
-    if stops := [times.stops for times in every if times.stops]:
-        unseen = [times.unseen_s for times in every]
-        seconds, low_s, high_s = in_a_row(stops, unseen, moving.seconds, moving.deviation)
-    legs = [
-        times.leg(segment, entry.clock, replies[context_of(segment.segment, entry.slot)])
-        for segment, entry, times, _, _ in walked
-    ]
+    every, legs = [leg.times for leg in walked], []
+    for segment, free_s, entry, times, _, _ in walked:
+        reply = replies[context_of(segment.segment, entry.slot)]
+        times_s = widened(times.whole, [times.allowance], free_s)
+        legs.append(Leg(segment.segment, entry.clock, times.source, *times_s, reply))
     sources = [times.source for times in every]
-    whole_s = sum(times.with_delay_s for times in every)
-    vouched_s = sum(times.with_delay_s * times.vouched for times in every)
-    free_flow_s = sum(leg.segment.free_flow_s for leg in walked)
-    seconds, low_s, high_s = widened((seconds, low_s, high_s), every, free_flow_s)
+    whole_s = sum([times.with_delay_s for times in every])
+    vouched_s = sum([times.with_delay_s * times.vouched for times in every])
+    free_s = sum([leg.free_s for leg in walked])
     return Trip(
-        seconds,
-        low_s,
-        high_s,
+        *widened(total(every), [times.allowance for times in every], free_s),
         from_nearby=sources.count("nearby"),
         from_free_flow=sources.count("free_flow"),
         degraded=any(times.degraded for times in every),
         legs=legs,
         vouched_share=round(vouched_s / whole_s, 3) if whole_s else 0.0,
     )
-
-
-def _moving(legs: list[Times]) -> Times:
-    """The legs' delays partly cancel, so a trip's interval is narrower than their sum.
-
-    And its typical time is longer than theirs added up: a leg's typical time leaves out the rare
-    delays, but a long trip meets some. As more cancels, it moves toward the sum of their means.
-    """
-    deviations = [leg.deviation for leg in legs]
-    spreads_s = [leg.seconds * deviation for leg, deviation in zip(legs, deviations, strict=True)]
-    cancelled = (1 - CORRELATION) * _products(spreads_s)
-    for source, shared in SHARED_GUESS.items():
-        filled_s = [s for leg, s in zip(legs, spreads_s, strict=True) if leg.source == source]
-        cancelled -= shared * _products(filled_s)
-    cancelled = cancelled / sum(spreads_s) ** 2 if cancelled else 0.0
-
-    seconds = sum(leg.seconds * math.exp(cancelled * _to_mean(leg)) for leg in legs)
-    plain_s = sum(leg.seconds for leg in legs)
-    low_s, high_s = (
-        seconds * (sum(ends_s) / plain_s) ** math.sqrt(1 - TAIL_CANCELS * cancelled)
-        if plain_s
-        else 0.0
-        for ends_s in ([leg.low_s for leg in legs], [leg.high_s for leg in legs])
-    )
-    return Times("answer", seconds, low_s, high_s)
-
-
-def _to_mean(leg: Times) -> float:
-    """From its median, in log time. Where a leg has stops, its rare delays are among them."""
-    deviation = leg.deviation
-    lift = deviation * (TAIL * (not leg.stops) + deviation / 2)
-    # A few trips that are far apart may be of green and red lights, which they cannot show.
-    most = max(MOST_TAIL, leg.blind * deviation**2)
-    return min(lift, most) if leg.source == "answer" else lift
-
-
-def _products(values: list[float]) -> float:
-    """The sum of each value times each other one."""
-    return sum(values) ** 2 - sum(value * value for value in values)

@@ -1,6 +1,7 @@
 """Which of a context's experts are heard. Choosing by confidence would pick the lucky ones."""
 
 from collections.abc import Sequence
+from math import pow
 from typing import Final
 
 from hivewise.model.confidence import idle_of
@@ -19,7 +20,11 @@ _GOLDEN: Final = 0.6180339887  # its multiples spread evenly over any run of pla
 
 def worth_of(count: int, idle: int) -> float:
     """In trips by different riders today. It does not depend on how the trips went."""
-    return float(0.5 ** (idle * PERIOD_DAYS / HALF_LIFE_DAYS)) / (1 / count + _RIDER)
+    return fade_of(idle) / (1 / count + _RIDER)
+
+
+def fade_of(idle: int) -> float:
+    return pow(0.5, idle * PERIOD_DAYS / HALF_LIFE_DAYS)
 
 
 def count_of(figures: Figures) -> int:

@@ -25,12 +25,12 @@ _MOST_HALVINGS: Final = 30.0  # so that no weight is ever 0
 _LEAST_STEP_WEIGHT: Final = 2.5  # times its heaviest trip's. Three in a row always weigh alike
 
 
-def evidence_of(trips: list[Trip]) -> Evidence:
+def evidence_of(trips: list[Trip], fewest_to_split: int = 4) -> Evidence:
     """Of sorted trips, all of which count."""
     if len(trips) < 2:
         return NO_EVIDENCE
     ordered = sorted([value for _, value in trips])
-    today, slowest = trips[-1][0], slowest_moving(ordered)
+    today, slowest = trips[-1][0], slowest_moving(ordered, fewest_to_split)
     if slowest == ordered[-1]:
         return _moments(trips, ordered, today)
     moving = [trip for trip in trips if trip[1] <= slowest]

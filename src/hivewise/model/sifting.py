@@ -24,13 +24,12 @@ _DAYS_BACK: Final = 6  # that end a spell. Fewer may be a pause in it
 _RANKS_BACK: Final = 2.5  # for a return to the earlier level. Four days against six can reach it
 _ODD: Final = 0.05  # the share of other days that may lie beyond a spell's median
 
-_FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
+FAR: Final = log(5)  # from the median. Such a trip counts only if others are like it
 ORDINARY_WAIT_S: Final = 600  # at a light or a barrier. Longer ones must recur more often
 _TWO_WILL_DO: Final = range(5, 13)  # trips, among which two are likelier a ferry than faults
 
 _LEAST_IN_A_GROUP: Final = 2  # as one trip alone would be published as it is
 _LEAST_MOVING_SHARE: Final = 0.12  # fewer quick trips are taken for outliers
-_LEAST_TO_SPLIT: Final = 5
 _LEAST_DELAY: Final = log(1.6)  # between the two groups' means
 _CLEAR_GAIN: Final = 2.5  # in log likelihood, of two groups over one
 _GAIN_IF_FEW: Final = 1 / 40  # times the square of their number, as a few trips can gain no more
@@ -152,27 +151,28 @@ def _credible_range(values: Sequence[float]) -> tuple[float, float]:
     One trip far from the rest is a fault, such as a timer left running. Several are the road.
     """
     middle = median(values)
-    low, high = middle - _FAR, middle + _FAR
+    low, high = middle - FAR, middle + FAR
     if low <= values[0] and values[-1] <= high:
         return low, high
     least_if_long = 2 if len(values) in _TWO_WILL_DO else max(3, len(values) / 20)
     for value in values:
-        if middle - _FAR <= value <= middle + _FAR:
+        if middle - FAR <= value <= middle + FAR:
             continue
-        alike = bisect_right(values, value + _FAR / 2) - bisect_left(values, value - _FAR / 2)
+        alike = bisect_right(values, value + FAR / 2) - bisect_left(values, value - FAR / 2)
         long = exp(value) - exp(middle) > ORDINARY_WAIT_S
         if alike >= (least_if_long if long else 2):
-            low, high = min(low, value - _FAR / 2), max(high, value + _FAR / 2)
+            low, high = min(low, value - FAR / 2), max(high, value + FAR / 2)
     return low, high
 
 
-def slowest_moving(values: Sequence[float]) -> float:
+def slowest_moving(values: Sequence[float], fewest: int) -> float:
     """Of sorted log times, the greatest that met no stop.
 
-    That is the last of all, unless the times fit a quick and a slow group far better than one.
+    That is the last of all, unless there are the `fewest` or more, and they fit a quick and a slow
+    group far better than one.
     """
     count, last = len(values), values[-1]
-    if count < _LEAST_TO_SPLIT or values[-_LEAST_IN_A_GROUP] - values[0] < _LEAST_DELAY:
+    if count < fewest or values[-_LEAST_IN_A_GROUP] - values[0] < _LEAST_DELAY:
         return last
     sums = list(accumulate(values))
     squares = list(accumulate([value * value for value in values]))

@@ -1,4 +1,8 @@
-"""Tells walks from drives. A queue can be as slow as a walker, so the pace alone does not."""
+"""Tells walks from drives, among observations whose mode the app did not give.
+
+A queue can be as slow as a walker, so this is a guess, and no tuning can make it right. It is
+frozen, so that old stores go on publishing what they did.
+"""
 
 from math import exp, pow, sqrt
 from typing import Final
@@ -17,6 +21,7 @@ _RED_S: Final = 40.0  # an ordinary wait at a light
 _WALKERS_WAIT_S: Final = 300  # the most that a walker waits to cross, on average
 _WITH_TRIPS: Final = 0.75  # the power by which more trips take fewer waits for walks
 _CLEAR_GAP: Final = 0.7  # in log time. It parts two groups even if one is too small to be fitted
+_TO_SPLIT: Final = 5  # the fewest trips in which this test looks for two groups
 _REACH: Final = 2  # deviations above the mean, within which any group of walks lies
 
 # Deviations of log times. A jam is seldom the same from one day to the next.
@@ -43,13 +48,13 @@ def without_walks(road: Segment, trips: list[Trip], each: float) -> list[Trip]:
     """Of sorted trips that count, and that `may_hold_walks`. Each `stands_for` so many."""
     ordered = sorted([value for _, value in trips])
     gaps = [n for n in range(len(trips) - 2) if ordered[n + 1] - ordered[n] >= _CLEAR_GAP]
-    slowest = ordered[gaps[-1]] if gaps else slowest_moving(ordered)
+    slowest = ordered[gaps[-1]] if gaps else slowest_moving(ordered, _TO_SPLIT)
     quick = [trip for trip in trips if trip[1] <= slowest]
     slow = [trip for trip in trips if trip[1] > slowest]
     wait_s = _mean_s(slow) - _mean_s(quick) if slow else 0.0
     if _are_walks(road, quick, [], each):
         # A walker stops at lights too. Among long waits, the few shortest only look like walks.
-        are_few = wait_s > _WALKERS_WAIT_S and 2 * evidence_of(quick).count < len(trips)
+        are_few = wait_s > _WALKERS_WAIT_S and 2 * evidence_of(quick, _TO_SPLIT).count < len(trips)
         return trips if are_few and not _are_walks(road, slow, [], each) else []
     if not slow:
         return trips
@@ -79,7 +84,7 @@ def _is_walking_pace(road: Segment, seconds: float) -> bool:
 
 
 def _are_walks(road: Segment, trips: list[Trip], drives: list[Trip], each: float) -> bool:
-    evidence = evidence_of(trips)
+    evidence = evidence_of(trips, _TO_SPLIT)
     # The figures are of those that met no stop, which may be just the luckiest.
     if 2 * evidence.count <= len(trips) or _are_traffic(trips, drives, each):
         return False

@@ -11,7 +11,6 @@ from tests.known.issues import known_issue, should, unless_spared
 from tests.model.test_consensus import expert
 from tests.model.test_routes import ROUTE, at
 
-REASON = "the others are taken to have stopped on every trip (560)"
 CLAIMED = Stops(0.9, 59, 1, 1, 0.1)
 
 
@@ -25,22 +24,21 @@ async def route_with(stops, known):
     return await ask_trip(ROUTE, at(8, 10), "clear", oracle.ask_all)
 
 
-@known_issue(REASON)
 def test_one_expert_cannot_make_the_others_time_a_wait():
     pooled, _, _ = weigh(panel(CLAIMED))
     assert 50 < pooled.seconds < 70
-    should(pooled.stops.share * pooled.stops.wait_s < 10, pooled.stops)
+    assert not pooled.stops or pooled.stops.share * pooled.stops.wait_s < 10, pooled.stops
 
 
-@known_issue(REASON)
-async def test_one_expert_s_stops_do_not_halve_a_route_s_interval():
+@pytest.mark.parametrize("claimed", [CLAIMED, Stops(0.2, 40, 5, 58, 0.1)])
+async def test_one_expert_s_stops_do_not_halve_a_route_s_interval(claimed):
     usual = await route_with(None, ROUTE)
-    trip = await route_with(CLAIMED, ROUTE)
+    trip = await route_with(claimed, ROUTE)
     width = (trip.high_s - trip.low_s) / (usual.high_s - usual.low_s)
-    should(trip.degraded or width > 0.7, f"it is {width:.0%} as wide")
+    assert trip.degraded or width > 0.7, f"it is {width:.0%} as wide"
 
 
-@unless_spared(REASON)
+@pytest.mark.parametrize("struck", [False, True])
 async def test_one_expert_s_stops_do_not_set_the_pace_of_unknown_legs(struck):
     trip = await route_with(CLAIMED if struck else None, ROUTE[:10])
-    should(trip.seconds > 1000, f"it takes {trip.seconds} s")
+    assert trip.seconds > 1000, f"it takes {trip.seconds} s"

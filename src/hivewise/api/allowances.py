@@ -1,0 +1,114 @@
+"""What a route allows for because its experts have few trips, and no device shows a lone stop.
+
+Most of it is guesswork about where lights may be, which a map that marks them makes needless.
+journal/stops.md and journal/sketch.md have the measurements.
+"""
+
+from collections.abc import Sequence
+from math import hypot, sqrt
+from typing import Final, NamedTuple
+
+from hivewise.model.citymap import Segment
+from hivewise.model.confidence import NORMAL_90
+from hivewise.model.pooling import FEW_POOLED
+from hivewise.model.estimate import Stops
+from hivewise.model.posterior import STEP
+from hivewise.model.stops import delay_square, unseen_part
+from hivewise.model.walks import walked_s
+
+_FEW_STOPS: Final = 3  # in a whole pool. Where so few show, other roads hide theirs altogether
+_LONE: Final = 4  # times what the share lacks of the next figure: the lone stops for each pair
+_NONE_LONE: Final = 0.75
+_LIKELY: Final = 0.5  # of what may be unseen. This much moves the time, and the rest widens it
+_ORDINARY_DELAY_S: Final = (10.0, 32.0)  # its mean, and how far above that one trip in ten lies
+_ONE_CROSSING: Final = (47.0, 4)  # how far on each of so few legs, where one long wait decides it
+_BLIND_WITH_SIX: Final = 0.8
+_HELD_UP: Final = 2  # times the free-flow time, beyond which a time may hold a stop
+_MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few trips all stopped
+_ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
+_GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
+# Times a leg's `walked_s`: what its mean delay may lack, and how far above that a slow trip lies.
+_WALKED_MEAN: Final = 0.3
+_WALKED_REACH: Final = 1.2
+
+
+class Allowance(NamedTuple):
+    unseen_s: float = 0.0
+    """The mean delay that its few stops stand for on like roads, which show none."""
+    blind: float = 0.0
+    """From 0 to 1, how far its experts have too few trips to rule out stops."""
+    quicker_s: float = 0.0
+    """What it may save on average, if their few trips all stopped and others do not."""
+    walked_s: float = 0.0
+    """A wait that it may show too seldom, as riders took it for a walk."""
+    lacking_s: float = 0.0
+    """What its mean delay may lack for that reason."""
+
+
+NO_ALLOWANCE: Final = Allowance()
+
+
+def allowance_for(
+    road: Segment, seconds: float, free_s: float, stops: Stops | None, trips: int, experts: int,
+    is_marked: bool,
+) -> Allowance:  # fmt: skip
+    """Of an answered leg. If it `is_marked`, the map tells whether it has a reason to stop."""
+    trips = max(trips, STEP)
+    each = max(trips // max(experts, 1), STEP)
+    # A few experts help little, since a router may have picked those who met no stop.
+    is_thin = trips == STEP * experts and experts <= FEW_POOLED
+    blind = 1.0 if is_thin else _BLIND_WITH_SIX if trips == 2 * STEP else 0.0
+    quicker_s = blind * _MAY_BE_QUICK * max(seconds - _HELD_UP * free_s, 0)
+    if stops is None:
+        return NO_ALLOWANCE if is_marked or not blind else Allowance(0, blind, quicker_s)
+    if is_marked:
+        return Allowance(quicker_s=quicker_s) if quicker_s else NO_ALLOWANCE
+    unseen_s, hidden_s = 0.0, walked_s(road, stops, each)
+    if stops.share * trips < _FEW_STOPS * sqrt(experts):
+        # The rarer the stops, the more roads met just one for each road that met two.
+        lone = _LONE * max(_NONE_LONE - stops.share, 0) * unseen_part(stops)
+        unseen_s = lone * stops.wait_s / trips
+    return Allowance(unseen_s, 0, 0, hidden_s, _WALKED_MEAN * hidden_s)
+
+
+def blended(own: Allowance, other: Allowance, weight: float) -> Allowance:
+    if own == other:
+        return own
+    return Allowance(*[one + weight * (two - one) for one, two in zip(own, other, strict=True)])
+
+
+def widened(
+    times_s: tuple[float, float, float], legs: Sequence[Allowance], free_s: float
+) -> tuple[float, float, float]:
+    """A median and its interval as they are given out."""
+    seconds, low_s, high_s = times_s
+    if any(leg is not NO_ALLOWANCE for leg in legs):
+        unseen_s, blind, quicker_s, hidden_s, lacking_s = zip(*legs, strict=True)
+        if len(legs) > 1:
+            high_s += (1 - _LIKELY) * _together(unseen_s) + _together(lacking_s)
+        high_s = seconds + hypot(high_s - seconds, _WALKED_REACH * hypot(*hidden_s))
+        if any(blind):
+            high_s = _with_blind_legs(seconds, high_s, blind)
+            # With nearly no trips left above the interval, more may lie below it.
+            low_s *= (seconds / low_s) ** (_GIVEN_UP * sum(blind) / len(blind)) if low_s else 1
+        less_s = sum(quicker_s) + _ALL_QUICK * hypot(*quicker_s)
+        low_s = max(low_s - less_s, min(low_s, free_s))
+    return round(seconds, 2), round(low_s, 2), round(high_s, 2)
+
+
+def likely_unseen_s(legs: Sequence[Allowance]) -> float:
+    """The mean delay that a route's legs are likely to hide between them."""
+    return _LIKELY * _together([leg.unseen_s for leg in legs])
+
+
+def _with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> float:
+    """The high end of an interval, if each leg may have an ordinary light or crossing."""
+    mean_s, deviation_s = _ORDINARY_DELAY_S
+    legs, (further_s, few) = hypot(*blind) ** 2, _ONE_CROSSING
+    variance = max(deviation_s**2 * legs, further_s**2 * min(legs, few))
+    return seconds + mean_s * sum(blind) + sqrt((high_s - seconds) ** 2 + variance)
+
+
+def _together(errors: Sequence[float]) -> float:
+    """Nearly their sum, but nothing for one alone, whose own interval allows for it."""
+    return sqrt(max(sum(errors) ** 2 - hypot(*errors) ** 2, 0))
