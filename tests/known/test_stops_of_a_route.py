@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from bench.model.trip import Oracle
 from hivewise.api.trips import ask_trip
 from hivewise.model.context import context_of, slot_of
@@ -22,7 +24,7 @@ async def test_a_van_that_stops_does_not_slow_the_route_of_two_cars(struck):
     should(trip.degraded or trip.seconds < 1.2 * alone.seconds, f"it takes {trip.seconds} s")
 
 
-@unless_spared("the legs' stops are taken to be independent (502)")
+@pytest.mark.parametrize("struck", [False, True])
 async def test_a_route_that_is_jammed_one_day_a_week_takes_its_usual_time(struck):
     random, slot = Random(1), slot_of("weekday", 8, "clear")
     samples = [

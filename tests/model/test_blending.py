@@ -11,7 +11,6 @@ from hivewise.api.trips import ask_trip
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Stops
 from hivewise.model.stops import times_with
-from tests.known.issues import known_issue, should
 from tests.model.test_consensus import expert
 from tests.model.test_routes import ROUTE, at, offering
 
@@ -58,9 +57,12 @@ async def test_a_road_with_no_free_flow_time_comes_to_meet_an_answered_hour():
 
 
 async def test_a_trip_with_stops_on_two_legs_lies_between_its_hours():
+    """Each journey does. Their median need not: here 44% meet some of the long wait."""
     ask_all = offering({8: stopping(0.25, 300.0, 0.1), 9: stopping(0.6, 12.0, 0.1)}, ROUTE).ask_all
     trip = await ask_trip(ROUTE[:2], at(9), "clear", ask_all, also_at=[at(8, 30), at(9, 30)])
-    assert trip.seconds <= max(one.seconds for one in trip.also), trip.seconds
+    eight, nine = trip.also
+    assert nine.high_s < trip.high_s < eight.high_s
+    assert eight.seconds < trip.seconds < nine.seconds + 0.01 * (eight.high_s - eight.low_s)
 
 
 async def test_a_road_with_no_free_flow_time_keeps_a_nearby_hours_time():

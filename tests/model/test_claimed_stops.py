@@ -1,5 +1,6 @@
 """One expert says that nearly all of a road's time is a wait, and three others show none."""
 
+import pytest
 from msgspec.structs import replace
 
 from bench.model.trip import Oracle
@@ -7,7 +8,6 @@ from hivewise.api.trips import ask_trip
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Stops
-from tests.known.issues import known_issue, should, unless_spared
 from tests.model.test_consensus import expert
 from tests.model.test_routes import ROUTE, at
 

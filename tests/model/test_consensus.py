@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from bench.model.trip import Oracle
 from hivewise.api.trips import ask_trip
 from hivewise.model.citymap import Segment
-from hivewise.model.context import context_of, slot_of
 from hivewise.model.confidence import confidence_of, entropy_of, idle_of
 from hivewise.model.consensus import interval, weigh
+from hivewise.model.context import context_of, slot_of
 from hivewise.model.estimate import Estimate, Stops
 from hivewise.model.publishing import Model
-from hivewise.model.stops import mean_s, times_with
+from hivewise.model.stops import mean_s
 from tests.model.test_confidence import DAY, TODAY, commuted, daily, trips
 
 

@@ -5,12 +5,15 @@ from math import e, exp, log, pi
 import pytest
 from msgspec.structs import replace
 
+from hivewise.model.citymap import Segment
 from hivewise.model.confidence import DRIFT, confidence_of, entropy_of
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate
+from hivewise.model.stops import mean_s
 from tests.model.test_confidence import commuted
 from tests.model.test_consensus import expert
 
+SIGNAL = Segment(0, 0, 1, 0, 0, 56, 4, signal=True)
 STEADY = replace(expert(40.0, 3), low_s=38.0, high_s=42.0, confidence=0.99)
 
 
@@ -32,7 +35,9 @@ def test_two_uneven_riders_do_not_outweigh_two_of_few_trips_who_agree(count):
     assert reply == 0 and (disputed or pooled.seconds < 60)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue 472: the two are too unsure for a label")
+@pytest.mark.xfail(
+    strict=True, reason="a limit (472): vans that do not say `paused` look like a light"
+)
 def test_two_uneven_riders_do_not_outweigh_two_whose_other_roads_have_lights():
     pooled, _, disputed = weigh([rider(seconds, 0.5) for seconds in (40, 40, 120, 120)])
     assert disputed or pooled.seconds < 60
@@ -53,9 +58,12 @@ def test_a_rider_who_is_outvoted_does_not_keep_the_most_confident_out():
 
 
 @pytest.mark.parametrize("seconds", [(4, 4, 40, 40), (4, 40, 4, 40), (40, 40, 4, 4)])
-def test_unsure_riders_who_met_only_green_are_left_out_in_any_order(seconds):
-    pooled, _, _ = weigh([rider(one, 1.3) for one in seconds])
-    assert (pooled.seconds, pooled.experts) == (40, 2)
+def test_unsure_riders_who_met_only_green_do_not_hide_the_light_in_any_order(seconds):
+    riders = [rider(one, 1.3) for one in seconds]
+    pooled, _, _ = weigh(riders)
+    assert pooled.low_s < 4 and pooled.high_s > 40
+    pooled, _, disputed = weigh(riders, road=SIGNAL)
+    assert mean_s(pooled.stops) == pytest.approx(22, rel=0.1) and not disputed
 
 
 def test_an_unsure_rider_who_is_far_too_slow_cannot_remove_those_who_outvote_it():
@@ -75,8 +83,9 @@ def test_an_unsure_rider_who_also_met_green_at_a_long_light_causes_no_dispute():
     assert not weigh([rider(20, 0.3), rider(21), rider(120), rider(125)])[2]
 
 
-def test_two_unsure_riders_who_agree_and_are_both_left_out_cause_a_dispute():
-    assert weigh([rider(seconds) for seconds in (20, 21, 110, 115)])[2]
+def test_two_unsure_riders_who_agree_are_not_left_out():
+    pooled, _, _ = weigh([rider(seconds) for seconds in (20, 21, 110, 115)])
+    assert pooled.experts == 4 and pooled.low_s < 20 and pooled.high_s > 115
 
 
 @pytest.mark.parametrize("periods", [5, 8, 16])
@@ -88,10 +97,10 @@ def test_an_old_rider_of_more_trips_bears_a_new_one_out_against_two_vans(periods
     assert pooled.seconds < 60 and not disputed
 
 
-@pytest.mark.xfail(strict=True, reason="known issue 579: two vans give nearly these answers")
 def test_a_rider_from_before_a_new_light_bears_out_nobody_who_met_green():
     old = commuted([38, 39, 40, 40, 41, 42, 43])
     old = replace(old, entropy=log(exp(2 * old.entropy) + 2 * pi * e * DRIFT**2 * 10) / 2)
     green, red = commuted([38, 40, 41, 43]), commuted([40, 105, 130, 200])
     pooled, _, disputed = weigh([old, green, red, commuted([41, 110, 170, 250])])
-    assert pooled.seconds > 60 or disputed
+    # Half of the twelve recent trips stopped, so their median may be either. Their mean is 101 s.
+    assert disputed or (mean_s(pooled.stops) > 75 and pooled.high_s > 150), pooled

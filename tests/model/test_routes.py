@@ -19,6 +19,7 @@ from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
 from hivewise.model.context import context_of, slot_distance, slot_of
 from hivewise.model.publishing import Model
+from hivewise.model.stops import mean_s
 from tests.model.test_confidence import DAY, TODAY, commuted, trips
 from tests.model.test_consensus import expert, honest
 
@@ -294,13 +295,13 @@ async def test_an_unknown_leg_does_not_leap_when_another_becomes_known_on_the_ho
 async def test_a_few_trips_on_green_and_red_add_more_than_their_middle_to_a_route():
     said = commuted([4, 44, 4, 44])
     route = await ask_trip(ROUTE, at(8, 20), "clear", offering({8: said}, ROUTE).ask_all)
-    assert 1.2 * said.seconds < route.seconds / len(ROUTE) < 24
+    assert route.seconds / len(ROUTE) == pytest.approx(24, rel=0.12)
 
 
 def test_a_rider_whose_few_trips_all_met_green_does_not_pull_down_the_consensus():
     green, both = commuted([4, 4.2, 3.9, 4.1]), commuted([4, 44, 4, 44])
     pooled, _, disputed = weigh([green, both, both])
-    assert pooled.seconds == both.seconds and not disputed
+    assert mean_s(pooled.stops) == pytest.approx(4 + 40 * 4 / 12, rel=0.2) and not disputed
 
 
 async def test_a_short_route_allows_for_a_crossing_that_four_trips_cannot_show():

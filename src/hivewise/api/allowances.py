@@ -8,18 +8,20 @@ from collections.abc import Sequence
 from math import hypot, sqrt
 from typing import Final, NamedTuple
 
+from msgspec.structs import astuple
+
+from hivewise.api.replies import Consensus
 from hivewise.model.citymap import Segment
-from hivewise.model.confidence import NORMAL_90
-from hivewise.model.pooling import FEW_POOLED
 from hivewise.model.estimate import Stops
+from hivewise.model.pooling import FEW_POOLED
 from hivewise.model.posterior import STEP
-from hivewise.model.stops import delay_square, unseen_part
+from hivewise.model.stops import unseen_part
 from hivewise.model.walks import walked_s
 
 _FEW_STOPS: Final = 3  # in a whole pool. Where so few show, other roads hide theirs altogether
 _LONE: Final = 4  # times what the share lacks of the next figure: the lone stops for each pair
 _NONE_LONE: Final = 0.75
-_LIKELY: Final = 0.5  # of what may be unseen. This much moves the time, and the rest widens it
+_LIKELY: Final = 0.7  # of what may be unseen. This much moves the time, and the rest widens it
 _ORDINARY_DELAY_S: Final = (10.0, 32.0)  # its mean, and how far above that one trip in ten lies
 _ONE_CROSSING: Final = (47.0, 4)  # how far on each of so few legs, where one long wait decides it
 _BLIND_WITH_SIX: Final = 0.8
@@ -28,7 +30,7 @@ _MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few 
 _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
 _GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
 # Times a leg's `walked_s`: what its mean delay may lack, and how far above that a slow trip lies.
-_WALKED_MEAN: Final = 0.3
+_WALKED_MEAN: Final = 0.2
 _WALKED_REACH: Final = 1.2
 
 
@@ -43,32 +45,33 @@ class Allowance(NamedTuple):
     """A wait that it may show too seldom, as riders took it for a walk."""
     lacking_s: float = 0.0
     """What its mean delay may lack for that reason."""
+    shows: float = 0.0
+    """1 if it shows stops."""
 
 
 NO_ALLOWANCE: Final = Allowance()
 
 
 def allowance_for(
-    road: Segment, seconds: float, free_s: float, stops: Stops | None, trips: int, experts: int,
-    is_marked: bool,
-) -> Allowance:  # fmt: skip
-    """Of an answered leg. If it `is_marked`, the map tells whether it has a reason to stop."""
-    trips = max(trips, STEP)
+    road: Segment, pooled: Consensus, moving_s: float, free_s: float, marks_stops: bool
+) -> Allowance:
+    trips, experts, is_marked = pooled.trips, pooled.experts, marks_stops or road.ferry
     each = max(trips // max(experts, 1), STEP)
     # A few experts help little, since a router may have picked those who met no stop.
     is_thin = trips == STEP * experts and experts <= FEW_POOLED
     blind = 1.0 if is_thin else _BLIND_WITH_SIX if trips == 2 * STEP else 0.0
-    quicker_s = blind * _MAY_BE_QUICK * max(seconds - _HELD_UP * free_s, 0)
-    if stops is None:
+    quicker_s = blind * _MAY_BE_QUICK * max(moving_s - _HELD_UP * free_s, 0)
+    if pooled.stops is None:
         return NO_ALLOWANCE if is_marked or not blind else Allowance(0, blind, quicker_s)
     if is_marked:
         return Allowance(quicker_s=quicker_s) if quicker_s else NO_ALLOWANCE
+    stops = Stops(*astuple(pooled.stops))
     unseen_s, hidden_s = 0.0, walked_s(road, stops, each)
-    if stops.share * trips < _FEW_STOPS * sqrt(experts):
+    if stops.share * trips < _FEW_STOPS * sqrt(max(experts, 1)):
         # The rarer the stops, the more roads met just one for each road that met two.
         lone = _LONE * max(_NONE_LONE - stops.share, 0) * unseen_part(stops)
-        unseen_s = lone * stops.wait_s / trips
-    return Allowance(unseen_s, 0, 0, hidden_s, _WALKED_MEAN * hidden_s)
+        unseen_s = lone * stops.wait_s / max(trips, STEP)
+    return Allowance(unseen_s, 0, 0, hidden_s, _WALKED_MEAN * hidden_s, 1)
 
 
 def blended(own: Allowance, other: Allowance, weight: float) -> Allowance:
@@ -83,9 +86,9 @@ def widened(
     """A median and its interval as they are given out."""
     seconds, low_s, high_s = times_s
     if any(leg is not NO_ALLOWANCE for leg in legs):
-        unseen_s, blind, quicker_s, hidden_s, lacking_s = zip(*legs, strict=True)
+        _, blind, quicker_s, hidden_s, lacking_s, _ = zip(*legs, strict=True)
         if len(legs) > 1:
-            high_s += (1 - _LIKELY) * _together(unseen_s) + _together(lacking_s)
+            high_s += (1 - _LIKELY) * _unseen_s(legs) + _together(lacking_s)
         high_s = seconds + hypot(high_s - seconds, _WALKED_REACH * hypot(*hidden_s))
         if any(blind):
             high_s = _with_blind_legs(seconds, high_s, blind)
@@ -98,7 +101,14 @@ def widened(
 
 def likely_unseen_s(legs: Sequence[Allowance]) -> float:
     """The mean delay that a route's legs are likely to hide between them."""
-    return _LIKELY * _together([leg.unseen_s for leg in legs])
+    return _LIKELY * _unseen_s(legs)
+
+
+def _unseen_s(legs: Sequence[Allowance]) -> float:
+    """It needs legs that show no stops to hide on."""
+    if not (showing := sum([leg.shows for leg in legs])):
+        return 0.0
+    return _together([leg.unseen_s for leg in legs]) * min(len(legs) / showing - 1, 1)
 
 
 def _with_blind_legs(seconds: float, high_s: float, blind: Sequence[float]) -> float:

@@ -67,25 +67,24 @@ class KnownLegs(msgspec.Struct, frozen=True, gc=False):
 
 def times_of(road: Segment, slot: int, reply: Reply, known: KnownLegs, marks_stops: bool) -> Times:
     """If the map `marks_stops`, the pool has allowed for hidden ones, and other roads have none."""
-    pooled = reply.consensus
-    if times := _said("answer", pooled or reply, pooled is not None and pooled.jam):
+    pooled, free_s = reply.consensus, unhindered_s(road, slot)
+    if times := _said("answer", pooled or reply):
         if not (reply.degraded or (pooled and pooled.other_turn)):
             times.vouched, times.degraded = 1.0, False
-        count, experts = reply.count or 0, pooled.experts if pooled else 1
-        if trips := (pooled and pooled.trips) or count * experts:
-            stops, free_s = times.waits[0][1] if times.waits else None, unhindered_s(road, slot)
-            times.allowance = allowance_for(
-                road, times.moving[0], free_s, stops, trips, experts, marks_stops or road.ferry
-            )
+        if pooled:
+            times.allowance = allowance_for(road, pooled, times.moving[0], free_s, marks_stops)
         return times
-    guess_s = unhindered_s(road, slot) * pace_of(slot)
-    if (near := reply.nearby) and (times := _said("nearby", near, False)):
+    guess_s = free_s * pace_of(slot)
+    if (near := reply.nearby) and (times := _said("nearby", near.consensus or near)):
         other = slot_of(near.days, near.hour, near.weather, mode_of(slot))
         stops = times.waits[0][1] if times.waits else None
         seconds = _moved(times.moving[0], other, slot, guess_s)
         if seconds and not (stops and _may_be_rush(stops, other, slot)):
             deviation = math.hypot(deviation_of(times.moving), NEARBY_DEVIATION)
-            return _filled("nearby", seconds, deviation, stops)
+            times = _filled("nearby", seconds, deviation, stops)
+            if stops and near.consensus:
+                times.allowance = allowance_for(road, near.consensus, seconds, free_s, marks_stops)
+            return times
     stops = expected_on(road, guess_s, FREE_FLOW_DEVIATION)
     times = _filled("free_flow", guess_s * known.slower, FREE_FLOW_DEVIATION, stops)
     if not marks_stops and mode_of(slot) == "car" and (red_s := hidden_light_s(road)):
@@ -190,7 +189,7 @@ def _may_be_rush(stops: Stops, source: int, slot: int) -> bool:
 
 
 def _said(
-    source: Literal["answer", "nearby"], said: Reply | replies.Consensus | replies.Nearby, jam: bool
+    source: Literal["answer", "nearby"], said: Reply | replies.Consensus | replies.Nearby
 ) -> Times | None:
     if said.seconds is None or said.low_s is None or said.high_s is None:
         return None
@@ -198,6 +197,7 @@ def _said(
     if said.stops is None:
         return Times(source, whole, whole)
     stops = Stops(*astuple(said.stops))
+    jam = isinstance(said, replies.Consensus) and said.jam
     moving = _around(stops.moving_s, stops.moving_spread)
     return Times(source, whole, moving, ((1.0, stops, jam),), stops.share * stops.wait_s)
 

@@ -25,7 +25,7 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
     if answer is None:
         reply = Reply(query_id, "refusal", path, reason)
         if nearby is not None:
-            reply.nearby = _nearby(nearby[0], nearby[1], disputed)
+            reply.nearby = _nearby(nearby[0], nearby[1], disputed, pooled)
     else:
         node, version, estimate = _fields(answer)[:3]
         seconds, _, _, confidence, count, variance, entropy, stops, _, _ = _fields(estimate)
@@ -69,11 +69,12 @@ def unless_early(reply: Reply, now: float, quarter: float) -> Reply:
     return Reply(reply.id, "refusal", reply.path, "timeout") if early else reply
 
 
-def _nearby(slot: int, answer: Answer, disputed: bool) -> Nearby:
+def _nearby(slot: int, answer: Answer, disputed: bool, pooled: model.Consensus | None) -> Nearby:
     estimate = answer.estimate
     times_s = estimate.seconds, estimate.low_s, estimate.high_s
     tags = answer.node, answer.version, estimate.confidence
-    return Nearby(*describe_slot(slot), *times_s, *tags, disputed, _stops(estimate.stops))
+    more = _stops(estimate.stops), None if pooled is None else _pooled(pooled)
+    return Nearby(*describe_slot(slot), *times_s, *tags, disputed, *more)
 
 
 def _pooled(pooled: model.Consensus) -> Any:

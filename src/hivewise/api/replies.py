@@ -24,31 +24,6 @@ class Stops(msgspec.Struct, frozen=True, gc=False):
     moving_spread: float
 
 
-class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """An answer for another context of the same segment."""
-
-    days: Days
-    hour: int
-    weather: Weather
-    seconds: float
-    low_s: float
-    high_s: float
-    node: str
-    model_version: int
-    confidence: float
-    disputed: bool = False
-    stops: Stops | None = None
-
-
-class Step(msgspec.Struct, frozen=True, gc=False):
-    """One node's decision. `chose` is empty where the node replied."""
-
-    node: str
-    chose: str
-    expected: float
-    why: str
-
-
 class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The pooled time and 80% interval of up to 16 experts. This is what to show a rider.
 
@@ -64,6 +39,32 @@ class Consensus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     trips: int = 0
     jam: bool = False
     other_turn: bool = False
+
+
+class Nearby(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """An answer for another context of the same segment."""
+
+    days: Days
+    hour: int
+    weather: Weather
+    seconds: float
+    low_s: float
+    high_s: float
+    node: str
+    model_version: int
+    confidence: float
+    disputed: bool = False
+    stops: Stops | None = None
+    consensus: Consensus | None = None
+
+
+class Step(msgspec.Struct, frozen=True, gc=False):
+    """One node's decision. `chose` is empty where the node replied."""
+
+    node: str
+    chose: str
+    expected: float
+    why: str
 
 
 class Reply(msgspec.Struct, omit_defaults=True, gc=False):

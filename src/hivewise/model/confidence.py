@@ -9,6 +9,7 @@ from functools import lru_cache
 from math import e, erf, exp, fsum, log, pi, sqrt
 from typing import Final, TypeAlias
 
+from hivewise.model.context import MODES, SLOT_MASK, SLOTS_A_MODE, Context
 from hivewise.model.estimate import Estimate, Figures, Stops
 from hivewise.model.posterior import PRIOR_WEIGHT, STEP, USUAL_SPREAD, Evidence
 from hivewise.model.rounding import COUNTS, PERIOD_DAYS, TIME_GRID, rounded_prior
@@ -28,9 +29,9 @@ SAMPLING: Final = 1.2
 """Times variance / count. Above 1 for the rounding of the time."""
 OTHER_RIDERS: Final = 1.12
 """The interval is for anyone's trip. Those vary more than the steadiest rider's, who answers."""
-Prior: TypeAlias = float
-NO_PRIOR: Final = 0.0
-"""That of a device that had published nothing when the day began."""
+Prior: TypeAlias = tuple[float, float, float, float]
+"""A device's usual variance in each mode. It is 0 if it published none when the day began."""
+NO_PRIOR: Final[Prior] = (0.0, 0.0, 0.0, 0.0)
 
 _USUAL_WEIGHT: Final = 12  # in observations. It gives way wholly to twice as many of the device's
 _MOST_SAY: Final = 30  # observations' worth that one context has in its device's prior
@@ -49,7 +50,19 @@ _WIDER: Final = 0.3
 _KINDS: Final = {1 / 512: 0.0003, 1 / 64: 0.003, 1 / 8: 0.02, 1: 0.92, 4: 0.06}
 
 
-def prior_of(contexts: Iterable[Evidence]) -> float:
+def prior_of(contexts: Iterable[tuple[Context, Evidence]]) -> Prior:
+    by_mode: list[list[Evidence]] = [[] for _ in MODES]
+    for context, evidence in contexts:
+        by_mode[mode_number(context)].append(evidence)
+    car, bus, bike, walk = map(_usual_variance, by_mode)
+    return car, bus, bike, walk
+
+
+def mode_number(context: Context) -> int:
+    return (context & SLOT_MASK) // SLOTS_A_MODE
+
+
+def _usual_variance(contexts: Iterable[Evidence]) -> float:
     """Of rounded evidence. It averages spreads, as a few wild contexts would rule variances."""
     spreads, weight = [], 0
     for evidence in contexts:

@@ -190,7 +190,7 @@ def _outdated(one: Opinion, opinions: list[Opinion]) -> bool:
     against = abs(sum([_side(one, other, (0.0, least)) for other in later]))
     doubt = one.doubt + 1 / fsum([1 / other.own_doubt for other in later])
     gap = abs(one.time - median(sorted([other.time for other in later])))
-    return 2 * against > len(later) and gap > errors * sqrt(doubt)
+    return against >= max(STEP, len(later) // 2 + 1) and gap > errors * sqrt(doubt)
 
 
 def _is_much_newer(other: Opinion, one: Opinion) -> bool:

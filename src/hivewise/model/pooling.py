@@ -20,9 +20,9 @@ from hivewise.model.stops import expected_on, hidden_share, is_sound, mixed, tim
 _LEAST_ERROR: Final = 0.02  # a claimed standard error is held between these two
 _MOST_ERROR: Final = 0.3
 FEW_POOLED: Final = 6
-"""A router that brings no more experts may have picked them by confidence, so they are steadiest."""
+"""A router that brings no more experts may have picked the most confident, who are steadiest."""
 # Than one expert's interval, which allows for the error of its own time: with few, and with more.
-_NARROWER: Final[tuple[float, ...]] = (0.98, 0.93)
+_NARROWER: Final[tuple[float, ...]] = (0.98, 0.92)
 _HELD: Final = log(1.6)
 _TO_JUDGE_TRIPS: Final = 24  # the others need this many to hold one expert's stops down,
 _TO_JUDGE_STOPS: Final = 4.5  # or to expect this many. Two or more then happen 19 times in 20
@@ -85,7 +85,7 @@ def pooled(opinions: list[Opinion], road: Segment | None) -> Consensus:
     moving = [o for o in opinions if o.stops is not None or stopped_share(o, seen) < _NEARLY_NONE]
     # The vote was on whole times, so the moving ones have yet to be held near each other.
     usual = sorted([o.moving for o in moving])[len(moving) // 2] if moving[2:] else moving[0].moving
-    times = [(min(max(o.moving, usual - _HELD), usual + _HELD), o.below, o.above) for o in moving]
+    times = [(min(max(o.moving, usual - _HELD), usual + _HELD), *_reaches(o, seen)) for o in moving]
     time, below, above = _middle(moving, times)
     spread = min((below + above) / (2 * NORMAL_90), 1.0)
     if (stops := _stops(opinions, seen, prior, exp(time), spread)) is None:
@@ -160,7 +160,18 @@ def _seen(opinions: list[Opinion]) -> Stops | None:
         return None
     trips = sum([count for count, _ in shown])
     moving = fsum([count * log(stops.moving_s) for count, stops in shown]) / trips
-    return mixed([(count / trips, stops) for count, stops in shown], exp(moving), 0.0)
+    spread = fsum([count * stops.moving_spread for count, stops in shown]) / trips
+    return mixed([(count / trips, stops) for count, stops in shown], exp(moving), spread)
+
+
+def _reaches(one: Opinion, seen: Stops) -> tuple[float, float]:
+    """Of its moving trips. An interval with no stops may hold one that could not be set apart."""
+    if one.stops is not None or not seen.moving_spread:
+        return one.below, one.above
+    lone = hidden_share(seen.share, one.count) * log(1 + seen.wait_s / seen.moving_s) ** 2
+    own = (one.below + one.above) / (2 * NORMAL_90)
+    reach = NORMAL_90 * sqrt(max(own**2 - unseen_part(seen) * lone, min(own, seen.moving_spread) ** 2))
+    return reach, reach
 
 
 def _stops(

@@ -26,7 +26,7 @@ from hivewise.model.cells import EMPTY, Newcomer, after, shown, still_waiting, w
 from hivewise.model.cells import Cell as Cell
 from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
-from hivewise.model.confidence import NO_PRIOR, estimate, prior_of
+from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS_A_MODE, Context, split
 from hivewise.model.estimate import Estimate, Figures, Turn
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
@@ -58,7 +58,7 @@ class Publication(msgspec.Struct, frozen=True):
     """The contexts that changed or had three more trips, which may not show. None withdraws one."""
     cells: dict[Context, Cell | None]
     today: date
-    prior: float
+    prior: Prior
     private: Callable[[int], bool]
 
 
@@ -106,7 +106,7 @@ class Model(Snapshot):
         private: Callable[[int], bool] = nowhere,
         secret: bytes = b"",
         roads: Mapping[int, Segment] = _NO_ROADS,
-        prior: float = NO_PRIOR,
+        prior: Prior = NO_PRIOR,
     ) -> None:
         super().__init__(version, {}, secret)
         self.today, self.private, self.roads = today, private, roads
@@ -199,7 +199,7 @@ class Model(Snapshot):
         }
         prior = self.prior
         if renews:
-            prior = prior_of(evidence for _, evidence in shared.values())
+            prior = prior_of((context, evidence) for context, (_, evidence) in shared.items())
         estimates: dict[Context, Estimate | None] = {
             context: None for context in self.estimates if context not in shared
         }
@@ -263,8 +263,9 @@ class Model(Snapshot):
         return after(cell, trips, self._driven(context))
 
     def _driven(self, context: Context) -> Segment | None:
-        """Its road, if it is a car's context. Only those hold trips whose mode was not told."""
-        return self.roads.get(context >> SLOT_BITS) if _is_car(context) else None
+        """Its road, if it may hold untold walks. They count as cars, and nobody walks a ferry."""
+        road = self.roads.get(context >> SLOT_BITS)
+        return None if mode_number(context) or (road is not None and road.ferry) else road
 
     def _dated_ahead(self, contexts: Iterable[Context]) -> list[Context]:
         today = self.today.toordinal()
@@ -283,23 +284,20 @@ class Model(Snapshot):
         return self._said(context, cell, evidence, self.prior, self.today.toordinal(), private)
 
     def _said(
-        self, context: Context, cell: Cell, evidence: Evidence, prior: float, day: int,
+        self, context: Context, cell: Cell, evidence: Evidence, prior: Prior, day: int,
         private: Callable[[int], bool],
     ) -> Estimate:  # fmt: skip
-        whole = estimate(evidence, prior, day)
+        usual = prior[mode_number(context)]
+        whole = estimate(evidence, usual, day)
         if not (cell.exits or cell.jam):
             return whole
         turns = [
-            Turn(exit, None if own is None else _figures(estimate(own, prior, day)))
+            Turn(exit, None if own is None else _figures(estimate(own, usual, day)))
             for exit, own in turns_of(cell, self._driven(context), private)
         ]
         return msgspec.structs.replace(
             whole, turns=tuple(turns), jam=cell.jam and whole.stops is not None
         )
-
-
-def _is_car(context: Context) -> bool:
-    return context & SLOT_MASK < SLOTS_A_MODE
 
 
 def _figures(said: Estimate) -> Figures:

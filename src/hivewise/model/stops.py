@@ -79,7 +79,7 @@ def times_with(stops: Stops) -> tuple[float, float, float]:
 
 
 def unseen_part(stops: Stops) -> float:
-    """Of a lone stop. A device leaves one out if it is far from the rest, and otherwise damps it."""
+    """Of a lone stop. A device leaves one out that is far from the rest, and damps any other."""
     return min(log(1 + stops.wait_s / stops.moving_s) / FAR, 1.0)
 
 
