@@ -53,7 +53,9 @@ ABLATIONS: dict[str, list[tuple[object, str, object]]] = {
     "the mean, not the median": [(posterior.Evidence, "median", property(lambda e: e.mean))],
     "trips of one day independent": [(posterior, "SAME_DAY", 0.0)],
     "one kind of road": [(confidence, "_KINDS", {1: 1.0})],
-    "one prior for all devices": [(publishing, "prior_of", lambda _: posterior.USUAL_SPREAD**2)],
+    "one prior for all devices": [
+        (publishing, "prior_of", lambda _: (posterior.USUAL_SPREAD**2,) * 4)
+    ],
     "no prior, as on a first day": [(publishing, "prior_of", lambda _: confidence.NO_PRIOR)],
     "exact counts": [(rounding, "COUNTS", range(3, 1000))],
 }

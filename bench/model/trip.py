@@ -102,7 +102,9 @@ class Oracle:
         answer = Answer("best", 1, self._experts[segment][near][reply])
         if near == slot:
             return Outcome([], answer, consensus=pooled)
-        return Outcome([], reason="unknown", nearby=(near, answer), consensus=pooled, nearby_disputed=disputed)
+        return Outcome(
+            [], reason="unknown", nearby=(near, answer), consensus=pooled, nearby_disputed=disputed
+        )
 
 
 async def score(name: str, oracle: Oracle, weather: str, driven: list[Driven]) -> float:

@@ -80,7 +80,7 @@ def every_field(piece: Piece) -> tuple[list[object], list[float]]:
     said = piece.said.values()
     idle = mode(round(e.entropy - entropy_of(e.variance, e.count), 2) > 0 for e in said)
     similar = [fmean(log(e.variance) for e in said), fmean(log(e.seconds) for e in said)]
-    return [mode(e.count for e in said), idle, piece.rider.model.prior], similar
+    return [mode(e.count for e in said), idle, piece.rider.model.prior[0]], similar
 
 
 OBSERVERS: dict[str, Clues] = {

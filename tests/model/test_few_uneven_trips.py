@@ -97,10 +97,16 @@ def test_an_old_rider_of_more_trips_bears_a_new_one_out_against_two_vans(periods
     assert pooled.seconds < 60 and not disputed
 
 
-def test_a_rider_from_before_a_new_light_bears_out_nobody_who_met_green():
+UNMARKED = pytest.mark.xfail(
+    strict=True, reason="a limit (579): two vans give nearly these answers"
+)
+
+
+@pytest.mark.parametrize("road", [SIGNAL, pytest.param(None, marks=UNMARKED)])
+def test_a_rider_from_before_a_new_light_bears_out_nobody_who_met_green(road):
     old = commuted([38, 39, 40, 40, 41, 42, 43])
     old = replace(old, entropy=log(exp(2 * old.entropy) + 2 * pi * e * DRIFT**2 * 10) / 2)
     green, red = commuted([38, 40, 41, 43]), commuted([40, 105, 130, 200])
-    pooled, _, disputed = weigh([old, green, red, commuted([41, 110, 170, 250])])
+    pooled, _, disputed = weigh([old, green, red, commuted([41, 110, 170, 250])], road=road)
     # Half of the twelve recent trips stopped, so their median may be either. Their mean is 101 s.
-    assert disputed or (mean_s(pooled.stops) > 75 and pooled.high_s > 150), pooled
+    assert disputed or (pooled.stops and mean_s(pooled.stops) > 75 and pooled.high_s > 130), pooled

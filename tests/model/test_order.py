@@ -56,7 +56,7 @@ def held(model):
     return {c: extended(cell.history + cell.waiting_history, []) for c, cell in model.cells.items()}
 
 
-priors = st.sampled_from([NO_PRIOR, 0.05**2, 0.4**2])
+priors = st.sampled_from([NO_PRIOR, (0.05**2,) * 4, (0.4**2,) * 4])
 
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=60)

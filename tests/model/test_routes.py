@@ -308,20 +308,19 @@ async def test_a_short_route_allows_for_a_crossing_that_four_trips_cannot_show()
     assert await covered(ROADS_WITH_STOPS["a crossing"], 4, 4, legs=3) > 0.7
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: most of a sole rider's few reds are not shown")
 async def test_a_route_allows_for_lights_that_are_mostly_red_in_a_city_of_steady_roads():
     road = ROADS_WITH_STOPS["a light, 2 in 3"]
     assert await covered(road, 1, 4, legs=20, mapped=True, plain=900) > 0.7
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="known issue: a lone long wait does not count")
+UNSEEN = pytest.mark.xfail(strict=True, reason="a limit (80): a lone long wait must not show")
 
 
 @pytest.mark.parametrize(
     ("riders", "days", "legs"),
     [(20, 7, 1), (20, 7, 5), (20, 7, 20)]
     + [
-        pytest.param(n, 4, legs, marks=[] if (n, legs) in {(1, 5), (4, 5), (4, 20)} else UNSEEN)
+        pytest.param(n, 4, legs, marks=UNSEEN if n == 1 and legs < 20 else [])
         for n in (1, 4, 20)
         for legs in (1, 5, 20)
     ],

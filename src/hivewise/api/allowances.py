@@ -21,7 +21,7 @@ from hivewise.model.walks import walked_s
 _FEW_STOPS: Final = 3  # in a whole pool. Where so few show, other roads hide theirs altogether
 _LONE: Final = 4  # times what the share lacks of the next figure: the lone stops for each pair
 _NONE_LONE: Final = 0.75
-_LIKELY: Final = 0.7  # of what may be unseen. This much moves the time, and the rest widens it
+_LIKELY: Final = 0.7  # of what may be unseen. This much moves the time
 _ORDINARY_DELAY_S: Final = (10.0, 32.0)  # its mean, and how far above that one trip in ten lies
 _ONE_CROSSING: Final = (47.0, 4)  # how far on each of so few legs, where one long wait decides it
 _BLIND_WITH_SIX: Final = 0.8
@@ -29,9 +29,8 @@ _HELD_UP: Final = 2  # times the free-flow time, beyond which a time may hold a 
 _MAY_BE_QUICK: Final = 0.35  # the share of trips that keep moving, where a few trips all stopped
 _ALL_QUICK: Final = 1.5  # times that mean saving: how much more a lucky trip saves on one leg
 _GIVEN_UP: Final = 0.3  # of the reach below the median, by legs that are widened above it
-# Times a leg's `walked_s`: what its mean delay may lack, and how far above that a slow trip lies.
-_WALKED_MEAN: Final = 0.2
-_WALKED_REACH: Final = 1.2
+_UNTOLD: Final = 0.75  # an answer does not say whether its riders told their mode
+_WALKED_REACH: Final = 1.2  # times a leg's `walked_s`, how much further a slow trip may lie
 
 
 class Allowance(NamedTuple):
@@ -43,8 +42,6 @@ class Allowance(NamedTuple):
     """What it may save on average, if their few trips all stopped and others do not."""
     walked_s: float = 0.0
     """A wait that it may show too seldom, as riders took it for a walk."""
-    lacking_s: float = 0.0
-    """What its mean delay may lack for that reason."""
     shows: float = 0.0
     """1 if it shows stops."""
 
@@ -66,12 +63,12 @@ def allowance_for(
     if is_marked:
         return Allowance(quicker_s=quicker_s) if quicker_s else NO_ALLOWANCE
     stops = Stops(*astuple(pooled.stops))
-    unseen_s, hidden_s = 0.0, walked_s(road, stops, each)
+    unseen_s, hidden_s = 0.0, _UNTOLD * walked_s(road, stops, each)
     if stops.share * trips < _FEW_STOPS * sqrt(max(experts, 1)):
         # The rarer the stops, the more roads met just one for each road that met two.
         lone = _LONE * max(_NONE_LONE - stops.share, 0) * unseen_part(stops)
         unseen_s = lone * stops.wait_s / max(trips, STEP)
-    return Allowance(unseen_s, 0, 0, hidden_s, _WALKED_MEAN * hidden_s, 1)
+    return Allowance(unseen_s, 0, 0, hidden_s, 1)
 
 
 def blended(own: Allowance, other: Allowance, weight: float) -> Allowance:
@@ -86,9 +83,8 @@ def widened(
     """A median and its interval as they are given out."""
     seconds, low_s, high_s = times_s
     if any(leg is not NO_ALLOWANCE for leg in legs):
-        _, blind, quicker_s, hidden_s, lacking_s, _ = zip(*legs, strict=True)
-        if len(legs) > 1:
-            high_s += (1 - _LIKELY) * _unseen_s(legs) + _together(lacking_s)
+        _, blind, quicker_s, hidden_s, _ = zip(*legs, strict=True)
+        high_s += _unseen_s(legs)
         high_s = seconds + hypot(high_s - seconds, _WALKED_REACH * hypot(*hidden_s))
         if any(blind):
             high_s = _with_blind_legs(seconds, high_s, blind)

@@ -72,7 +72,7 @@ def _usual_variance(contexts: Iterable[Evidence]) -> float:
         spreads.append(say * sqrt(evidence.squares / freedom) * (1 + 0.25 / freedom))
     usual = max(_USUAL_WEIGHT - weight / 2, 0)
     spread = (fsum(spreads) + usual * USUAL_SPREAD) / (weight + usual)
-    return rounded_prior(spread**2) if weight else NO_PRIOR
+    return rounded_prior(spread**2) if weight else 0.0
 
 
 def estimate(evidence: Evidence, prior: float, today: int) -> Estimate:

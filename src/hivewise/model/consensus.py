@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hivewise.model.choosing import chosen, turned_into
 from hivewise.model.citymap import Segment
+from hivewise.model.confidence import DRIFT
 from hivewise.model.estimate import Consensus as Consensus
 from hivewise.model.estimate import Estimate, Figures
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
@@ -188,7 +189,8 @@ def _outdated(one: Opinion, opinions: list[Opinion]) -> bool:
         return False
     errors, least = TWO_AGAINST
     against = abs(sum([_side(one, other, (0.0, least)) for other in later]))
-    doubt = one.doubt + 1 / fsum([1 / other.own_doubt for other in later])
+    doubt = 1 / fsum([1 / other.own_doubt for other in later])
+    doubt += max(one.doubt - DRIFT**2 * one.idle, 0.0)  # its age is what is in question
     gap = abs(one.time - median(sorted([other.time for other in later])))
     return against >= max(STEP, len(later) // 2 + 1) and gap > errors * sqrt(doubt)
 

@@ -23,6 +23,7 @@ FEW_POOLED: Final = 6
 """A router that brings no more experts may have picked the most confident, who are steadiest."""
 # Than one expert's interval, which allows for the error of its own time: with few, and with more.
 _NARROWER: Final[tuple[float, ...]] = (0.98, 0.92)
+_OWN_ERROR: Final = 0.16  # the further part of a moving spread that pooling removes
 _HELD: Final = log(1.6)
 _TO_JUDGE_TRIPS: Final = 24  # the others need this many to hold one expert's stops down,
 _TO_JUDGE_STOPS: Final = 4.5  # or to expect this many. Two or more then happen 19 times in 20
@@ -87,7 +88,8 @@ def pooled(opinions: list[Opinion], road: Segment | None) -> Consensus:
     usual = sorted([o.moving for o in moving])[len(moving) // 2] if moving[2:] else moving[0].moving
     times = [(min(max(o.moving, usual - _HELD), usual + _HELD), *_reaches(o, seen)) for o in moving]
     time, below, above = _middle(moving, times)
-    spread = min((below + above) / (2 * NORMAL_90), 1.0)
+    narrower = 1 - _OWN_ERROR * (1 - 1 / len(moving))
+    spread = min(narrower * (below + above) / (2 * NORMAL_90), 1.0)
     if (stops := _stops(opinions, seen, prior, exp(time), spread)) is None:
         return _plain(opinions)
     stops = Stops(*[significant(figure) for figure in astuple(stops)])
@@ -170,7 +172,9 @@ def _reaches(one: Opinion, seen: Stops) -> tuple[float, float]:
         return one.below, one.above
     lone = hidden_share(seen.share, one.count) * log(1 + seen.wait_s / seen.moving_s) ** 2
     own = (one.below + one.above) / (2 * NORMAL_90)
-    reach = NORMAL_90 * sqrt(max(own**2 - unseen_part(seen) * lone, min(own, seen.moving_spread) ** 2))
+    reach = NORMAL_90 * sqrt(
+        max(own**2 - unseen_part(seen) * lone, min(own, seen.moving_spread) ** 2)
+    )
     return reach, reach
 
 

@@ -27,7 +27,7 @@ from hivewise.model.cells import Cell as Cell
 from hivewise.model.cells import too_like as too_like
 from hivewise.model.citymap import Segment
 from hivewise.model.confidence import NO_PRIOR, Prior, estimate, mode_number, prior_of
-from hivewise.model.context import SLOT_BITS, SLOT_MASK, SLOTS_A_MODE, Context, split
+from hivewise.model.context import SLOT_BITS, Context, split
 from hivewise.model.estimate import Estimate, Figures, Turn
 from hivewise.model.history import CARRIED, TOLD, last_day, trips_of
 from hivewise.model.jams import jammed

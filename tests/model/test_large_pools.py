@@ -1,0 +1,85 @@
+"""Up to 16 experts are heard, chosen by their trips and their age."""
+
+from random import Random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hivewise.model.choosing import MOST_POOLED, chosen
+from hivewise.model.citymap import Segment
+from hivewise.model.consensus import weigh
+from hivewise.model.estimate import Estimate, Figures, Turn
+from tests.model.test_confidence import commuted
+from tests.model.test_consensus import expert, figure, stops
+
+SIGNAL = Segment(0, 0, 1, 0, 0, 500, 36, signal=True)
+
+
+def test_those_of_most_trips_are_heard_and_not_the_luckiest():
+    experts = [expert(50, 6, 0.05)] * 30 + [expert(60, 48, 0.25)] * 30
+    places = chosen(experts)
+    assert len(places) == MOST_POOLED and places[0] == 0 and min(places[1:]) >= 30
+    assert weigh(experts)[0].seconds == pytest.approx(60, rel=0.02)
+
+
+@pytest.mark.parametrize("leaders", [1, 4, 6, 100])
+@pytest.mark.parametrize("idle", [1, 2, 16])
+@pytest.mark.parametrize(("now_s", "count"), [(150, 3), (90, 3), (85, 12), (35, 3)])
+def test_three_newer_riders_are_heard_against_any_number_of_surer_ones(leaders, idle, now_s, count):
+    experts = [expert(60, 96, 0.05, idle)] * leaders + [expert(now_s, count)] * 3
+    pooled, _, disputed = weigh(experts)
+    assert disputed and pooled.seconds == now_s
+
+
+def test_newer_riders_who_agree_with_the_leaders_join_them():
+    pooled, _, disputed = weigh([expert(60, 96, 0.05, 2)] * 100 + [expert(66, 3)] * 3)
+    assert pooled.experts == MOST_POOLED and pooled.seconds < 62 and not disputed
+
+
+@pytest.mark.parametrize("liars", [1, 2, 3, 7])
+def test_a_minority_of_sure_liars_is_outvoted(liars):
+    honest = [expert(58 + n % 5) for n in range(40)]
+    pooled, reply, disputed = weigh([expert(180, 96, 0.001)] * liars + honest)
+    assert disputed and reply >= liars and 58 < pooled.seconds < 62
+
+
+@pytest.mark.parametrize("odd", [2, 5])
+def test_a_minority_disputes_nobody(odd):
+    pooled, reply, disputed = weigh([expert(60, 48)] * 11 + [expert(130)] * odd)
+    assert (pooled.seconds, pooled.experts, reply, disputed) == (60, 11, 0, False)
+
+
+def test_riders_who_met_a_marked_light_by_turns_are_not_disputed():
+    green, red = commuted([44, 45, 46, 47]), commuted([130, 134, 138, 142])
+    pooled, _, disputed = weigh([red, green, green, green], road=SIGNAL)
+    assert not disputed and pooled.low_s < 46 and pooled.high_s > 120
+
+
+def test_twelve_riders_of_four_trips_at_an_unmarked_light_are_seldom_disputed():
+    random = Random(7)
+
+    def rider():
+        waits_s = [random.uniform(70, 110) * (random.random() < 0.5) for _ in range(4)]
+        return commuted([45 * random.lognormvariate(0, 0.1) + wait_s for wait_s in waits_s])
+
+    pools = [sorted([rider() for _ in range(12)], key=lambda e: -e.confidence) for _ in range(200)]
+    assert sum(weigh(pool)[2] for pool in pools) <= 2
+
+
+FIELDS = [*[figure] * 4, st.integers(), figure, figure, stops]
+turns = st.lists(
+    st.builds(Turn, st.integers(0, 2), st.none() | st.builds(Figures, *FIELDS)), max_size=2
+)
+
+
+@settings(derandomize=True, database=None, deadline=None, max_examples=100)
+@given(
+    st.lists(st.builds(Estimate, *FIELDS, turns.map(tuple)), min_size=1, max_size=20),
+    st.none() | st.integers(0, 2),
+    st.sampled_from([None, SIGNAL]),
+)
+def test_no_figures_that_peers_can_send_break_a_large_pool(estimates, exit, road):
+    pooled, reply, disputed = weigh(estimates, exit, road)
+    assert reply in range(len(estimates)) and (disputed or reply == 0)
+    assert 1 <= pooled.experts <= MOST_POOLED

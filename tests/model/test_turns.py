@@ -1,0 +1,135 @@
+"""A route uses the times of those who took its own turn, and naming turns gives no trip away."""
+
+from itertools import cycle
+from random import Random
+
+import pytest
+
+from bench.model.trip import Oracle
+from hivewise.api.trips import ask_trip, exits_of
+from hivewise.model.choosing import MOST_POOLED, worth_keeping
+from hivewise.model.citymap import Segment
+from hivewise.model.consensus import weigh
+from hivewise.model.context import context_of, slot_of
+from hivewise.model.estimate import MOST_TURNS, Turn
+from hivewise.model.publishing import Model, nowhere
+from tests.model.test_confidence import DAY, TODAY, commuted, trips
+from tests.model.test_routes import at
+
+ROAD, AHEAD, LEFT = 2, 3, 50
+ROADS = {n: Segment(n, a, b, 0, 0, 500, 36) for n, a, b in [(2, 2, 3), (3, 3, 4), (50, 3, 60)]}
+SLOT = slot_of("weekday", 8, "clear")
+CONTEXT = context_of(ROAD, SLOT)
+
+
+def samples(ways):
+    """One trip a day, up to today. `ways` has each exit's times."""
+    driven = [(seconds, exit) for exit, times in ways.items() for seconds in times]
+    Random(0).shuffle(driven)
+    return [(CONTEXT, DAY - ago, s, True, False, exit) for ago, (s, exit) in enumerate(driven)]
+
+
+def rider(ways, private=nowhere):
+    return Model.from_history(samples(ways), TODAY, private=private).estimates[CONTEXT]
+
+
+async def route_by(exit, *experts):
+    route, offered = [ROADS[ROAD], ROADS[exit]], {CONTEXT: experts}
+    offered[context_of(exit, SLOT)] = [commuted(trips(24, 40, 0.15))]
+    return await ask_trip(route, at(8, 30), "clear", Oracle(offered, route).ask_all)
+
+
+@pytest.mark.parametrize("queue_s", [55, 100, 400])
+@pytest.mark.parametrize(("turning", "straight"), [(3, 2), (1, 1), (40, 1), (1, 40)])
+async def test_each_turn_has_the_time_of_the_riders_who_take_it(queue_s, turning, straight):
+    experts = [rider({LEFT: trips(40, queue_s, 0.15)})] * turning
+    experts += [rider({AHEAD: trips(20, 40, 0.15)})] * straight
+    for exit, seconds in (AHEAD, 40), (LEFT, queue_s):
+        trip = await route_by(exit, *experts)
+        assert trip.legs[0].seconds == pytest.approx(seconds, rel=0.05) and not trip.degraded
+        assert weigh(experts, exit)[1:] == (0, False)
+
+
+@pytest.mark.parametrize("queue_s", [55, 100, 400, 900])
+@pytest.mark.parametrize(("turning", "straight"), [(30, 20), (6, 60), (60, 6)])
+async def test_one_device_that_takes_both_turns_knows_both(queue_s, turning, straight):
+    both = rider({LEFT: trips(turning, queue_s, 0.15), AHEAD: trips(straight, 40, 0.15)})
+    for exit, seconds in (AHEAD, 40), (LEFT, queue_s):
+        leg = (await route_by(exit, both)).legs[0]
+        assert leg.seconds == pytest.approx(seconds, rel=0.1) and not leg.reply.consensus.stops
+
+
+async def test_a_turn_that_queues_on_some_days_is_told_apart_though_its_median_is_the_same():
+    queues = trips(28, 40, 0.1) + trips(12, 160, 0.1)
+    both = [rider({LEFT: queues, AHEAD: trips(40, 40, 0.1)})]
+    for experts in both, [rider({LEFT: queues}), rider({AHEAD: trips(40, 40, 0.1)})]:
+        assert (await route_by(AHEAD, *experts)).high_s < 100
+        assert (await route_by(LEFT, *experts)).high_s > 180
+
+
+async def test_a_turn_that_nobody_took_is_labelled_and_an_unknown_turn_is_not():
+    turning, box = rider({LEFT: trips(40, 100)}), rider({None: trips(40, 40)})
+    trip = await route_by(AHEAD, turning)
+    assert trip.degraded and trip.legs[0].reply.consensus.other_turn
+    trip = await route_by(AHEAD, turning, turning, box)
+    assert not trip.degraded and trip.legs[0].seconds == box.seconds
+
+
+def test_where_the_turn_makes_no_difference_a_few_trips_are_pooled_with_the_rest():
+    experts = [rider({None: trips(96, 40)}), rider({LEFT: trips(40, 40)})]
+    assert weigh([*experts, rider({AHEAD: trips(3, 42)})], AHEAD)[0].experts == 3
+
+
+def test_a_keeper_that_holds_those_worth_keeping_can_still_answer_for_a_rare_turn():
+    experts = [rider({LEFT: trips(40, 100)})] * 100 + [rider({AHEAD: trips(3, 40)})]
+    kept = [experts[place] for place in worth_keeping(experts)]
+    assert len(kept) <= 2 * MOST_POOLED and weigh(kept, AHEAD) == weigh(experts, AHEAD)
+
+
+def test_a_road_that_a_route_leaves_by_two_ways_is_asked_with_no_exit():
+    assert exits_of([ROADS[n] for n in (2, 3, 2, 50)]) == {3: 2}
+
+
+def test_an_exit_into_a_withheld_road_looks_like_no_exit_at_all():
+    ahead, queue = trips(12, 40), trips(12, 100)
+    for ways in {LEFT: queue}, {LEFT: queue, AHEAD: ahead}:
+        untold = {None if exit == LEFT else exit: times for exit, times in ways.items()}
+        assert rider(ways, private=lambda segment: segment == LEFT) == rider(untold)
+
+
+def test_an_exit_is_withdrawn_when_its_road_is_and_the_rider_can_still_use_it():
+    model = Model.from_history(samples({LEFT: trips(12, 100)}), TODAY)
+    assert model.estimates[CONTEXT].turns == (Turn(LEFT),)
+    model.apply(model.review(TODAY, 2, private=lambda segment: segment == LEFT))
+    assert not model.estimates[CONTEXT].turns and model.own_estimate(CONTEXT).turns
+
+
+@pytest.mark.parametrize("others_s", [[100], [100, 110], [41]])
+def test_one_or_two_trips_by_another_exit_show_neither_it_nor_their_time_by_difference(others_s):
+    ways = {AHEAD: trips(9, 40), LEFT: others_s}
+    assert rider(ways) == rider({AHEAD: trips(9, 40) + others_s})
+
+
+def test_a_lone_long_wait_does_not_show_in_its_turn():
+    def said(*more):
+        driven = samples({AHEAD: trips(12, 40, 0.1), LEFT: trips(5, 100, 0.1)})
+        driven += [(CONTEXT, DAY - 8, seconds, True, False, LEFT) for seconds in more]
+        return Model.from_history(driven, TODAY).estimates
+
+    assert said(1500) == said()
+
+
+def test_a_turns_figures_move_only_with_every_third_trip_that_takes_it():
+    random, model, taken, seen = Random(1), Model(TODAY), 0, {}
+    for ago, exit in zip(range(60, 0, -1), cycle([AHEAD, AHEAD, LEFT]), strict=False):
+        seconds = (100 if exit == LEFT else 40) * random.lognormvariate(0, 0.1)
+        model.apply(model.learn([(CONTEXT, DAY - ago, seconds, True, False, exit)], ago))
+        if exit == LEFT and (taken := taken + 1) >= 3:
+            own = model.estimates[CONTEXT].turns[-1].own
+            assert own and seen.setdefault(taken // 3, own) == own
+    assert len(set(seen.values())) > 2
+
+
+def test_exits_beyond_the_most_count_as_untold():
+    said = rider({100 + exit: trips(3, 40) for exit in range(12)})
+    assert len(said.turns) == MOST_TURNS and said.count == 24
