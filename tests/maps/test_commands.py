@@ -292,3 +292,11 @@ def test_an_authority_whose_files_change_their_mode_is_no_copy():
     for file in Path("ca").iterdir():
         file.chmod(0o600)
     assert "copy" not in run("ca publish ca --map 1.map")
+
+
+@pytest.mark.parametrize("release", ["0_3_0", "0_4_0", "0_5_0"])
+def test_an_authority_of_an_earlier_release_publishes(first, release):
+    shutil.copytree(Path(__file__).parents[1] / f"secure/made_by_{release}/ca", "old")
+    run("ca recover old --nothing-lost")
+    run("ca publish old --map 1.map")
+    assert published("old").map == first.name
