@@ -1,6 +1,6 @@
 # 113. After `time_zone` is corrected, trips stay in the wrong hour
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the clients, second pass
 
@@ -23,6 +23,8 @@ names no zone. The first must move and the others must not. Erase them and impor
 
 **What failed.** Rewriting the rows was not chosen: it needs room, and the fingerprints of erased trips
 would no longer match an old copy of the store.
+
+**How it ended.** Stores before format 4 lack the fact, so no design can mend the rest.
 
 **Test.** `tests/store/test_time_zones.py` and
 `tests/store/test_clock_changes.py::test_trips_with_offsets_follow_a_corrected_time_zone`.

@@ -1,6 +1,6 @@
 # 115. Erased trips come back with a longer export
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test of the clients
 
@@ -23,6 +23,8 @@
 
 Both also broke the way that 0.5.0 documents to correct a log: erase, then import the corrected file. Its unchanged
 rows were left out. And neither knew a trip after `erase --everything`, or one whose equal was spared.
+
+**How it ended.** Correcting a log relies on it, and refusing erased rows would need a record of what was erased.
 
 **Test.** `tests/store/test_rider_control.py::test_a_longer_export_does_not_bring_erased_trips_back`, expected
 to fail.

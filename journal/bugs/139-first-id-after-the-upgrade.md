@@ -1,6 +1,6 @@
 # 139. An erase by its first id misses a trip that 0.5.0 gave a source
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test of the store's fixes
 
@@ -17,6 +17,8 @@ had the longer id.
 **What failed.** No fix is possible. On 0.5.0, a log imported without a source and then with one, and the same log
 imported only with it, left equal trips and keys. Giving every converted trip a key for what follows each slash was rejected on paper: `--id
 5-0` would then take that row of every source, which never had that id.
+
+**How it ended.** The old store lacks the fact. The conversion keeps every shorter id that format 4 recorded.
 
 **Test.** `tests/store/test_former_releases.py::test_a_trip_that_it_renamed_is_erased_by_its_first_id`, which
 is expected to fail.

@@ -1,6 +1,6 @@
 # 177. An upgrade that came with a new map set every trip aside
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the operator's tools, last pass
 
@@ -21,5 +21,6 @@ not record that. A road that got a new id, and one that closed and left its serv
 same map, so following one would give the other a wrong answer. Loading the last map and then the new one brings the
 trips back.
 
-**Test.** `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_further_map`. The rest is expected to
-fail in `test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey`, in the same file.
+**How it ended.** The shared comparison follows the roads of this story, and its test passes. A store of 0.5.0 still has no record of the roads beside its own, so others may be left in doubt. They stay on the disk, and `map build --after` settles them.
+
+**Test.** `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_further_map` and `test_an_upgrade_may_come_with_new_ids_and_a_closed_road_after_a_survey`.

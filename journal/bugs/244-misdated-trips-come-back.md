@@ -1,6 +1,6 @@
 # 244. Trips from a clock that was ahead turn an answer back when their dates come
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the model's later fixes
 
@@ -19,5 +19,7 @@ leap forward of over a week undoes only that much of the note, as the clock may 
 **What failed.** Dropping the note at any leap forward: a week off lost it. Two cases are left. A node that is off for
 about as long as the clock was ahead has seen the same dates as one whose clock was behind and is put right. And if an
 app gives false dates while the node's clock is right, there is no note.
+
+**How it ended.** In both cases that are left, the node has seen exactly what a node with true dates would, so no design can tell them apart.
 
 **Test.** `tests/store/test_false_dates.py`. Both cases that are left are expected failures there.

@@ -1,6 +1,6 @@
 # 246. One trip moves an answer when a road that 0.5.0 set aside returns
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test of the model's later fixes
 
@@ -17,6 +17,8 @@ and it would withhold every such road for the sake of some.
 **Cost.** None.
 
 **What failed.** Keeping a lost road's cells, which ends bug 114, helps only with roads that this release sets aside.
+
+**How it ended.** The old store lacks the fact. Format 4's counts for set-aside roads are carried over.
 
 **Test.** `tests/store/test_known_limits.py::test_a_trip_waits_on_a_road_that_an_earlier_release_set_aside`, which
 stands in for that release by dropping the count and the cells. It is expected to fail.

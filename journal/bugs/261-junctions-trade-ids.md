@@ -1,6 +1,6 @@
 # 261. A street whose two junctions traded ids got the other direction's time
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the last routing and map fixes
 
@@ -21,9 +21,6 @@ disagree then, the other roads in the store give them.
 two directions that swapped ids, which it must follow. Both leave the same row and the same two segments. Upgrade first,
 and change the map afterwards.
 
-**Test.** `tests/sim/test_other_maps.py::test_a_street_whose_junctions_trade_ids_keeps_its_direction` and
-`tests/store/test_exports_of_a_grid.py`. The upgrade, with an expected failure for the rest, is in
-`tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids`.
-A second reader saw the first test fail with the peers' part of the fix taken out.
+**How it ended.** The last map's landmarks now take part in the comparison, so the story passes. A store of 0.5.0 with no road and no landmark at either end still lacks the fact.
 
-A second reader read the removed expected failure: its case remains only for a store of 0.5.0, and the one above has that.
+**Test.** `tests/store/test_chains_of_maps.py::test_an_upgrade_may_come_with_a_street_whose_junctions_trade_ids` and `tests/store/test_exports_of_a_grid.py`.

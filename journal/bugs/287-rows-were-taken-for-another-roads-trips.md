@@ -1,6 +1,6 @@
 # 287. After new ids, a road's rows were dropped as repeats of another road's trips
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the clients and the store
 
@@ -23,5 +23,6 @@ The same holds for a longer log that differs from the other road's in under 2% o
 **What failed.** Nothing was undone. Never matching by a former id was not chosen: an old log that is imported again
 would then be stored on the wrong roads.
 
-**Test.** `tests/store/test_logs_and_new_ids.py`, the first three.
-`test_a_lone_row_is_no_repeat_of_the_road_that_once_had_its_id` is expected to fail.
+**How it ended.** The store no longer guesses. It refuses a file's rows whose id has named another road at those times, until `observe --map` says whose ids they are. See [identity](../identity.md).
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_a_doubtful_log_is_refused_and_counts_exactly_once_its_map_is_told`.

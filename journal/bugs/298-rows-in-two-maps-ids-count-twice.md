@@ -1,6 +1,6 @@
 # 298. Rows in the ids of two maps were stored again, on other roads
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the store's and the clients' fixes
 
@@ -18,5 +18,6 @@ equal by chance, and to drop those would lose trips.
 
 **What failed.** Nothing. No rule can tell the two cases apart, as the store and the call are the same in both.
 
-**Test.** `tests/store/test_logs_and_new_ids.py::test_a_log_in_the_ids_of_two_maps_counts_once_when_the_first_is_back`
-and the two after it. The cases with two rows are expected to fail.
+**How it ended.** The store no longer guesses. It refuses a file's rows whose id has named another road at those times, until `observe --map` says whose ids they are. See [identity](../identity.md).
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_a_log_in_the_ids_of_two_maps_counts_once_when_the_first_is_back`.

@@ -1,6 +1,6 @@
 # 408. Two sources shared trips if one's name ended with the other's
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the operator's tools
 
@@ -19,5 +19,6 @@
 **What failed.** Marking the end of the source was not chosen: it would change the ids of stored trips, which riders
 erase by.
 
-**Test.** `tests/store/test_logs_and_new_ids.py::test_sources_share_no_trip_though_one_s_name_ends_with_the_other_s`.
-The test after it is expected to fail.
+**How it ended.** Format 5 keeps the source in a column of its own. An erase still names a row as `SOURCE/ID`.
+
+**Test.** `tests/store/test_sources.py::test_sources_share_no_trip_though_one_s_name_ends_with_the_other_s` and the test after it.

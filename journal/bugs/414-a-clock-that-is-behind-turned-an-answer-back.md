@@ -1,6 +1,6 @@
 # 414. A clock that is behind turned a changed road's answer back
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent test of the model, as a lead
 
@@ -18,5 +18,6 @@ before them. With the clock four or eight weeks behind, a road that an erase mad
 
 **What failed.** Moving every trip was not chosen: after a clock that was ahead, true trips would look old for good.
 
-**Test.** `tests/store/test_false_dates.py::test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back`. The test
-after it is expected to fail.
+**How it ended.** The earlier trips now move back too, but only as far as keeps them in order. A clock that was ahead left a gap, so there they stay.
+
+**Test.** `tests/store/test_false_dates.py::test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back` and the test after it.

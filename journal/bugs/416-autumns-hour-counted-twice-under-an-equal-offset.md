@@ -1,6 +1,6 @@
 # 416. Equal rows of autumn's repeated hour counted twice under a corrected zone
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the operator's tools
 
@@ -18,5 +18,6 @@ second counts twice. The first row is taken for the second trip, as a file's row
 
 **What failed.** Numbering them by the moment was not tried: trips that 0.5.0 stored have none.
 
-**Test.** `tests/store/test_time_zones.py::test_equal_rows_an_hour_apart_on_the_night_that_autumn_repeats_count_once`.
-The test after it is expected to fail.
+**How it ended.** A time with an offset is now keyed and numbered by its moment, so no zone enters into it. The conversion numbers format 4's rows again, once.
+
+**Test.** `tests/store/test_time_zones.py`, the last two, and `tests/store/test_lived_store.py`.

@@ -1,6 +1,6 @@
 # 423. An old log with corrected rows was stored twice after new ids
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a second reading of the fixes of 406 and 407
 
@@ -20,5 +20,6 @@ corrected. So is any log with more corrected than the share above. Export it in 
 **What failed.** Undoing 407 was not chosen, as that lost most of a road's new log. Two roads in whole minutes can give
 the very rows that one corrected log does.
 
-**Test.** `tests/store/test_logs_and_new_ids.py::test_an_old_log_is_known_with_a_tenth_corrected`. Its cases in minutes
-are expected to fail.
+**How it ended.** The store no longer guesses. It refuses a file's rows whose id has named another road at those times, until `observe --map` says whose ids they are. See [identity](../identity.md).
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_a_doubtful_log_is_refused_and_counts_exactly_once_its_map_is_told`.

@@ -1,6 +1,6 @@
 # 461. Of two stored logs that were joined, one was stored again on another road
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the store's fixes, fifth pass
 
@@ -20,5 +20,6 @@ such as whole minutes. Import it by itself, or in the present ids.
 **What failed.** A verdict for every segment was not chosen: in a feed in whole minutes, many roads agree in all their
 rows by chance, and would lose them (463). Undoing 418 would lose trips too, in logs that are in the present ids.
 
-**Test.** `tests/store/test_logs_and_new_ids.py::test_stored_logs_in_the_ids_of_two_maps_may_be_joined`. Its case in
-minutes is expected to fail.
+**How it ended.** The store no longer guesses. It refuses a file's rows whose id has named another road at those times, until `observe --map` says whose ids they are. See [identity](../identity.md).
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_stored_logs_in_the_ids_of_two_maps_add_nothing_when_joined`.

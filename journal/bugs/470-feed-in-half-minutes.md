@@ -1,6 +1,6 @@
 # 470. After new ids, a feed of many roads in half minutes loses most of its rows
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the last fixes
 
@@ -34,5 +34,6 @@ more in the seeded stories of `tests/store/repeated_logs.py`, all hard cases: 36
 | That, or it is a multiple of 5 s that another road has then | 4,222 | 6,057, 17,969 | 48,450 |
 | That, or it is any multiple of 5 s | 2,734 | 4,266, 20,665 | 54,834 |
 
-**Test.** `tests/store/test_few_rows_a_road.py::test_a_feed_in_half_minutes_is_told_from_the_other_roads` and the file's
-last two. The last one's case in seconds is expected to fail.
+**How it ended.** The store no longer guesses. It refuses a file's rows whose id has named another road at those times, until `observe --map` says whose ids they are. See [identity](../identity.md).
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_a_doubtful_log_is_refused_and_counts_exactly_once_its_map_is_told`.

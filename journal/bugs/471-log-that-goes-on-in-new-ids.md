@@ -1,6 +1,6 @@
 # 471. A van's log that goes on in the new ids has its old rows stored again
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the last fixes
 
@@ -25,5 +25,6 @@ correction, or have no pause after them. Import the new rows by themselves.
 shorter logs. But it lost 13 rows of another road's log that agreed until a jam, and 2 new rows that were equal by
 chance. Leaving out all rows after the last match was not chosen: one early match by chance would then lose its row.
 
-**Test.** `tests/store/test_few_rows_a_road.py::test_a_van_s_log_may_go_on_in_the_new_ids_beside_detectors` and the
-three after it. The cases with 29 rows and with steps of 10 s are expected to fail.
+**How it ended.** The store no longer guesses. It refuses a file's rows whose id has named another road at those times, until `observe --map` says whose ids they are. See [identity](../identity.md).
+
+**Test.** `tests/store/test_logs_and_new_ids.py::test_a_doubtful_log_is_refused_and_counts_exactly_once_its_map_is_told`.

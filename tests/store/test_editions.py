@@ -86,7 +86,6 @@ def test_an_erase_follows_a_split(store, cut, filters):
     assert erase(store, **filters).erased == 30 and times(store).keys() == {3}
 
 
-@pytest.mark.xfail(reason="private areas do not yet follow successors")
 def test_a_private_area_covers_all_that_its_road_has_become(store, cut):
     store.set_private_areas([Area(3510, 0, 5)])  # the second piece lies beyond its reach
     store.set_map(cut)

@@ -4,11 +4,13 @@ from datetime import timedelta
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.comparing import compare
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
-from hivewise.routing.other_maps import OtherMaps, describe
+from hivewise.model.revising import revise
 from tests.store.trips import MORNING, shown
 
 SIDE = 14
@@ -69,7 +71,7 @@ class Grid:
 
 
 class Witnesses:
-    """A store that has driven some roads, and a peer that keeps the map before the last."""
+    """A store that has driven some roads, and a node whose apps keep the map before the last."""
 
     def __init__(self, start, grid):
         self.start, self.grid, self.roads = start, grid, grid.export()
@@ -82,7 +84,7 @@ class Witnesses:
         self.store.add([[Observation(id, at, "rain", s) for id, s in trips for at in times]])
 
     def follow(self, *kinds, restart=False):
-        """The shares of the open roads that the store and the peer can tell. None may be wrong."""
+        """The shares of the open roads that the store and that node can tell. None may be wrong."""
         for kind in kinds:
             self.grid.change(kind)
         old, self.roads = self.roads, self.grid.export()
@@ -93,8 +95,8 @@ class Witnesses:
         way_of = {road.segment: way for way, road in self.roads.items()}
         stored = {way_of[split(c)[0]]: e.seconds for c, e in shown(self.store).items()}
         assert stored == pytest.approx({way: self.seconds.get(way, 0) for way in stored}, rel=0.012)
-        other = OtherMaps(city).with_landmarks(OtherMaps(last).landmarks())
-        asked = {way: other.find(describe(last, road.segment)) for way, road in old.items()}
+        kept = compare(last.segments.values(), city, geographic=False).kept
+        asked = {way: kept.get(road.segment) for way, road in old.items()}
         told = {way: way_of[id] for way, id in asked.items() if id is not None}
         assert told == {way: way for way in told}
         driven, both = (ways.keys() & self.roads.keys() for ways in (self.seconds, old))
@@ -167,14 +169,18 @@ def test_a_grid_with_a_new_origin_is_one_file_whichever_edge_it_has_lost():
     assert list(south.export().values()) == list(north.export().values())
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: it may have lost the other edge")
-def test_a_grid_that_gets_a_new_origin_and_loses_an_edge_keeps_its_trips(start):
+def test_a_grid_that_gets_a_new_origin_and_loses_an_edge_waits_for_the_operator(start):
     witnesses = Witnesses(start, without_an_edge(None, 0))
     witnesses.grid = without_an_edge(SIDE - 1, 0)
-    assert witnesses.follow("new origin") == (1, 1)
+    old = witnesses.roads
+    assert witnesses.follow("new origin") == (0, 0) and "map build" in witnesses.store.warnings[0]
+    told = [replace(road, segment=old[way].segment) for way, road in witnesses.roads.items()]
+    witnesses.store.set_map(revise(CityMap(old.values()), told))
+    left = {old[way].segment: s for way, s in witnesses.seconds.items() if way in witnesses.roads}
+    found = {split(context)[0]: one.seconds for context, one in shown(witnesses.store).items()}
+    assert found == pytest.approx(left, rel=0.012)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: only its corners tell a move from new ids")
 def test_a_grid_that_moves_by_a_block_and_loses_a_corner_keeps_its_trips(start):
     witnesses = Witnesses(start, grid := Grid(Random(1)))
     grid.closed = {0}

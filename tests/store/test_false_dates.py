@@ -55,15 +55,15 @@ def test_a_clock_that_is_a_year_behind_does_not_turn_an_answer_back(start):
         assert shown(store)[ROAD].seconds > 22
 
 
-@unless_spared("the trips that the clock went back over are mixed with those before them")
-def test_nor_does_one_that_is_weeks_behind_when_the_road_is_learned_again(start, struck):
+@pytest.mark.parametrize("weeks", [0, 4, 8])
+def test_nor_does_one_that_is_weeks_behind_when_the_road_is_learned_again(start, weeks):
     days = [MORNING + timedelta(n // 5 * 7 + n % 5) for n in range(100)]
     store = start(today=days[-1].date())
     for n, day in enumerate(days):
         drive(store, n, 15 if n < 88 else 25, day)
-    store.tend(days[-1].date() - timedelta(28 * struck))
+    store.tend(days[-1].date() - timedelta(weeks=weeks))
     erase(store, until=days[1])
-    should((seconds := shown(store)[ROAD].seconds) > 22, f"it says {seconds} s")
+    assert shown(store)[ROAD].seconds > 22
 
 
 @pytest.mark.parametrize("wrong_by", [(3000, -20_000), (-20_000, -3000), (364, -30)], ids=str)
@@ -87,9 +87,10 @@ def test_dates_count_again_once_a_clock_that_was_behind_is_put_right(start):
     store.tend(DAYS[20].date())
     add(store, 40, time=DAYS[0] + timedelta(minutes=1))
     erase(store, since=DAYS[0] + timedelta(seconds=30), until=DAYS[0] + timedelta(minutes=2))
-    assert shown(store) != before
+    moved = store._stored.model.cells[ROAD]
     store.tend(DAYS[-1].date())
     assert shown(store)[ROAD].seconds == before[ROAD].seconds
+    assert store._stored.model.cells[ROAD] != moved
 
 
 def test_trips_that_take_the_numbers_of_erased_ones_keep_their_dates(start):

@@ -1,16 +1,13 @@
 """A main road and its service road join the same junctions, and neither gets the other's time."""
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.comparing import compare
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
-from hivewise.model.same_road import MapChange, Place, sample_of
-from hivewise.routing.messages import Road
-from hivewise.routing.other_maps import OtherMaps, describe
 from tests.store.trips import MORNING, shown
 
 TOWN = [Segment(n, n, n + 1, 300 * n, n % 3 * 90, 200 + 7 * n, 20) for n in range(40) if n != 30]
@@ -50,36 +47,34 @@ OLD = CityMap([*TOWN, MAIN, SERVICE])
 
 @pytest.mark.parametrize("east_m", [0, 50_000])
 @pytest.mark.parametrize("change", CHANGES)
-def test_a_store_and_a_peer_tell_them_apart(start, change, east_m):
+def test_a_store_and_the_whole_map_tell_them_apart(start, change, east_m):
     roads, expected = CHANGES[change]
     city, store = CityMap(replace(r, x=r.x + east_m) for r in roads), start(city=OLD)
     store.add([[Observation(id, MORNING, "rain", s) for id, s in [(100, 30), (101, 60)] * 3]])
     store = start(city=city)
     now = {round(e.seconds, -1): split(context)[0] for context, e in shown(store).items()}
     assert [now.get(30), now.get(60)] == expected
-    other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
-    sent = msgpack.encode([describe(OLD, 100), describe(OLD, 101)])
-    assert list(map(other.find, msgpack.decode(sent, type=list[Road]))) == expected
+    kept = compare(OLD.segments.values(), city, geographic=False).kept
+    assert [kept.get(100), kept.get(101)] == expected
 
 
-def test_roads_that_an_earlier_release_described_stay_when_both_move():
-    marks = [Place(False, road) for road in sample_of(OLD)]
-    change = MapChange(CityMap(CHANGES["both move"][0]), marks)
-    assert [change.find(Place(False, road)).segment for road in (MAIN, SERVICE)] == [100, 101]
+def followed(start, old, new):
+    """The ids that a store finds for roads 100 and 101."""
+    rows = [Observation(id, MORNING, "rain", s) for id, s in [(100, 30), (101, 60)] * 3]
+    start(city=old).add([rows])
+    store = start(city=CityMap([*TOWN, *new]))
+    now = {round(e.seconds, -1): split(context)[0] for context, e in shown(store).items()}
+    assert now.keys() <= {30, 60}
+    return [now.get(30), now.get(60)]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: it is the map on which the other one closed")
-def test_a_service_road_that_takes_a_closed_road_s_id_and_moves_towards_it_is_told():
-    city = CityMap([*TOWN, replace(SERVICE, segment=100, y=4)])
-    other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
-    assert other.find(describe(OLD, 100)) is None
+def test_a_service_road_that_takes_a_closed_road_s_id_and_moves_towards_it_is_told(start):
+    assert followed(start, OLD, [replace(SERVICE, segment=100, y=4)])[0] is None
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a survey alone could have made this map")
-def test_a_service_road_that_takes_the_main_road_s_id_while_both_are_redrawn_is_told():
-    city = CityMap([*TOWN, replace(SERVICE, segment=100, y=9), replace(MAIN, segment=101, y=3)])
-    other = OtherMaps(city).with_landmarks(OtherMaps(OLD).landmarks())
-    assert other.find(describe(OLD, 100)) != 100
+def test_a_service_road_that_takes_the_main_road_s_id_while_both_are_redrawn_is_told(start):
+    roads = [replace(SERVICE, segment=100, y=9), replace(MAIN, segment=101, y=3)]
+    assert followed(start, OLD, roads)[0] != 100
 
 
 LOOP = replace(MAIN, to_node=30)
@@ -92,21 +87,18 @@ EQUALLY_LONG = {
 
 
 @pytest.mark.parametrize("change", EQUALLY_LONG)
-def test_two_roads_of_one_length_are_told_by_their_ids(change):
+def test_two_roads_of_one_length_are_told_by_their_ids(start, change):
     pair, north_m, expected = EQUALLY_LONG[change]
     left = [replace(road, y=road.y + north_m) for road in pair if road.segment in expected]
-    old = CityMap([*TOWN, *pair])
-    found = MapChange(CityMap([*TOWN, *left]), [Place(False, r) for r in sample_of(old)]).find
-    assert [(now := found(Place.of(old, road))) and now.segment for road in pair] == expected
+    assert followed(start, CityMap([*TOWN, *pair]), left) == expected
 
 
-def test_a_service_road_that_takes_the_main_road_s_id_is_told_beside_a_third_road():
+def test_a_service_road_that_takes_the_main_road_s_id_is_told_beside_a_third_road(start):
     third = replace(SERVICE, segment=102, y=24, length_m=303)
     old = CityMap([*TOWN, MAIN, SERVICE, third])
     roads = [replace(r, segment=r.segment - 1) for r in (replace(MAIN, y=-3), SERVICE, third)]
-    other = OtherMaps(CityMap([*TOWN, *roads])).with_landmarks(OtherMaps(old).landmarks())
-    assert other.find(describe(old, 100)) != 100
-    assert other.find(describe(old, 101)) == 100
+    main, service = followed(start, old, roads)
+    assert main != 100 and service in (100, None)  # it may be left to the operator
 
 
 @pytest.mark.parametrize("last_m", [300, 297])

@@ -55,6 +55,9 @@ def relearn(
         unpublished += [sample for number, sample in kept if number in last]
     teach(step)
     teach(unpublished)
+    for one in set_backs:  # those that were pushed back return if the clock is put right
+        if one.pushed_days and (was := one.to_day + one.by_days) > model.today.toordinal():
+            ahead = dict.fromkeys(model.cells, was) | ahead
     return ahead
 
 

@@ -224,7 +224,7 @@ class StoredModel:
     def _with_set_backs(self, today: date) -> State:
         if (state := self.state).today == today:
             return state
-        found = after_day_change(state.set_backs, state.today, today, self.table.last_number)
+        found = after_day_change(state.set_backs, state.today, today, self.table)
         return replace(state, set_backs=found)
 
     def follow(

@@ -157,6 +157,14 @@ class TripTable:
     def last_number(self) -> int:
         return self._database.select("SELECT max(number) FROM trips")[0][0] or 0
 
+    def gap_days(self, day: int, last_number: int) -> int:
+        """From the last observation up to that day, to the first after it. Huge if none."""
+        sql = (
+            f"(SELECT {{}}(time) / {24 * _HOUR_US} FROM trips WHERE time {{}} ?1 AND number <= ?2)"
+        )
+        sql = f"SELECT {sql.format('min', '>=')} - {sql.format('max', '<')}"
+        return int(self._database.select(sql, day * 24 * _HOUR_US, last_number)[0][0] or 2**31)
+
     def tidy(self) -> None:
         for (table, larger), most in zip(pairwise(KEY_TABLES), _MOST_KEYS, strict=True):
             if self._database.select(f"SELECT count(*) FROM {table}")[0][0] <= most:
