@@ -53,7 +53,8 @@ class Answering:
             return None
         if self._calendars.withholds(context):
             return None
-        return Answer(self.public(zone), host.model.version_of(context), self._estimates[context])
+        version = host.model.version_of(context)
+        return Answer(self.public(zone), version, self._estimates[context], host.outdated())
 
     def admit(self, query_id: int, reserve: float) -> bool:
         served = self.load.admit(reserve)
@@ -103,6 +104,8 @@ class Answering:
         """For a keeper with this node's map."""
         context = ask.segment << SLOT_BITS | ask.slot
         answer = self.own(context)
+        if answer is not None and answer.outdated:  # no stamp, so that it renews no held answer
+            return AskReply(ask.nonce, 0, answer, [], ask.keeper)
         beside = self._beside(context) if ask.first and answer is not None else []
         stamp = self._summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
         return AskReply(ask.nonce, stamp, answer, beside, ask.keeper)

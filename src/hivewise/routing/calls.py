@@ -295,6 +295,8 @@ def outcome(reply: Reply, name: str, public: str) -> Outcome:
             own = other.node == public
             refused.nearby = slot, Answer(name, other.version, other.estimate) if own else other
         return refused
+    if answer.outdated and reason is None:
+        reason = "catching_up"
     if answer.node == public:
         answer = Answer(name, answer.version, answer.estimate)
     if pooled is not None and not isfinite(pooled.seconds + pooled.low_s + pooled.high_s):

@@ -67,6 +67,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     node: str
     version: int
     estimate: Estimate
+    outdated: bool = False
+    """Whether its node had yet to adopt the city's calendar. Such an answer is always labelled."""
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):

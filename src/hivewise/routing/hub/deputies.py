@@ -257,6 +257,7 @@ class Deputies:
             if one
             else (c >> SLOT_BITS, c & SLOT_MASK, 0, None)
             for c, one in [(c, held[c]) for c in [context, *beside][: m.MAX_LENT] if c in held]
+            if one is None or not one.outdated
         ]
         self._send(links, holding, self._zone_of[context >> SLOT_BITS], answers)
 

@@ -501,7 +501,7 @@ class Consulting:
             else:
                 continue
             # A wiped device's offer is remembered for minutes, and must not take another's place.
-            if held is None or _is_among(held, answers, query.known):
+            if held is None or held.outdated or _is_among(held, answers, query.known):
                 continue
             answers.append(held)
             sources.append(None if held is query.known else holding)
