@@ -18,7 +18,7 @@ from hivewise.routing.interface import Host
 from hivewise.routing.messages import Query
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.packing import confidences
+from hivewise.routing.packing import unpack
 from hivewise.routing.params import LEASE_S, PRESENT_S
 from hivewise.routing.peer import Peer
 from hivewise.routing.phone import asking
@@ -53,7 +53,7 @@ _OFFERED: Final = {}
 
 def _keep_at_its_offer(self, holding, context, answer):
     _keep(self, holding, context, answer)
-    if answer is not None and (offered := confidences(holding.offers).get(context)):
+    if answer is not None and (offered := unpack(holding.offers).get(context)):
         _OFFERED[id(answer)] = answer, offered
 
 

@@ -41,14 +41,13 @@ CARRIED = {
     "Referral": "keeper sure cut_off experts",  # `cut_off` is an offer's, as `Reply.best` is
 }
 """The insides of what is reported."""
-QUERY = "id segment slot left_ms hops_left visited explain avoid salt road exit"
+QUERY = "id segment slot left_ms hops_left visited explain avoid salt register exit"
 PLAIN = {
     "Query": QUERY,
     "InformedQuery": QUERY,
-    "Ask": "nonce segment slot map query keeper expert alias_key opinion first patient "
-    "resent_ms for_home salt road run",
-    "Road": "segment from_node to_node x y length_m geographic before after twins",  # the map's
-    "Landmarks": "map shape roads free_flow_s",
+    "Ask": "nonce segment slot query keeper expert alias_key opinion first patient "
+    "resent_ms for_home salt run",
+    "MapName": "register revision lineage",
     "Restarted": "agents",
     "NewRuns": "phones sender",
     "AskReply": "nonce stamp keeper refusal run",
@@ -59,13 +58,10 @@ PLAIN = {
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
     "Working": "id",
-    "Hello": "map layout revocations capacity address willing list_number member dating leading "
-    "clock from_boxes word_ms",
-    "ZoneClock": "day digest",  # of the config's time zone
-    "Dating": "zone weekend holidays",  # from the config
-    "Member": "seat term name version address capacity alias_key standbys map",
+    "Hello": "map revocations capacity address willing list_number member",
+    "Member": "seat term name version address capacity alias_key standbys",
     "Revoked": "items",
-    "Summary": "incarnation version homes base shown roads coming",  # the last two are of offers
+    "Summary": "incarnation version homes base shown coming",  # the last two are of offers
     "SummaryAck": "version zones rest_ms",
     "View": "zones steady supermajority may_sleep seats absent search list_number oldest_list "
     "edition retiring",
@@ -78,17 +74,17 @@ PLAIN = {
     "Recruit": "seat signed_list members",
     "Heartbeat": "heard_ms load phones steady digest epochs network_age_ms at_least linked "
     "spares_bridges",
-    "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps",
+    "Epoch": "number age_ms hubs oldest_list newest_list owed troubled other_maps oldest_revision",
     "Appoint": "on_duty",
     "Duty": "clock_ms load may_vouch",
-    "Orders": "clock_ms zones unsure steady unbroken load",
+    "Orders": "clock_ms zones unsure steady unbroken load oldest_revision",
     "Loan": "expert name zone stamp asked_ms told_ms agent spared",
     "Refer": "name address",
     "Acting": "hub",
     "Members": "members signed_list served",
     "Sync": "list_number known digests",
-    "CatchUp": "zones blank",
-    "Handover": "zone unsure_ms",
+    "CatchUp": "zones blank revision",
+    "Handover": "zone unsure_ms revisions",
     "Deliver": "number owing stops earlier unchanged lacking",
     "Delivered": "number incarnation earlier lacking",
     "Check": "number zones",

@@ -84,7 +84,7 @@ def tampering(change):
     """A router that changes answers for its app alone. Sent to a peer, they would break privacy."""
 
     class Tamperer(Peer):
-        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False):
+        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False, exit=None):
             def changed(outcome):
                 if outcome.answer:
                     change(outcome)

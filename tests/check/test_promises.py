@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hivewise.lab.check import broken, check_run, render
 from hivewise.lab.records import Outage
 from hivewise.routing import messages
-from tests.check.runs import SEGMENTS, context, faults
+from tests.check.runs import context, faults
 
 
 def test_a_clean_run_keeps_every_promise(run):
@@ -184,21 +184,11 @@ def test_amid_a_fault_an_earlier_answer_explains_a_young_repeat_only_by_its_ask_
     assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
 
 
-@pytest.mark.parametrize(
-    ("spell", "other_zone", "warned"),
-    [("0,9,c", 5, 0), ("0,9,c", 6, 1), ("0,3,c", 5, 1), ("6,9,c", 5, 1), ("0,9,d", 5, 1)],
-    ids=["it joins the zones", "it does not", "earlier", "later", "a bystander's"],
-)
-def test_another_map_explains_a_young_repeat_only_by_a_question_in_its_own_zone(
-    run, spell, other_zone, warned
-):
+def test_a_question_in_another_zone_explains_no_young_repeat(run):
     run.places[1] = 5000.0
-    zones = {SEGMENTS[0]: 5, SEGMENTS[1]: other_zone}
-    rows = [f"{spell},{segment},{zone}\n" for segment, zone in zones.items()]
-    (run.folder / "other_maps.csv").write_text("from_s,to_s,device,segment,zone\n" + "".join(rows))
     run.ask(5, None, "unknown", road=1)
     run.ask(5.01, run.offer("c", 0.8), path="a fog", age_ms=40)
-    assert run.check()["warnings"]["unexplained_ask"]["count"] == warned
+    assert run.check()["warnings"]["unexplained_ask"]["count"] == 1
 
 
 @pytest.mark.parametrize(

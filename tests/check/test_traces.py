@@ -101,7 +101,7 @@ class Phone:
 
 @pytest.fixture
 def play(tmp_path):
-    def play(shown=lambda name, zone: alias(name.encode(), zone), other_map=()):
+    def play(shown=lambda name, zone: alias(name.encode(), zone)):
         """Rider 0 asks about each leg, and rider 1 answers."""
         world, log, replies = commutes(), RunLog(tmp_path), ReplyLog(tmp_path)
         phones = [Phone(world, rider) for rider in range(RIDERS)]
@@ -112,11 +112,6 @@ def play(tmp_path):
             replies.outcome(row, 1.1, row, Outcome([asker.name, name], answer, "timeout"))
             asker.recorder.visited(row, None)
             expert.recorder.visited(row, True)
-        if other_map:
-            rider, from_s, to_s, zone_of = other_map
-            rows = [(from_s, to_s, phones[rider].name, road, zone_of(road)) for road in ROUTE]
-            columns = ["from_s", "to_s", "device", "segment", "zone"]
-            pl.DataFrame(rows, columns, orient="row").write_csv(tmp_path / "other_maps.csv")
         log.info(RunInfo(world="world", hold_back=True, end_s=END_S))
         log.close()
         replies.close()
@@ -152,31 +147,10 @@ def test_an_alias_for_all_zones_is_caught(play):
     assert play(lambda name, zone: alias(name.encode(), CITY.zones[0])) == {"alias_links_zones"}
 
 
-@pytest.mark.parametrize(
-    ("rider", "from_s", "to_s", "joined", "spanned", "linked"),
-    [
-        (0, -9, 9, 2, 2, False),
-        (1, -9, 9, 2, 2, False),
-        (1, -9, 9, 2, 3, True),
-        (1, -9, 9, 1, 2, True),
-        (2, -9, 9, 2, 2, True),
-        (1, -9, -5, 2, 2, True),
-        (1, 5, 9, 2, 2, True),
-    ],
-    ids=["asker", "expert", "too far", "same zones", "bystander", "earlier", "later"],
-)
-@pytest.mark.sweep(quick_every=5)
-def test_an_alias_spans_only_the_zones_that_the_map_of_a_party_joins(
-    play, rider, from_s, to_s, joined, spanned, linked
-):
-    zones = [CITY.zone_of[segment] for segment in ROUTE]
-
-    def merged(zone, count):
-        return zones[0] if zone in zones[:count] else zone
-
-    other_map = rider, from_s, to_s, lambda road: merged(CITY.zone_of[road], joined)
-    found = play(lambda name, zone: alias(name.encode(), merged(zone, spanned)), other_map)
-    assert found == ({"alias_links_zones"} if linked else set())
+def test_an_alias_that_spans_two_zones_is_caught(play):
+    first, second = (CITY.zone_of[segment] for segment in ROUTE[:2])
+    found = play(lambda name, zone: alias(name.encode(), first if zone == second else zone))
+    assert found == {"alias_links_zones"}
 
 
 @pytest.mark.parametrize("made_for", [0, -1])

@@ -190,12 +190,12 @@ def test_undecodable_input_changes_only_a_counter(victim, sender):
 
 @pytest.mark.parametrize("host", ["cafe.de", "1..2", "10.0.0.1\n", "1.2.3", "", "f" * 40 + ".be"])
 def test_a_peer_cannot_name_a_host_that_a_resolver_would_be_asked_about(host):
-    assert not decodes(m.Hello("", 0, b"", 200, (host, 7000), False))
+    assert not decodes(m.Hello(m.MapName("", 0, []), b"", 200, (host, 7000), False))
 
 
 @pytest.mark.parametrize("host", ["10.0.0.1", "::1", "2001:db8::7", "::ffff:10.0.0.1"])
 def test_a_peer_may_name_any_numeric_address(host):
-    assert decodes(m.Hello("", 0, b"", 200, (host, 7000), False))
+    assert decodes(m.Hello(m.MapName("", 0, []), b"", 200, (host, 7000), False))
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from hivewise.routing.peer import Peer
 from tests.sim.town import (
     SPARE,
     any_seed,
+    larger_city,
     listen,
     named,
     road,
@@ -72,7 +73,7 @@ def test_a_device_certified_as_a_phone_gets_nothing_of_a_hub_s_whatever_it_claim
             story.run(0.5)
         if hub not in fake.router.links.all:
             continue  # it is behind a NAT
-        ask = m.Ask(1, road("p1") >> SLOT_BITS, road("p1") & SLOT_MASK, 0, first=True)
+        ask = m.Ask(1, road("p1") >> SLOT_BITS, road("p1") & SLOT_MASK, first=True)
         tell(story, "fake", hub, m.Members([own]), m.Sync(0, b"", [0] * 128), ask)
         tell(story, "fake", hub, m.Recruit(1, b"", [own]), m.Advise([], [], [], 0))
         for body in m.CatchUp([(zone, 10_000, 10_000) for zone in zones]), m.Check(1, []), ask:
@@ -110,16 +111,15 @@ def test_a_revoked_phone_gives_no_more_answers(seed):
     assert story.ask("p1", road("p0")).node is None
 
 
-def test_maps_that_differ_are_flagged_at_both_ends_and_their_common_roads_are_served():
-    story = town(fog=2, phones=2, relay=False)
+@pytest.mark.parametrize("foreign", [False, True])
+def test_a_foreign_map_is_flagged_at_both_ends_and_another_edition_is_served(foreign):
+    story = town(fog=1, phones=2, relay=False)
     assert not any(story.status(name).gauges["other_maps"] for name in story.devices)
-    new_road = Story.context(16 * 17)
-    story.phone("ann", {SPARE: 0.8, new_road: 0.8}, relay=False, start=False).city = grid_city(17)
-    story.models["ann"].publish({Story.context(1): 0.8})
-    story.start("ann")
+    knows = dict.fromkeys([SPARE, Story.context(1), Story.context(16 * 17)], 0.8)
+    story.phone("ann", knows, relay=False, city=grid_city(17) if foreign else larger_city())
     story.run(5)
-    assert story.status("ann").gauges["other_maps"] == story.status("f0").gauges["other_maps"] + 1
-    assert story.ask("p0", Story.context(1)).node == "ann"
+    assert [story.status(name).gauges["other_maps"] for name in ("ann", "f0")] == [foreign] * 2
+    assert story.ask("p0", Story.context(1)).node == (None if foreign else "ann")
 
 
 def three_nodes(seed, first):

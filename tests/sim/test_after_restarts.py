@@ -4,7 +4,7 @@ import pytest
 
 from hivewise.lab.sim.story import Story
 from hivewise.routing.messages import Ask, AskReply, Summary
-from hivewise.routing.packing import confidences
+from hivewise.routing.packing import unpack
 from hivewise.routing.params import FULL_MESH, GRACE_S, KEEPERS, PRESENT_S, REFRESH_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, keepers, listen, named
@@ -161,7 +161,7 @@ def test_a_relieved_agent_that_turns_out_to_be_on_another_side_is_sent_what_it_m
     story.network.call(story.devices["ann"], move_twice)
     story.run(0.001)
     sent = [one for _, to, one in said if to == first.link.name and isinstance(one, Summary)]
-    assert {ROAD: 900} in [confidences(offers) for one in sent for _, _, offers in one.zones]
+    assert {ROAD: 900} in [unpack(offers) for one in sent for _, _, offers in one.zones]
 
 
 @pytest.mark.long

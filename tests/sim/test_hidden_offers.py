@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.aliases import alias
 from hivewise.model.citymap import ZONE_M, CityMap
+from hivewise.model.revising import revise
 from hivewise.routing.messages import Check, Deliver, Query
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
 from hivewise.routing.peer import Peer
@@ -19,9 +20,9 @@ ROADS = [Story.context(segment) for segment in range(0, 256, 5)]
 
 
 def redrawn(place):
-    """The same roads and ids, at other places. Only their times tell that from new ids."""
+    """An edition with the same roads, all alike, at other places."""
     roads = [(road, place(road.x, road.y)) for road in grid_city().segments.values()]
-    return CityMap(replace(r, x=x, y=y, free_flow_s=20.0 + r.segment % 7) for r, (x, y) in roads)
+    return revise(grid_city(), [replace(road, x=x, y=y) for road, (x, y) in roads], edition=1)
 
 
 MAPS = {
@@ -65,8 +66,8 @@ def test_a_hub_that_is_overdue_with_offers_makes_their_keepers_label(seed, lost)
     assert vouched_for(story.load(keepers, [ROAD], 4, 2)) == {"best"}
 
 
-def mapped_town(seed, experts_map=None, city=None):
-    story = Story(Peer, seed=seed, city=city or redrawn(lambda x, y: (x, y)))
+def mapped_town(seed, experts_map=None):
+    story = Story(Peer, seed=seed)
     story.boxes(f"f{n}" for n in range(10))
     story.phone("best", dict.fromkeys(ROADS, 0.9), dialable=False, city=experts_map)
     story.phone("low", dict.fromkeys(ROADS, 0.5), dialable=False)
@@ -81,27 +82,38 @@ def test_an_expert_with_another_map_is_asked(seed, old):
     assert vouched_for(asked) == {"best"} and shares(asked)["best"] >= 0.98
 
 
+def test_hubs_vouch_throughout_an_edition_that_turns_an_even_grid(seed):
+    story, boxes = mapped_town(seed), [f"f{n}" for n in range(10)]
+    for name in boxes:
+        story.remap(name, MAPS["turned"])
+        asked = story.load(boxes, ROADS, 10, 5)
+        assert all(one.vouched and one.node == "best" for one in asked)
+
+
 def test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough(seed):
     story, boxes = mapped_town(seed), [f"f{n}" for n in range(10)]
-    story.remap("f9", MAPS["turned"])
+    edited = CityMap(MAPS["turned"].segments.values())  # an unpublished file, so another register
+    story.remap("f9", edited)
     story.run(GRACE_S)
     asked = story.load(boxes, ROADS, 2, TRUST_S + GRACE_S)
     assert shares(asked)["best"] and not vouched_for(asked)
     for name in boxes[:9]:
-        story.remap(name, MAPS["turned"])
+        story.remap(name, edited)
         assert not vouched_for(story.load(boxes, ROADS, 10, 2))
+    for name in "best", "low":  # real phones fetch it
+        story.remap(name, edited)
     story.run(UNAIDED_S + GRACE_S)
     asked = story.load(boxes, ROADS, 50, 2)
     assert all(one.vouched and one.outcome.answer.estimate.confidence == 0.9 for one in asked)
 
 
 def test_an_asker_with_another_map_sends_no_query_back_to_a_volunteer_that_refused_it(seed):
-    """It would name that hub by an alias which the others do not know."""
+    """It must name that hub by the alias that the others know."""
     story = Story(Peer, seed=seed)
     roads = [Story.context(segment) for segment in range(256)]
     for n in range(10):
         story.phone(f"p{n}", dict.fromkeys(roads[n::10], 0.5), capacity=20, lease_s=0)
-    moved = CityMap(replace(road, x=road.x + 100_000) for road in grid_city().segments.values())
+    moved = redrawn(lambda x, y: (x + 100_000, y))
     story.phone("bob", dialable=False, city=moved)
     story.settle()
     said = []

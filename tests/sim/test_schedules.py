@@ -2,6 +2,7 @@
 
 import pytest
 
+from hivewise.lab.check import check_run
 from hivewise.lab.sim.faults import IN_PLOTS, WEIGHTS, Fault, brief
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.world import Device
@@ -76,13 +77,13 @@ def test_names_are_shown_as_runs():
 @pytest.mark.source
 def test_the_schedules_catch_a_router_that_drops_its_labels(tmp_path):
     class Unlabelled(Peer):
-        def ask(self, query_id, context, deadline_s, hop_limit, done, explain=False):
+        def ask(self, query_id, context, deadline_s, hop_limit, done, *more):
             def strip(outcome):
                 if outcome.answer is not None:
                     outcome.reason = None
                 done(outcome)
 
-            super().ask(query_id, context, deadline_s, hop_limit, strip, explain)
+            super().ask(query_id, context, deadline_s, hop_limit, strip, *more)
 
     found = (line for seed in range(10) for line in wrongs(seed, tmp_path / str(seed), Unlabelled))
     assert any(line.startswith("missing_label") for line in found)
@@ -109,7 +110,7 @@ def test_a_run_s_events_are_those_that_happened(tmp_path):
         Fault("burst", 2, 3, ("p0",)),
         Fault("starve", 3, 1, ("f1",)),
         Fault("roam", 6, 2, ("p1",)),
-        Fault("other_map", 7, 1, ("f0", "p2")),
+        Fault("edition", 7, 1, ("f0", "p2")),
     )
     rows = (schedule.play(tmp_path) / "events.csv").read_text().splitlines()[1:]
     assert [row.partition(",")[2] for row in rows if float(row.partition(",")[0]) > 0] == [
@@ -118,8 +119,6 @@ def test_a_run_s_events_are_those_that_happened(tmp_path):
         "end_starve,f1",
         "end_burst,p0",
         "roam,p1",
-        "other_map,f0 p2",
-        "end_other_map,f0",
     ]
 
 
@@ -141,12 +140,20 @@ def test_phones_beside_a_box_that_they_have_not_heard_of_come_under_that_issue()
     assert [event.at_s for event in schedule.mute_phones(beside_a_box=True)] == [10, 45]
 
 
-def test_maps_are_mixed_only_among_those_that_served_as_hubs():
-    def spells(*names):
-        return [*small_city(Fault("other_map", 5, 40, names)).mixed_maps(lambda *_: {"f0", "p1"})]
+@pytest.mark.long
+def test_answers_stay_good_while_some_boxes_have_a_new_edition_for_a_minute(tmp_path):
+    devices = [Device(f"f{n}", "fog", 5000) for n in range(5)]
+    devices += [Device(f"p{n}", "phone", 200, False) for n in range(15)]
+    schedule = Schedule(20024, devices, [Fault("edition", 31.95, 60, ("f0", "f1"))])
+    run = schedule.play(tmp_path)
+    assert schedule.verdict(run) == ([], {})
+    report = check_run(run)
+    assert report["good_share"] > 0.99 and report["labels"]["needless_share"] < 0.01
 
-    assert not spells("p0") and not spells("f0", "p1")
-    assert spells("f0") == spells("p1") == [(5, 45)]
+
+@pytest.mark.long
+def test_a_run_is_judged_though_its_editions_have_roads_that_the_world_lacks(tmp_path):
+    assert not wrongs(942057, tmp_path)
 
 
 def test_a_breach_that_a_known_issue_accounts_for_is_counted_under_its_name(tmp_path):

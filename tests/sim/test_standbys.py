@@ -1,17 +1,22 @@
 """When every box dies among many willing phones, one standby steps up, and fills the seats."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
 from hivewise.model.citymap import CityMap
+from hivewise.model.revising import revise
 from hivewise.routing.params import ENOUGH_HUBS, GRACE_S, KEEP_ALIVE_S, PROBE_S
 from hivewise.routing.peer import Peer
-from tests.known.issues import known_issue, should
 from tests.sim.town import any_seed, named, road, survey
 
 pytestmark = any_seed
-joins_volunteers = known_issue("a relay with another map joins a volunteer before it finds a box")
+*FEWER_ROADS, LAST_ROAD = grid_city().segments.values()
+any_map = pytest.mark.parametrize(
+    "built", [partial(revise, grid_city()), CityMap], ids=["an edition", "a foreign map"]
+)
 
 
 def boxes_lost(seed, phones):
@@ -127,14 +132,14 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
     seed, boxes, count, while_cut_off, cut_s
 ):
     story, relays = Story(Peer, seed=seed), [f"r{n}" for n in range(count)]
-    fewer_roads = CityMap(list(grid_city().segments.values())[:-1])
+    fewer_roads = revise(grid_city(), FEWER_ROADS)
     story.boxes(f"f{n}" for n in range(boxes))
     for name in relays:
         story.phone(name, {}, city=fewer_roads if boxes == 1 else None)
     story.phone("rider", {road("p1"): 0.8, road("p2"): 0.5}, dialable=False)
     story.settle()
     story.run(KEEP_ALIVE_S + GRACE_S)
-    for device in map(story.devices.get, relays):
+    for device in map(story.devices.get, relays if boxes > 1 else ()):
         assert device.address in device.router.homes.search.known().standbys
     for name in () if while_cut_off else relays:
         story.remap(name, fewer_roads)
@@ -144,32 +149,18 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
         story.remap(name, fewer_roads)
     story.publish(relays[-1], {road("p2"): 0.9})
     story.load(relays, [road("p1")], 10, cut_s)
-    assert {story.status(name).role for name in relays} == {"volunteer" if cut_s > 33 else "leaf"}
+    assert {story.status(name).role for name in relays} == {"volunteer"}
     heal()
     story.run(GRACE_S)
     assert story.ask("rider", road("p2")).node == relays[-1]
     story.run(GRACE_S)
-    assert {story.status(name).role for name in relays} == {"leaf"}
-    assert story.ask("rider", road("p1")).vouched
-
-
-def test_a_volunteer_that_gets_another_map_while_cut_off_remembers_the_boxes_map(seed):
-    story = Story(Peer, seed=seed)
-    story.boxes(f"f{n}" for n in range(4))
-    story.phone("relay", {})
-    story.settle()
-    story.run_until(lambda: story.status("relay").role == "volunteer", KEEP_ALIVE_S)
-    story.partition("relay")
-    story.remap("relay", CityMap(list(grid_city().segments.values())[:-1]))
-    story.load(["relay"], [road("p1")], 10, 2 * GRACE_S)
-    assert story.status("relay").role != "volunteer"
-    assert story.devices["relay"].router.links.boxes_map == grid_city().digest
+    assert {story.status(name).role for name in relays} == {"leaf" if boxes > 1 else "volunteer"}
+    assert story.ask("rider" if boxes > 1 else "f0", road("p1")).vouched
 
 
 def vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s):
     story, relays = Story(Peer, seed=seed), [f"r{n}" for n in range(4)]
-    *roads, last = grid_city().segments.values()
-    maps = CityMap(roads), CityMap([*roads, replace(last, free_flow_s=22.0)])
+    maps = CityMap(FEWER_ROADS), CityMap([*FEWER_ROADS, replace(LAST_ROAD, free_flow_s=22.0)])
     story.boxes(f"f{n}" for n in range(3))
     for n, name in enumerate(relays):
         story.phone(name, {road("p2"): 0.5}, city=maps[n % 2])
@@ -186,40 +177,43 @@ def vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("cut_s", [20, pytest.param(50, marks=joins_volunteers)])
+@pytest.mark.parametrize("cut_s", [20, 50])
 def test_standbys_with_two_other_maps_cost_no_labels_after_cuts(seed, cut_s):
-    should(all(vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s)), "it is labelled")
+    assert all(vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s))
 
 
-def among_volunteers_with_an_old_map(seed, lacking=1):
-    """The relay has stepped up, and takes its map for the boxes'. It cannot yet reach them."""
-    story, old = Story(Peer, seed=seed), CityMap(list(grid_city().segments.values())[:-lacking])
+def among_volunteers_with_an_old_map(seed, old):
+    """The relay has stepped up with its own map. It cannot yet reach the boxes."""
+    story = Story(Peer, seed=seed)
     story.boxes(["f0", "f1"])
-    story.phone("relay", {road("p2"): 0.5}, city=old)
+    story.phone("relay", {road("p2"): 0.5})
     for n in range(7):
         story.phone(f"v{n}")
     story.phone("rider", {road("p1"): 0.8}, dialable=False)
     story.settle()
     story.load(["relay"], [road("p1")], 2, 4 * GRACE_S)
     heal, to_boxes = story.partition("relay"), story.sever(["relay"], ["f0", "f1"])
-    story.devices["relay"].router.links.boxes_map = old.digest
+    story.remap("relay", old)
     story.load(["relay"], [road("p1")], 2, 2 * GRACE_S)
     assert story.status("relay").role == "volunteer"
     heal()
     return story, to_boxes
 
 
-@pytest.mark.parametrize("lacking", [1, 2])
-def test_a_standby_with_an_old_map_that_reaches_only_volunteers_is_not_passed_over(seed, lacking):
-    story, _ = among_volunteers_with_an_old_map(seed, lacking)
+@any_map
+def test_a_standby_with_an_old_map_that_reaches_only_volunteers_is_not_passed_over(seed, built):
+    story, _ = among_volunteers_with_an_old_map(seed, built(FEWER_ROADS))
     story.publish("rider", {road("p2"): 0.2})
+    if built is CityMap:  # a real node fetches the boxes' map over its first link
+        story.run_until(lambda: story.status("relay").gauges["other_maps"], GRACE_S)
+        story.remap("relay", None)
     story.run(2 * GRACE_S)
     asked = story.load(named(story, "v"), [road("p2")], 4, 5)
     assert {one.node for one in asked} == {"relay"}
 
 
 def vouched_after_a_standby_met_volunteers_first(seed):
-    story, to_boxes = among_volunteers_with_an_old_map(seed)
+    story, to_boxes = among_volunteers_with_an_old_map(seed, CityMap(FEWER_ROADS))
     story.run(2)
     to_boxes()
     story.run(2 * GRACE_S)
@@ -227,7 +221,6 @@ def vouched_after_a_standby_met_volunteers_first(seed):
     return story.ask("rider", road("p1")).vouched
 
 
-@joins_volunteers
 def test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer(seed):
     seeds = range(seed, seed + 5)  # luck spares about one in five
-    should(all(map(vouched_after_a_standby_met_volunteers_first, seeds)), "it is labelled")
+    assert all(map(vouched_after_a_standby_met_volunteers_first, seeds))

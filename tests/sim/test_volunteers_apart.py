@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOT_MASK
+from hivewise.model.revising import revise
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.messages import Ask, AskReply, Query, Routed
@@ -16,7 +16,7 @@ from tests.sim.town import any_seed, listen, tell
 pytestmark = any_seed
 
 ROAD = Story.context(7)
-SHIFTED = CityMap(replace(road, x=road.x + 100_000) for road in grid_city().segments.values())
+SHIFTED = revise(grid_city(), [replace(r, x=r.x + 100_000) for r in grid_city().segments.values()])
 
 
 def with_a_volunteer(seed, *boxes):
@@ -28,8 +28,8 @@ def with_a_volunteer(seed, *boxes):
     return story
 
 
-@pytest.mark.parametrize(("city", "sides"), [(None, 2), (SHIFTED, 1)], ids=["same", "another"])
-def test_an_asker_tries_a_second_side_only_if_its_map_can_name_the_volunteer(seed, city, sides):
+@pytest.mark.parametrize("city", [None, SHIFTED], ids=["same", "another"])
+def test_an_asker_on_any_edition_tries_a_second_side_and_visits_no_volunteer_twice(seed, city):
     story = with_a_volunteer(seed, "box")
     story.phone("bob", dialable=False, city=city)
     story.load(["bob"], [ROAD], 2, GRACE_S)
@@ -45,7 +45,7 @@ def test_an_asker_tries_a_second_side_only_if_its_map_can_name_the_volunteer(see
         said = listen(story)
         story.ask("bob", ROAD)
         tried = [to for by, to, one in said if by == "bob" and isinstance(one, Query)]
-        assert tried[0] == first and len({*tried}) == sides
+        assert tried[0] == first and len({*tried}) == 2
 
 
 def test_a_volunteer_that_was_cut_off_is_asked_by_way_of_a_third_hub(seed):
@@ -64,7 +64,7 @@ def test_an_ask_for_a_volunteer_is_not_passed_to_a_rival_in_its_seat(seed):
     asked, said = story.ask("f0", Story.context(100), hop_limit=0), listen(story)
     asked.hop_limit = 8
     (query,) = story.asked
-    ask = Ask(1, 7, ROAD & SLOT_MASK, 0, query, keeper=seats[1], expert="eve", for_home=True)
+    ask = Ask(1, 7, ROAD & SLOT_MASK, query, keeper=seats[1], expert="eve", for_home=True)
     tell(story, "f0", "f1", Routed(*seats, 1, ask))
     story.run(1)
     assert asked.visits == ["f0", "f1"]

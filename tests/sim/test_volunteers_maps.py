@@ -3,6 +3,7 @@
 import pytest
 
 from hivewise.lab.sim.story import Story
+from hivewise.model.citymap import CityMap
 from hivewise.routing.params import GRACE_S, UNAIDED_S
 from hivewise.routing.peer import Peer
 from tests.sim.town import any_seed, larger_city, named, road, town
@@ -10,9 +11,22 @@ from tests.sim.town import any_seed, larger_city, named, road, town
 pytestmark = any_seed
 
 
-@pytest.mark.parametrize("first", ["f", "p"], ids=["boxes first", "phones first"])
+either_first = pytest.mark.parametrize("first", ["f", "p"], ids=["boxes first", "phones first"])
+
+
+@either_first
+def test_volunteers_on_another_edition_keep_their_seats_and_vouch(seed, first):
+    story = town(fog=2, phones=4, seed=seed)
+    phones = named(story, "p")
+    for name in named(story, first):
+        story.remap(name, larger_city())
+    assert all(one.vouched for one in story.load(phones, [*map(road, phones)], 2, 2 * GRACE_S))
+    assert [story.status(name).role for name in phones].count("volunteer") == 3
+
+
+@either_first
 def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(seed, first):
-    story, larger = town(fog=2, phones=4, seed=seed), larger_city()
+    story, larger = town(fog=2, phones=4, seed=seed), CityMap(larger_city().segments.values())
     phones = named(story, "p")
 
     def volunteers():
@@ -22,7 +36,9 @@ def test_phones_with_another_map_than_the_boxes_do_not_keep_answers_labelled(see
     for name in named(story, first):
         story.remap(name, larger)
     story.run(UNAIDED_S + 2 * GRACE_S)
-    assert all(one.vouched for one in story.load(phones, [road(name) for name in phones], 20, 2))
+    story.publish("f1", {road(name): 0.5 for name in phones})
+    story.run(1)
+    assert all(one.vouched for one in story.load(["f0"], [*map(road, phones)], 20, 2))
     assert not volunteers()
 
     for name in named(story, "p" if first == "f" else "f"):
@@ -35,7 +51,7 @@ def test_relays_take_over_though_the_last_box_had_another_map(seed):
     phones = named(story, "p")
     for name in phones:
         story.devices[name].settings.seeds[:] = [d.address for d in story.devices.values()]
-    story.remap("f0", larger_city())
+    story.remap("f0", CityMap(larger_city().segments.values()))
     story.run(6 * GRACE_S)
     assert all(story.status(name).role != "volunteer" for name in phones)
     story.kill("f0")
@@ -51,7 +67,7 @@ def test_relays_that_never_had_the_boxes_map_take_over(seed, boxes):
         story.phone(name, {road(name): 0.8}, seeds=["f0"])
     story.settle()
     story.load(relays, [road("p1")], 3, 4 * GRACE_S)
-    assert {story.status(name).role for name in relays} == {"leaf"}
+    assert {story.status(name).role for name in relays} == {"leaf" if boxes > 1 else "volunteer"}
     story.kill(*named(story, "f"))
     story.load(relays, [road("p1")], 3, 5 * GRACE_S)
     assert [story.ask(name, road("p1")).node for name in relays] == ["p1"] * 3

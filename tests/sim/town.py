@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 
 from hivewise.lab.sim.story import Story, grid_city
-from hivewise.model.citymap import CityMap
 from hivewise.model.context import SLOT_BITS
+from hivewise.model.revising import revise
 from hivewise.routing.peer import Peer
 
 any_seed = pytest.mark.parametrize("seed", range(1, 1 + int(os.environ.get("HIVEWISE_SEEDS", 1))))
@@ -106,5 +106,6 @@ def revoke(story, name, at):
 
 
 def larger_city():
-    """The stories' map with more roads. `grid_city(20)` has other roads under the same ids."""
-    return CityMap([*grid_city().segments.values(), *list(grid_city(20).segments.values())[260:]])
+    """The next edition of the stories' map. `grid_city(20)` has other roads under the same ids."""
+    old, more = grid_city(), list(grid_city(20).segments.values())[260:]
+    return revise(old, [*old.segments.values(), *more], edition=1)

@@ -3,7 +3,7 @@
 A restarted keeper catches up from a fellow keeper that kept running. So no batch holds two keepers
 of one zone. The hubs outside a batch should also be a supermajority, or idle phones wake up.
 
-Batches cannot help with a map that changes the zones, since every hub labels while any two differ.
+Batches cannot help with a map that was not built after the last: all label while any two differ.
 """
 
 from collections import defaultdict
@@ -15,7 +15,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.pki.hublist import HubList
 from hivewise.routing.labels import is_quorum, is_supermajority
 from hivewise.routing.params import GRACE_S, TRUST_S, UNAIDED_S
-from hivewise.routing.ring import Ring, Seating, layout_of, seats_in
+from hivewise.routing.ring import Ring, Seating, seats_in
 
 OFF_S: Final = GRACE_S
 """How long each hub should stay stopped. A shorter absence is not counted as a break, so when many
@@ -42,7 +42,7 @@ class Plan(NamedTuple):
 
 def plan_new_map(old: CityMap, new: CityMap, hubs: HubList, down: Collection[str] = ()) -> Plan:
     restart = plan_restart(old, hubs, down)
-    if layout_of(old) == layout_of(new):
+    if old.digest in new.lineage:
         return restart
     everyone = sorted(name for batch in restart.batches for name in batch)
     return Plan([everyone], AFRESH_S, supermajority=False, vouches=False)

@@ -20,10 +20,6 @@ class Names:
         for key in self.keys.get(name, ()):
             self._known[alias(key, zone)] = name
 
-    def is_for_another_zone(self, shown: str, name: str, zone: int) -> bool:
-        keys = self.keys.get(name, ())
-        return shown != name and all(alias(key, zone) != shown for key in keys)
-
     def resolve(self, shown: str, zone: int, among: Iterable[str] | None = None) -> str:
         """The name behind one in a reply about the zone. What is no known alias is left alone.
 

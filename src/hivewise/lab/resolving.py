@@ -10,7 +10,7 @@ import polars as pl
 from hivewise.lab.names import Names
 from hivewise.lab.world import World
 
-_SHOWN = {"name": pl.String, "zone": pl.Int64, "device": pl.String, "question": pl.Int64}
+_SHOWN = {"name": pl.String, "zone": pl.Int64, "device": pl.String}
 
 
 class Resolver:
@@ -49,7 +49,6 @@ class Resolver:
             ),
             zone=self._zone_of(pl.Series(asked.segment)),
             asker=self._devices.gather(asked.device.astype(np.int64)),
-            question=pl.col("question").cast(pl.Int64),
         )
         each = (
             named.lazy()
@@ -64,7 +63,7 @@ class Resolver:
         # Only now, since an alias that was made for one zone may first have been met in another.
         devices = [self._names.resolve(name, zone, ()) for name, zone in shown.iter_rows()]
         shown = shown.with_columns(device=pl.Series(devices, dtype=pl.String))
-        self._note(shown, each)
+        self._shown.append(shown)
         aliases = shown.filter(pl.col("name") != pl.col("device")).unique("name")
         if aliases.is_empty():
             return replies
@@ -74,22 +73,9 @@ class Resolver:
             path.list.join(" "), pl.col("^(node|vouched_by|nearby_node)$").replace(old, new)
         )
 
-    def _note(self, shown: pl.DataFrame, each: pl.LazyFrame) -> None:
-        rows = shown.select("name", "device", "zone").iter_rows()
-        is_odd = pl.Series(
-            [self._names.is_for_another_zone(*row) for row in rows], dtype=pl.Boolean
-        )
-        self._shown.append(shown.filter(~is_odd).with_columns(question=pl.lit(None, pl.Int64)))
-        if is_odd.any():
-            odd = shown.filter(is_odd).lazy().join(each, on=["name", "zone"])
-            self._shown.append(odd.select(*_SHOWN).collect())
-
     def shown(self) -> pl.DataFrame:
-        """Each name that an app was shown for a device other than its own, and in which zones.
-
-        An alias that was made for another zone has a row for each `question` that brought it.
-        """
-        return pl.concat(self._shown).unique().sort("device", "zone", "name", "question")
+        """Each name that an app was shown for a device other than its own, and in which zones."""
+        return pl.concat(self._shown).unique().sort("device", "zone", "name")
 
     def _zone_of(self, segments: pl.Series) -> pl.Series:
         return segments.replace_strict(self._segments, self._zones, default=None).alias("zone")

@@ -34,7 +34,7 @@ from hivewise.pki.identity import Fault, Identity
 from hivewise.pki.revocations import KnownRevocations
 
 MAGIC: Final = b"HW"
-VERSION: Final = 4
+VERSION: Final = 5
 ID_BYTES: Final = 8
 HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16

@@ -5,10 +5,8 @@ from typing import Final
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.model.estimate import Estimate
 from hivewise.routing.interface import MAX_DEADLINE_S, NO_QUERY, Answer, Host
-from hivewise.routing.messages import MAX_BESIDE, Ask, AskReply, unpack
+from hivewise.routing.messages import MAX_BESIDE, OUTDATED, Ask, AskReply, unpack
 from hivewise.routing.neighbour import Neighbour, public_name
-from hivewise.routing.other_calendars import OtherCalendars
-from hivewise.routing.other_maps import OtherMap, number_of
 from hivewise.routing.pressure import ASK, OPINION, Load
 from hivewise.routing.recent import Recent
 from hivewise.routing.summary import OwnSummary
@@ -24,19 +22,17 @@ _CARRIED_S: Final = 3 * MAX_DEADLINE_S
 
 class Answering:
     __slots__ = (
-        "_calendars", "_carried", "_estimates", "_host", "_map", "_name", "_started_at", "_summary",
-        "_turn_at", "_unknown_map", "_visited", "alias_key", "load",
+        "_carried", "_estimates", "_host", "_name", "_started_at", "_summary", "_turn_at",
+        "_visited", "alias_key", "load",
     )  # fmt: skip
 
-    def __init__(self, host: Host, summary: OwnSummary, calendars: OtherCalendars) -> None:
-        self._host, self._summary, self._calendars = host, summary, calendars
+    def __init__(self, host: Host, summary: OwnSummary) -> None:
+        self._host, self._summary = host, summary
         settings = host.settings
         self._name, self._estimates = settings.name, host.model.estimates
         self._visited = None if host.observer is None else host.observer.visited
         self.alias_key = b"" if settings.kind == "fog" else settings.alias_key
         self.load = Load(host.agenda, settings.capacity)
-        self._map = number_of(host.city)
-        self._unknown_map = OtherMap(host.city)
         self._started_at = self._turn_at = host.agenda.now
         self._carried: Recent[bool] = Recent()
         """The queries whose asks have come here. A resend is no second visit."""
@@ -50,8 +46,6 @@ class Answering:
             context not in self._estimates
             or (zone := host.city.zone_of.get(context >> SLOT_BITS)) is None
         ):
-            return None
-        if self._calendars.withholds(context):
             return None
         version = host.model.version_of(context)
         return Answer(self.public(zone), version, self._estimates[context], host.outdated())
@@ -82,30 +76,21 @@ class Answering:
         return ask.resent_ms > 0 and running_s < ask.resent_ms / 1000 + _IN_FLIGHT_S
 
     def answer(self, ask: Ask, link: Neighbour | None) -> AskReply:
-        """`link` is to the hub that brought it, whose map is nearly always its keeper's."""
+        """`link` is to the hub that brought it, unless it was routed here."""
+        if link is not None and link.foreign:
+            return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent")
         if ask.query is not None and ask.run != self._summary.incarnation:
             return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent", self._summary.incarnation)
         if not self.admit_ask(ask):
             unsure = ask.query is not None and self._may_have_had(ask)
             return AskReply(ask.nonce, 0, None, [], ask.keeper, "absent" if unsure else "busy")
-        if ask.map == self._map:
-            return self.reply_to(ask)
-        other = self._unknown_map if link is None or link.other_map is None else link.other_map
-        segment = other.find(ask.road)
-        if segment is None:
-            if other.number is None and link is not None and link.other_map is not None:
-                return AskReply(ask.nonce, 0, None, [], ask.keeper, "busy")  # landmarks are coming
-            return AskReply(ask.nonce, 0, None, [], ask.keeper, "no_road")
-        answer = self.own(segment << SLOT_BITS | ask.slot)
-        # It cannot tell which of its answers share the keeper's zone, so any change ends the lease.
-        return AskReply(ask.nonce, self._summary.stamp, answer, [], ask.keeper)
+        return self.reply_to(ask)
 
     def reply_to(self, ask: Ask) -> AskReply:
-        """For a keeper with this node's map."""
         context = ask.segment << SLOT_BITS | ask.slot
         answer = self.own(context)
-        if answer is not None and answer.outdated:  # no stamp, so that it renews no held answer
-            return AskReply(ask.nonce, 0, answer, [], ask.keeper)
+        if answer is not None and answer.outdated:
+            return AskReply(ask.nonce, OUTDATED, answer, [], ask.keeper)
         beside = self._beside(context) if ask.first and answer is not None else []
         stamp = self._summary.stamps.get(self._host.city.zone_of.get(ask.segment, -1), 0)
         return AskReply(ask.nonce, stamp, answer, beside, ask.keeper)
@@ -119,5 +104,5 @@ class Answering:
         return [
             (c >> SLOT_BITS, c & SLOT_MASK, model.version_of(c), self._estimates[c])
             for c in others[:MAX_BESIDE]
-            if c in self._estimates and not self._calendars.withholds(c)
+            if c in self._estimates
         ]

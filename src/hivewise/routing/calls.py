@@ -16,7 +16,7 @@ from hivewise.links.agenda import Agenda, Timer, cancel
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context
 from hivewise.routing.interface import Answer, Outcome, Reason, Step
 from hivewise.routing.labels import near, pass_on
-from hivewise.routing.messages import InformedQuery, Query, Reply, Road, pack_seats
+from hivewise.routing.messages import InformedQuery, Query, Reply, pack_seats
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import Way
 from hivewise.routing.params import LAST_RESORT_S, LEASE_S
@@ -78,8 +78,6 @@ class Call:
         self.id, self.context, self.zone = query_id, context, zone
         self.salt = 0
         self.exit: int | None = None
-        self.road: Road | None = None
-        """The asker's, if this hub's map has another version of it, and so only passes it on."""
         self.deadline, self.hops_left = deadline, hops_left
         self.visited = visited
         """Every other node that was sent it."""
@@ -144,8 +142,7 @@ class Call:
                 explain,
             )
             query.salt, query.exit = self.salt, self.exit
-            if link.other_map is not None:
-                query.road = self.road or link.other_map.describe(context >> SLOT_BITS)
+            query.register = link.unconfirmed_register
             if isinstance(query, InformedQuery):
                 query.answer = self.known
             if self.avoid:

@@ -28,6 +28,7 @@ from hivewise.routing.neighbours import Links
 from hivewise.routing.next_hop import FILLING, KEEPS, Way
 from hivewise.routing.params import EPOCH_S, KEEP_ALIVE_S, PRESENT_S, PROBE_S, REFRESH_S
 from hivewise.routing.phone.homes import Homes
+from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import NOTHING
 
 _DUTY_S: Final = 0.2
@@ -41,11 +42,14 @@ class _Hearsay(Mesh):
         nobody = m.Member(0, 0, "", 0, hub.session.address, 0, b"")
         super().__init__(host, links, Directory(host, links, nobody, []), [], True)
         self._homes, self._hub = homes, hub
+        self._first_revision = revision_of(host.city)
+        """Its copy of the table may lack any road that is newer."""
         self.orders, self._ordered_at = m.Orders(0, NOTHING, [], False, b"", 0), -inf
 
     def obey(self, orders: m.Orders) -> None:
         self.orders, self._ordered_at = orders, orders.clock_ms / 1000
         self._unbroken, self.agreed_list = m.unpack_seats(orders.unbroken), 1 << 62
+        self.oldest_revision = min(orders.oldest_revision, self._first_revision)
 
     def catch_up_with_clock(self) -> None:
         self.prompt = self.trust.steady = deputy_is_steady(
@@ -95,7 +99,10 @@ class _Deputising(Serving):
         zone, hub, reply = self._keeper.zones.get(query.zone), self.way.link, None
         onward = query.hops_left > 0 and hub.usable and query.in_time(self.way)
         onward = onward and hub.public(query.zone) not in query.visited
-        if zone is not None and (self._keeper.sure(zone) or not onward):
+        # A hub with a later map has dropped the offers for any road that it has retired.
+        outdated = hub.revision > revision_of(self._host.city)
+        known = not outdated or self._keeper.table.is_offered(query.context)
+        if zone is not None and known and (self._consulting.sure(query) or not onward):
             self._consulting.begin(query)
             reply = self._consulting.consult(query)
             if reply is None and not onward:

@@ -9,7 +9,6 @@ import msgspec
 
 from hivewise.links.agenda import Agenda
 from hivewise.links.wire import Address, Wire
-from hivewise.model.calendar import Dating, ZoneClock
 from hivewise.model.citymap import CityMap
 from hivewise.model.consensus import Consensus
 from hivewise.model.context import Context
@@ -97,6 +96,7 @@ class Outcome(msgspec.Struct, gc=False):
     best_confidence: float | None = None
     """Beside a degraded answer: the highest offer that its keeper or its asker knows of."""
     nearby_disputed: bool = False
+    deposited: bool = False
 
 
 class AlreadyInitialised(Exception):
@@ -149,35 +149,6 @@ class Shelf:
         saved()
 
 
-class Dates(Protocol):
-    """How the node dates its trips and questions."""
-
-    own: Dating
-    boxes: dict[str, Dating]
-    """The other boxes', as each was last heard. It outlasts a new map and a restart."""
-
-    def clock(self) -> ZoneClock:
-        """That of its own zone."""
-
-    def is_alias(self, zone: str, clock: ZoneClock) -> bool:
-        """Whether that is a name which it does not know for its own clock."""
-
-    def note(self, box: str, dating: Dating) -> None:
-        """Puts it among `boxes`."""
-
-    def forget(self, box: str) -> None:
-        """Drops its vote."""
-
-    def elect(self, present: list[Dating], away: list[Dating]) -> set[Dating]:
-        """How most of them date each moment. There are several ways where they are evenly split."""
-
-    def follow(self, leading: tuple[Dating, ...]) -> None:
-        """These now lead among the hubs. With none, its own does."""
-
-    def misleads(self, context: Context) -> bool:
-        """Whether its answer would be another by one of those."""
-
-
 @dataclass(slots=True)
 class Host:
     """All that a router is given."""
@@ -199,8 +170,6 @@ class Host:
     """How long ago `memory` was saved, by the wall clock."""
     running_s: float = 0.0
     """How long the node has already run, if this router takes over from another."""
-    dates: Dates | None = None
-    """None in a simulation, whose nodes all date alike."""
     outdated: Callable[[], bool] = lambda: False
     """Whether the model dates its trips by a calendar that the city no longer has."""
     shelf: Shelf = field(default_factory=Shelf)

@@ -11,15 +11,13 @@ import msgspec
 from msgspec import Meta
 
 from hivewise.model.aliases import ALIAS_MARK
-from hivewise.model.calendar import Dating, ZoneClock
 from hivewise.model.citymap import ZONES
 from hivewise.model.context import SLOTS, Context
 from hivewise.model.estimate import Consensus, Estimate
-from hivewise.model.same_road import MOST_TWINS, Twin
 from hivewise.pki.hublist import MAX_SEATS, SERVED_DAYS
 from hivewise.routing.interface import MAX_HOP_LIMIT, Answer, Reason, Step
 from hivewise.routing.packing import Offers as Offers
-from hivewise.routing.packing import Ranks, confidence_of, confidences, unpack_ranks
+from hivewise.routing.packing import Ranks, confidence_of, unpack_ranks
 from hivewise.routing.packing import pack as pack
 from hivewise.routing.packing import unpack as unpack
 
@@ -35,9 +33,9 @@ MAX_EPOCHS: Final = 4
 MAX_REFERRED: Final = 6
 MAX_STOPS: Final = 9
 MAX_CHECKED: Final = 16
-MAX_LANDMARKS: Final = 64
-MAX_LEADING: Final = 8
-MAX_OFFSET: Final = 1 << 30
+MAX_LINEAGE: Final = 16
+OUTDATED: Final = 1
+"""The stamp of an answer by an outdated calendar. It renews no other."""
 MAX_CLOCK_MS: Final = 1 << 50
 MAX_MS: Final = 1 << 40
 
@@ -59,6 +57,7 @@ Salt: TypeAlias = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 """The bits in which a query's id differs from its app's, under which visits are recorded."""
 Hops: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_HOP_LIMIT)]
 Key: TypeAlias = Annotated[bytes, Meta(max_length=32)]
+Register: TypeAlias = Annotated[str, Meta(max_length=32)]
 Path: TypeAlias = Annotated[list[str], Meta(max_length=MAX_HOP_LIMIT + 1)]
 Homes: TypeAlias = Annotated[list[str], Meta(max_length=MAX_HOMES)]
 _OCTET: Final = r"(25[0-5]|(2[0-4]|1[0-9]|[1-9])?[0-9])"
@@ -68,8 +67,6 @@ Dialable: TypeAlias = tuple[
     Annotated[str, Meta(pattern=_NUMERIC_HOST, max_length=45)],
     Annotated[int, Meta(ge=1, le=65535)],
 ]
-_Metres: TypeAlias = Annotated[int, Meta(ge=-MAX_OFFSET, le=MAX_OFFSET)]
-Offset: TypeAlias = tuple[_Metres, _Metres]
 Range: TypeAlias = tuple[Zone, Zone]
 """The zones from the first up to but not including the second, going round the ring."""
 
@@ -94,20 +91,13 @@ class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pass
 
 
-class Road(Part, frozen=True):
-    """A segment as the sender's map has it. On another map its id may name another road."""
+class MapName(Part, frozen=True):
+    """Enough to tell whether two nodes mean the same roads by their ids."""
 
-    segment: int
-    from_node: int
-    to_node: int
-    x: float
-    y: float
-    length_m: float
-    geographic: bool
-    before: Offset | None = None
-    after: Offset | None = None
-    """From its midpoint to that of a road at its start, and at its end. They show its direction."""
-    twins: Annotated[tuple[Twin, ...], Meta(max_length=MOST_TWINS)] = ()
+    register: Register
+    revision: Count
+    lineage: Annotated[list[Count], Meta(max_length=MAX_LINEAGE)]
+    """Checksums of this map and of those that it was built after, the latest first."""
 
 
 class Member(Part, frozen=True):
@@ -124,8 +114,6 @@ class Member(Part, frozen=True):
     """Empty for a fog box, which goes by its name."""
     standbys: Annotated[tuple[tuple[Count, Dialable], ...], Meta(max_length=MAX_STANDBYS)] = ()
     """Its strongest phones that are willing to be hubs, each after its capacity."""
-    map: Count = 0
-    """Its map's digest, as a number."""
 
 
 class Epoch(Part, frozen=True):
@@ -141,6 +129,8 @@ class Epoch(Part, frozen=True):
     troubled: Folded = b""
     """Hubs that keep phones out, or are behind with offers for any keeper."""
     other_maps: bool = False
+    """Whether two hubs that are linked are foreign to each other."""
+    oldest_revision: Count = 0
 
 
 class Report(Part, frozen=True):
@@ -189,7 +179,6 @@ class Memory(Part, frozen=True):
     members: list[Member] = []
     agents: Homes | None = []
     """The hubs that may still hold its summary. None if it cannot tell."""
-    boxes_map: str = ""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
@@ -212,8 +201,8 @@ class Query(Message, tag=1):
     avoid: Seats = b""
     """Hubs that are left to the asker's try on another side of a cut."""
     salt: Salt = 0
-    road: Road | None = None
-    """Unless the receiver is known to have the same map."""
+    register: Register = ""
+    """The sender's, unless it knows that the receiver shares its ids."""
     exit: int | None = None
     """The road that the rider will take next."""
 
@@ -264,8 +253,6 @@ class Ask(Message, tag=4):
     nonce: int
     segment: int
     slot: Slot
-    map: Count
-    """The keeper's. An expert with another goes by `road`, and not by `segment`."""
     query: int | None = None
     """The query that started it and waits for it, of which it is then a hop."""
     opinion: bool = False
@@ -284,7 +271,6 @@ class Ask(Message, tag=4):
     for_home: bool = False
     """Whether the expert is a volunteer and its own home. No rival for its seat is sent it."""
     salt: Salt = 0
-    road: Road | None = None
     run: Count = 0
     """With a `query`, the expert's incarnation. A later one would not know if a copy had come."""
 
@@ -297,9 +283,8 @@ class AskReply(Message, tag=5):
     beside: Annotated[list[tuple[int, Slot, int, Estimate]], Meta(max_length=MAX_BESIDE)] = []
     """Other answers in the zone, each as segment, slot, version and estimate."""
     keeper: Seat | None = None
-    refusal: Literal["busy", "absent", "idle", "no_road"] | None = None
-    """With `idle` a home has passed the ask on, but the expert's radio has yet to be paged.
-    With `no_road` the expert cannot find the road on its map, which withdraws no offer."""
+    refusal: Literal["busy", "absent", "idle"] | None = None
+    """With `idle` a home has passed the ask on, but the expert's radio has yet to be paged."""
     run: Count = 0
     """The expert's incarnation, if the ask was for another."""
 
@@ -310,8 +295,7 @@ class AskReply(Message, tag=5):
 class Hello(Message, tag=6):
     """Sent first, and again when any of it changes."""
 
-    map: str
-    layout: Count
+    map: MapName
     revocations: bytes
     capacity: Count
     address: Dialable | None
@@ -319,26 +303,6 @@ class Hello(Message, tag=6):
     """Whether it would be a hub if asked."""
     list_number: Count = 0
     member: Member | None = None
-    dating: Dating | None = None
-    leading: Annotated[tuple[Dating, ...], Meta(max_length=MAX_LEADING)] = ()
-    """From a hub: its own, and the winners of the hubs' vote unless that is its own alone."""
-    clock: ZoneClock | None = None
-    """Of the zone in its `dating`."""
-    from_boxes: Count = 0
-    """From a volunteer: 2 if `leading` is from a box that it is linked to, and 1 if it was."""
-    word_ms: Milliseconds = 0
-    """Since it last heard from the source of that."""
-
-
-class Landmarks(Message, tag=52):
-    """A sample of the sender's map, for a peer with another. It shows a change of coordinates."""
-
-    map: Count
-    shape: Count
-    """A checksum of every segment's id, junctions and length."""
-    roads: Annotated[list[Road], Meta(max_length=MAX_LANDMARKS)]
-    free_flow_s: Annotated[list[float], Meta(max_length=MAX_LANDMARKS)] = []
-    """Of each of those roads."""
 
 
 class Goodbye(Message, tag=7):
@@ -365,8 +329,6 @@ class Summary(Message, tag=9):
     """The version that this home should hold from an earlier link, if this only adds to it."""
     shown: list[Zone] = []
     """Where keepers may have its offers from another agent."""
-    roads: list[Road] = []
-    """Those of these offers, if the home has another map."""
     coming: list[Zone] = []
     """Those of the parts that are to follow. On a slow link they may take longer than a grace."""
 
@@ -503,6 +465,8 @@ class Orders(Message, tag=42):
     unbroken: Seats
     """The homes that would tell of a change in good time."""
     load: Percent
+    oldest_revision: Count = 0
+    """The hub is not sure of any road that is newer."""
 
 
 Lent: TypeAlias = tuple[int, Slot, int, Estimate | None]
@@ -649,6 +613,8 @@ class CatchUp(Message, tag=18):
     """Each with how long the sender has kept it, and how long it must wait to be sure."""
     blank: list[Zone] = []
     """Of those, the ones for which it has just restarted, and wants the offers in any case."""
+    revision: Count = 0
+    """A keeper with a later one has dropped the offers for roads that the sender still has."""
 
 
 class Handover(Message, tag=19):
@@ -660,6 +626,8 @@ class Handover(Message, tag=19):
     cut_offs: Offers
     """Those that have fallen."""
     standing: Ranks = []
+    revisions: Annotated[list[tuple[Count, Milliseconds]], Meta(max_length=MAX_LINEAGE)] = []
+    """Those that some hub has lately had, each with how long newer roads stay in doubt."""
 
 
 class NewRuns(Message, tag=51):
@@ -688,7 +656,7 @@ ON_LINKS: Final[tuple[type, ...]] = (
     Query, InformedQuery, Reply, Working, Ask, AskReply, Hello, Goodbye, Revoked, Summary,
     SummaryAck, View, NetworkAge, Advise, Advice, Recruit, Heartbeat, Sync, Members, Routed,
     Appoint, Duty, Orders, Loan, Refer, Acting, Handover, Deliver, CallBack, CalledBack,
-    Watching, OtherHomes, Restarted, Landmarks,
+    Watching, OtherHomes, Restarted,
 )  # fmt: skip
 SILENT: Final[frozenset[type]] = frozenset((Query, Working, Ask, Heartbeat))
 """The frequent messages that have no field for what a device knows."""
@@ -750,5 +718,5 @@ def _ranked(ranks: Ranks) -> Iterator[tuple[str | None, Context, int]]:
 
 def _offered(whose: str | None, packed: list[Offers]) -> Iterator[tuple[str | None, Context, int]]:
     for offers in packed:
-        for context, value in confidences(offers).items():
+        for context, value in unpack(offers).items():
             yield whose, context, value

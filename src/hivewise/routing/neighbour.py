@@ -8,7 +8,6 @@ from hivewise.links.shared import Shared
 from hivewise.links.wire import Session
 from hivewise.model.aliases import alias
 from hivewise.routing.messages import Hello, Member
-from hivewise.routing.other_maps import OtherMap
 
 UNUSABLE: Final = 10.0
 UNTRUSTED: Final = 0.3
@@ -28,9 +27,10 @@ def public_name(name: str, alias_key: bytes, zone: int) -> str:
 
 class Neighbour(Link):
     __slots__ = (
-        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault", "gap_s",
-        "hello", "late", "layout", "leaving", "linked", "load", "load_at", "member", "other_map",
-        "phones", "retest_at", "seat", "spares", "steady", "trusted", "turn_at", "usual_rtt_s",
+        "alias_key", "answered_at", "answers_since", "beat_at", "calls", "deputy", "fault",
+        "foreign", "gap_s", "hello", "late", "leaving", "linked", "load", "load_at", "member",
+        "phones", "retest_at", "seat", "spares", "steady", "trusted", "turn_at",
+        "unconfirmed_register", "usual_rtt_s",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -38,9 +38,10 @@ class Neighbour(Link):
         self.alias_key = b"" if session.role == "fog" else session.alias_key
         # Written by `Links`
         self.hello: Hello | None = None
-        self.layout = -1
-        self.other_map: OtherMap | None = None
-        """Set unless it is known to have this node's map."""
+        self.foreign = False
+        """Whether its greeting has shown that its ids may name other roads."""
+        self.unconfirmed_register = ""
+        """This node's own, unless that greeting has shown otherwise. Queries carry it."""
         self.member: Member | None = None
         """Set if it says that it is a hub, and its certificate allows that."""
         # Written by the node's role
@@ -73,6 +74,11 @@ class Neighbour(Link):
     @property
     def usable(self) -> bool:
         return self.open and self.suspect_since is None
+
+    @property
+    def revision(self) -> int:
+        """Of its map, once it has greeted."""
+        return 0 if self.hello is None else self.hello.map.revision
 
     def may_reach(self, seat: int) -> bool:
         linked, byte, bit = self.linked, seat // 8, seat % 8

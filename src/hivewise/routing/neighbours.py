@@ -7,11 +7,10 @@ import msgspec
 from hivewise.links.endpoint import Endpoint
 from hivewise.links.wire import Address
 from hivewise.routing.interface import Host
-from hivewise.routing.messages import Goodbye, Hello, Landmarks, Member, Members, Revoked
+from hivewise.routing.messages import Goodbye, Hello, Member, Members, Revoked
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.other_calendars import OtherCalendars
-from hivewise.routing.other_maps import OtherMaps
-from hivewise.routing.ring import layout_of
+from hivewise.routing.revisions import is_foreign, name_of
+from hivewise.routing.ring import FIRST_LISTED
 
 _GATHER_S: Final = 0.5
 _REVOCATIONS: Final = 16
@@ -39,10 +38,7 @@ class Role(Protocol):
 
 
 class Links:
-    __slots__ = (
-        "_host", "_replaced", "_telling", "all", "boxes_map", "calendars", "endpoint", "maps",
-        "member", "role", "willing",
-    )  # fmt: skip
+    __slots__ = ("_host", "_replaced", "_telling", "all", "endpoint", "member", "role", "willing")
     role: Role
 
     def __init__(self, host: Host) -> None:
@@ -56,9 +52,6 @@ class Links:
         if host.observer is not None:
             self.endpoint.on_link = host.observer.linked
         self.all = self.endpoint.links
-        self.maps, self.calendars = OtherMaps(host.city), OtherCalendars(host)
-        self.boxes_map = ""
-        """The digest of the map of the last box that greeted this node, if any has."""
         self.member: Member | None = None
         """This node's own, while it is a hub."""
         self.willing = settings.address is not None and (settings.relay or settings.kind == "fog")
@@ -77,7 +70,6 @@ class Links:
         if link.open:
             link.send(Goodbye())
             self.endpoint.close(link)
-            self._compare_calendars(link)
             self.role.parted(link)
 
     def close_all(self) -> None:
@@ -116,17 +108,10 @@ class Links:
     def _hello(self) -> Hello:
         host, settings = self._host, self._host.settings
         revocations = host.wire.revocations.digest()
-        hello = Hello(
-            host.city.digest, layout_of(host.city), revocations, settings.capacity,
-            settings.address, self.willing, host.hubs.current.number, self.member,
+        return Hello(
+            name_of(host.city), revocations, settings.capacity, settings.address, self.willing,
+            host.hubs.current.number, self.member,
         )  # fmt: skip
-        if self.member is not None:
-            self.calendars.tell(hello)
-        return hello
-
-    def _compare_calendars(self, link: Neighbour) -> None:
-        if self.calendars.heard(link, self.member is not None) and self.member is not None:
-            self._host.agenda.at(self._host.agenda.now, self.greet_all)
 
     # What the endpoint reports
 
@@ -138,13 +123,12 @@ class Links:
             link.rtt_s, link.fault = old.rtt_s, old.fault  # a new link makes no slow peer fast
         link.twice = phones == 2  # a resend there would take a third of the deadline
         link.window = link.window if phones else _FOG_WINDOW
-        link.other_map = self.maps.unknown
+        link.unconfirmed_register = self._host.city.register
         link.send(self._hello())
         self.role.linked(link)
 
     def unlinked(self, link: Neighbour) -> None:
         self._replaced = link if link.suspect_since is None else None
-        self._compare_calendars(link)
         self.role.parted(link)
 
     def suspected(self, link: Neighbour) -> None:
@@ -160,16 +144,11 @@ class Links:
         hello.willing &= role != "phone" and hello.address is not None
         own = member is not None and (member.name, member.alias_key) == (link.name, link.alias_key)
         news = link.hello is not None and link.hello.revocations != hello.revocations
-        if hello.map == self._host.city.digest:
-            link.other_map = None
-        elif link.hello is None:  # a node that loads another map ends its links
-            link.send(self.maps.landmarks())
+        link.foreign = is_foreign(self._host.city, hello.map)
+        link.unconfirmed_register = self._host.city.register if link.foreign else ""
+        if link.foreign and member is not None and member.seat < FIRST_LISTED:
+            member = None  # all hubs would label, and no operator can update a rider's phone
         link.hello, link.member = hello, member if own and role != "phone" else None
-        link.layout = hello.layout
-        self._note_map(link)
-        if role == "fog" and link.member is not None:
-            self.boxes_map = hello.map
-        self._compare_calendars(link)
         hubs = self._host.hubs.current
         unlisted = self._host.settings.name not in hubs.seat_of
         if unlisted and link.member is not None and hello.list_number < hubs.number:
@@ -181,15 +160,6 @@ class Links:
         elif news:
             link.send(self._hello())  # so that it sends what this node lacks
         self.role.greeted(link)
-
-    def on_landmarks(self, link: Neighbour, landmarks: Landmarks) -> None:
-        if link.other_map is not None:
-            link.other_map = self.maps.with_landmarks(landmarks)
-            self._note_map(link)
-
-    def _note_map(self, link: Neighbour) -> None:
-        if link.member is not None and link.other_map is not self.maps.unknown:
-            self.maps.of_hubs = link.other_map
 
     def on_goodbye(self, link: Neighbour, goodbye: Goodbye) -> None:
         link.leaving = True

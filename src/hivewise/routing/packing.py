@@ -2,13 +2,9 @@
 
 A *rank* is a confidence with six more bits that break ties, so that a crowd of equal offers has
 only a few experts. An offer is held back if its rank is under its context's cut-off.
-
-An offer has a *mark* above its confidence: its road's length, or that the road is in doubt. Hubs
-pass offers by id, and while a map with new lengths goes out, only the mark tells which road it is.
 """
 
 from collections.abc import Iterable
-from math import log
 from struct import Struct
 from typing import Final, TypeAlias
 
@@ -18,60 +14,26 @@ MAX_AGE_S: Final = 1.0
 """A keeper sends cut-offs that it worked out no longer ago than this."""
 
 Offers: TypeAlias = bytes
-"""Contexts with a marked confidence for each, packed: hubs hold millions that they never read."""
+"""Contexts with a confidence for each, packed: hubs hold millions that they never read."""
 Ranks: TypeAlias = list[tuple[int, bytes]]
-"""By segment: two bytes for each slot, then two for each one's cut-off, or 0 if it has none. For an
-agent two more follow, with the mark of the keeper's road."""
-CONFIDENCE: Final = 1023
-"""The bits of an offer that are not its mark."""
-IN_DOUBT: Final = (1 << 14) - 1
-RESURVEY: Final = 52
-"""Between the marks of two lengths that count as one road's: 5%, or 2 m on a road under 40 m."""
-_SHORT_M: Final = 40
-_OFFER: Final = Struct("!qQ")
+"""By segment: two bytes for each slot, then two for each one's cut-off, or 0 if it has none."""
+_OFFER: Final = Struct("!qHH")
+"""Segment, slot and confidence."""
 _RANKS: Final = [Struct(f"!{count}H") for count in range(2 * SLOTS + 1)]
 
 
 def pack(offers: Iterable[tuple[Context, int]]) -> Offers:
-    return b"".join(
-        [_OFFER.pack(c >> SLOT_BITS, value << SLOT_BITS | c & SLOT_MASK) for c, value in offers]
-    )
+    return b"".join([_OFFER.pack(c >> SLOT_BITS, c & SLOT_MASK, value) for c, value in offers])
 
 
 def unpack(offers: Offers) -> dict[Context, int]:
-    """With their marks. Leaves out whatever no honest peer would have packed."""
+    """Leaves out whatever no honest peer would have packed."""
     rows = _OFFER.iter_unpack(offers[: len(offers) - len(offers) % _OFFER.size])
     return {
-        segment << SLOT_BITS | rest & SLOT_MASK: rest >> SLOT_BITS
-        for segment, rest in rows
-        if rest & SLOT_MASK < SLOTS and 0 < rest >> SLOT_BITS & CONFIDENCE <= 1000
+        segment << SLOT_BITS | slot: confidence
+        for segment, slot, confidence in rows
+        if slot < SLOTS and 0 < confidence <= 1000
     }
-
-
-def confidences(offers: Offers) -> dict[Context, int]:
-    return {context: offer & CONFIDENCE for context, offer in unpack(offers).items()}
-
-
-def mark_of(length_m: float) -> int:
-    """On a scale of thousandths of the length. 0 is for an offer with no mark."""
-    shorts = length_m / _SHORT_M
-    return min(1 + round(1000 * (shorts if shorts < 1 else 1 + log(shorts))), IN_DOUBT - 1)
-
-
-def marked(confidence: int, mark: int) -> int:
-    return mark << 10 | confidence & CONFIDENCE
-
-
-def either(one: int, other: int) -> int:
-    """The more confident of two offers for a context. If their marks differ, it is in doubt."""
-    mark = one >> 10 if one >> 10 == other >> 10 else IN_DOUBT
-    return marked(max(one & CONFIDENCE, other & CONFIDENCE), mark)
-
-
-def misfit(offer: int, mark: int) -> int:
-    """How far the length of an offer's road is from this one. -1 if its road is in doubt."""
-    own = offer >> 10
-    return -1 if own == IN_DOUBT else abs(own - mark) if own and mark else 0
 
 
 def rank_of(confidence: int, incarnation: int) -> int:
@@ -88,17 +50,9 @@ def pack_slots(slots: list[int], ranks: list[int]) -> bytes:
 
 
 def unpack_slots(packed: bytes) -> dict[int, int]:
-    """The mark, if there is one, is under `SLOTS`."""
     count = min(len(packed) // 4, SLOTS)
     numbers = _RANKS[2 * count].unpack_from(packed)
-    slots = dict(zip(numbers[:count], numbers[count:], strict=True))
-    if len(packed) == 4 * count + 2:
-        slots[SLOTS] = _RANKS[1].unpack_from(packed, 4 * count)[0]
-    return slots
-
-
-def with_mark(packed: bytes, mark: int) -> bytes:
-    return packed + _RANKS[1].pack(mark)
+    return dict(zip(numbers[:count], numbers[count:], strict=True))
 
 
 def unpack_ranks(ranks: Ranks) -> dict[Context, int]:
@@ -111,20 +65,12 @@ def unpack_ranks(ranks: Ranks) -> dict[Context, int]:
 
 
 def above(offers: Offers, incarnation: int, cut_offs: dict[int, dict[int, int]]) -> Offers:
-    """Those that the cut-offs, by segment and slot, do not hold back.
-
-    A cut-off says nothing of a road that has another length than its keeper's.
-    """
+    """Those that the cut-offs, by segment and slot, do not hold back."""
     passed: list[bytes] = []
     size = _OFFER.size
     for start in range(0, len(offers) - size + 1, size):
-        segment, rest = _OFFER.unpack_from(offers, start)
+        segment, slot, confidence = _OFFER.unpack_from(offers, start)
         ranks = cut_offs.get(segment)
-        if (
-            ranks is None
-            or rank_of(rest >> SLOT_BITS & CONFIDENCE, incarnation)
-            >= ranks.get(rest & SLOT_MASK, 0)
-            or misfit(rest >> SLOT_BITS, ranks.get(SLOTS, 0)) > RESURVEY
-        ):
+        if ranks is None or rank_of(confidence, incarnation) >= ranks.get(slot, 0):
             passed.append(offers[start : start + size])
     return b"".join(passed)

@@ -26,10 +26,10 @@ from hivewise.routing.hub.role import Hub
 from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
-from hivewise.routing.other_maps import number_of
 from hivewise.routing.params import ENOUGH_HUBS, ROSTER_S
 from hivewise.routing.phone.asking import Asking
 from hivewise.routing.phone.homes import Homes
+from hivewise.routing.revisions import revision_of, turnover_after
 from hivewise.routing.ring import FIRST_LISTED, seating_of
 from hivewise.routing.rosters import roster_of
 from hivewise.routing.summary import OwnSummary
@@ -76,15 +76,12 @@ class Peer:
         self._ready = False
         self._last_memory: bytes | None = None
         self.links = Links(host)
-        self.summary = OwnSummary(host, self.links.calendars.withheld)
-        self.links.calendars.on_change = self._withhold
+        self.summary = OwnSummary(host)
         self._salts = Random(self.summary.incarnation)
-        self.answering = Answering(host, self.summary, self.links.calendars)
+        self.answering = Answering(host, self.summary)
         self.hub: Hub | None = None
         self.deputy: Deputy | None = None
-        memory = _recall(host)
-        self.links.boxes_map = memory.boxes_map
-        self._be_phone(memory)
+        self._be_phone(_recall(host))
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
 
@@ -131,7 +128,6 @@ class Peer:
         term = max([one.term + 1 for one in before], default=0) if seat < FIRST_LISTED else 0
         key = b"" if settings.kind == "fog" else settings.alias_key or settings.name.encode()[:32]
         own = m.Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)
-        own = replace(own, map=number_of(host.city))
         hub = Hub(
             host, links, self.summary, self.answering, own, memory, strangers, self._step_down
         )
@@ -147,8 +143,6 @@ class Peer:
         )
         if host.observer is not None and settings.kind != "fog":
             host.observer.volunteered(True)
-        if seat >= FIRST_LISTED:  # the saved votes count even if no other hub ever greets it
-            links.calendars.recount(is_hub=True)
         hub.start()
 
     def _take_listed_seat(self) -> None:
@@ -165,7 +159,6 @@ class Peer:
         links = self.links
         common: dict[type, Callable[[Neighbour, Any], None]] = {
             m.Hello: links.on_hello,
-            m.Landmarks: links.on_landmarks,
             m.Goodbye: links.on_goodbye,
             m.Revoked: links.on_revoked,
         }
@@ -220,7 +213,9 @@ class Peer:
     def _on_reply(self, link: Neighbour, reply: m.Reply) -> None:
         """Some may be for questions that it sent while it was a phone."""
         if self.asking.pending and reply.id in self.asking.pending:
-            if link.hello is None and self._host.dates is not None:  # it may tell of a new holiday
+            if (
+                link.hello is None
+            ):  # it may tell of another map, or come after word of a new holiday
                 agenda = self._host.agenda
                 agenda.at(agenda.now + _GREETING_S, partial(self._on_reply, link, reply))
             else:
@@ -242,7 +237,7 @@ class Peer:
         link.cast(
             self.answering.answer(ask, link), ask.keeper is not None and ask.query is not None
         )
-        zone = self._host.city.zone_of.get(ask.segment) if link.other_map is None else None
+        zone = self._host.city.zone_of.get(ask.segment)
         if ask.keeper is not None and not ask.opinion and zone is not None:
             detours = self.summary.detours[zone] = self.summary.detours.get(zone, 0) + 1
             if detours == _DETOURS:
@@ -269,18 +264,15 @@ class Peer:
         role.ask(query_id, salt, context, deadline_s, hop_limit, done, explain, exit)
 
     def set_city(self, city: CityMap) -> None:
+        changed = turnover_after(city, revision_of(self._host.city))
         self._host.city = city
+        retired_in = {city.retired[road].zone for road in changed if road in city.retired}
+        if self.hub is not None:
+            self.hub.follow_map(retired_in)
+        if zones := self.summary.follow_map(retired_in):
+            (self.hub or self.homes).published(zones)
 
     def published(self, contexts: Iterable[Context]) -> None:
-        contexts = list(contexts)
-        self.links.calendars.published(contexts)
-        self._offer(contexts)
-
-    def _withhold(self, contexts: list[Context]) -> None:
-        if self._last_memory is None:
-            self._offer(contexts)
-
-    def _offer(self, contexts: list[Context]) -> None:
         if zones := self.summary.published(contexts):
             (self.hub or self.homes).published(zones)
 
@@ -337,12 +329,11 @@ class Peer:
         self._ready |= alone or (joined and role.delivered) or (knows and overdue)
         ready = self._ready and self._last_memory is None
         links = self.links.all.values()
-        hellos = [link.hello for link in links if link.hello is not None]
         gauges: dict[str, float] = {
             "links": len(links),
             "hub_links": sum([link.member is not None for link in links]),
             "suspect_links": sum([not link.usable for link in links]),
-            "other_maps": sum([hello.map != host.city.digest for hello in hellos]),
+            "other_maps": sum([link.foreign for link in links]),
             "pending_queries": len(self.asking.pending),
             "timers": len(host.agenda),
         }
@@ -362,5 +353,4 @@ class Peer:
             )
         name = "leaf" if hub is None else "fog" if settings.kind == "fog" else "volunteer"
         settled = ready and (alone or role.settled)
-        warnings = self.links.maps.warnings()
-        return Status(ready, settled, name, sorted(self.links.all), gauges, counters, warnings)
+        return Status(ready, settled, name, sorted(self.links.all), gauges, counters)

@@ -13,7 +13,7 @@ from functools import lru_cache
 from typing import Final
 from zlib import crc32
 
-from hivewise.model.citymap import LINE, ZONES, CityMap, junctions
+from hivewise.model.citymap import LINE, ZONES, CityMap
 from hivewise.pki.hublist import HubList
 from hivewise.routing.messages import Range
 from hivewise.routing.params import ENOUGH_HUBS, FULL_MESH, GRID, KEEPERS, LIVE_KEEPERS, ROSTER_HUBS
@@ -66,20 +66,6 @@ def draw(seats: list[int], lists: list[int]) -> list[int]:
 def holds(zones: Range, zone: int) -> bool:
     first, end = zones
     return first <= zone < end if first <= end else zone >= first or zone < end
-
-
-_LAYOUTS: Final[dict[str, int]] = {}
-
-
-def layout_of(city: CityMap) -> int:
-    """Equal for maps that put the same segments in the same zones, between the same junctions.
-
-    Hubs pass offers to each other by id, so they must agree on this much.
-    """
-    if city.digest not in _LAYOUTS:
-        roads = [(n, zone, *junctions(city.segments[n])) for n, zone in city.zone_of.items()]
-        _LAYOUTS[city.digest] = crc32(repr(sorted(roads)).encode())
-    return _LAYOUTS[city.digest]
 
 
 class Seating:
@@ -136,8 +122,7 @@ class Ring:
     """The keepers of each zone, as one hub sees them."""
 
     def __init__(self, city: CityMap, seating: Seating, present: int) -> None:
-        self._city, self.seating, self.present = city, seating, present
-        self.zones = city.place_of
+        self.city, self.seating, self.present = city, seating, present
         self._known: dict[int, tuple[list[int], int]] = {}
         """For each zone that was asked about: its keepers, and the seats that decided them."""
 
@@ -173,7 +158,7 @@ class Ring:
 
     def nearest(self, zone: int) -> Iterator[int]:
         """The list's seats, going outward from a zone."""
-        order, places, place = self.seating.order, self.seating.places, self._city.place_of[zone]
+        order, places, place = self.seating.order, self.seating.places, self.city.place_of[zone]
         after = bisect_left(places, place)
         before = after - 1
         for _ in range(min(len(order), FULL_MESH + ENOUGH_HUBS)):
@@ -186,8 +171,8 @@ class Ring:
                 after += 1
 
     def range_of(self, seat: int) -> Range:
-        zones = self._city.zones
-        after = bisect_left(zones, self._city.zone_from(place_of(seat)))
+        zones = self.city.zones
+        after = bisect_left(zones, self.city.zone_from(place_of(seat)))
         before, most = after, len(zones)
         while after - before < most and seat in self.keepers(zones[after % most]):
             after += 1

@@ -16,11 +16,8 @@ from hivewise.routing.messages import (
     pack,
     unpack,
 )
-from hivewise.routing.packing import CONFIDENCE, confidences, mark_of, marked
 
 _MESSAGE_BYTES: Final = 1 << 16
-_MESSAGE_ROADS: Final = 128
-"""A hub with another map looks for each road of a message before it replies to anyone."""
 _DETOUR_WEIGHT: Final = 5000
 """An ask that came by way of a home weighs as much as a few contexts do."""
 _NUDGES: Final = 10
@@ -35,9 +32,8 @@ def rest_tokens(incarnation: int, ack: SummaryAck) -> list[int]:
 
 class OwnSummary:
     __slots__ = (
-        "_city",
-        "_model",
-        "_withheld",
+        "_host",
+        "_off_map",
         "detours",
         "expert_in",
         "homes",
@@ -50,10 +46,10 @@ class OwnSummary:
         "version",
     )  # fmt: skip
 
-    def __init__(self, host: Host, withheld: set[Context]) -> None:
-        self._city, self._model = host.city, host.model
-        self._withheld = withheld
-        """Published, but not offered, since the city would date their trips otherwise."""
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._off_map: set[Context] = set()
+        """Published for roads that this router's map lacks. A later map may have them."""
         self.incarnation = self.stamp = host.random.getrandbits(47)
         self.stamps: dict[int, int] = {}
         """`stamp` as of each zone's latest publication. A change ends the leases on the zone."""
@@ -74,34 +70,42 @@ class OwnSummary:
     def published(self, contexts: Iterable[Context]) -> list[int]:
         """Returns the zones that changed."""
         changed: dict[int, dict[Context, int]] = {}
-        estimates, zone_of = self._model.estimates, self._city.zone_of
+        estimates, city = self._host.model.estimates, self._host.city
         for context in contexts:
-            if (zone := zone_of.get(context >> SLOT_BITS)) is not None:
-                if zone not in changed:
-                    changed[zone] = unpack(self.offers.get(zone, b""))
-                estimate = None if context in self._withheld else estimates.get(context)
-                confidence = round(estimate.confidence * 1000) if estimate else 0
-                mark = mark_of(self._city.segments[context >> SLOT_BITS].length_m)
-                changed[zone][context] = marked(confidence, mark)
+            segment, estimate = context >> SLOT_BITS, estimates.get(context)
+            if (zone := city.zone_of.get(segment)) is None:
+                if estimate is not None:
+                    self._off_map.add(context)
+                if segment not in city.retired:
+                    continue
+                zone, estimate = city.retired[segment].zone, None
+            if zone not in changed:
+                changed[zone] = unpack(self.offers.get(zone, b""))
+            changed[zone][context] = round(estimate.confidence * 1000) if estimate else 0
         self.stamp += bool(changed)
         for zone, offers in changed.items():
-            self.offers[zone] = pack([offer for offer in offers.items() if offer[1] & CONFIDENCE])
+            self.offers[zone] = pack([offer for offer in offers.items() if offer[1]])
             self.stamps[zone] = self.stamp
         if changed:
             self.rest_until = -inf
         return list(changed)
 
-    def parts(self, zones: Iterable[int], other_map: bool = False) -> list[list[ZoneOffers]]:
+    def follow_map(self, retired_in: set[int]) -> list[int]:
+        """Given the zones in which roads have been retired. Returns the zones that changed."""
+        zone_of, waiting, self._off_map = self._host.city.zone_of, self._off_map, set()
+        offered = [c for zone in retired_in for c in unpack(self.offers.get(zone, b""))]
+        retired = [context for context in offered if context >> SLOT_BITS not in zone_of]
+        return self.published(sorted([*waiting, *retired]))
+
+    def parts(self, zones: Iterable[int]) -> list[list[ZoneOffers]]:
         parts: list[list[ZoneOffers]] = [[]]
-        size = roads = 0
+        size = 0
         for zone in zones:
-            if size > _MESSAGE_BYTES or roads > _MESSAGE_ROADS:
+            if size > _MESSAGE_BYTES:
                 parts.append([])
-                size = roads = 0
+                size = 0
             parts[-1].append((zone, self.stamps[zone], self.offers[zone]))
             size += len(self.offers[zone])
-            if other_map:
-                roads += len({context >> SLOT_BITS for context in unpack(self.offers[zone])})
         return parts
 
     def message(self, part: list[ZoneOffers], base: int, first: bool) -> Summary:
@@ -117,6 +121,6 @@ class OwnSummary:
     def weights(self) -> list[tuple[int, int]]:
         """How much it matters to have a home that keeps each zone."""
         zones = self.offers.keys() & (self.expert_in or self.offers)
-        offered = {z: sum(confidences(self.offers[z]).values()) for z in zones}
+        offered = {z: sum(unpack(self.offers[z]).values()) for z in zones}
         weights = [(offered[z] + _DETOUR_WEIGHT * self.detours.get(z, 0), z) for z in zones]
         return [(z, weight) for weight, z in sorted(weights, reverse=True)[:MAX_ADVISED_ZONES]]

@@ -48,7 +48,7 @@ def _whole(run: Run) -> Section:
     offering, late_offers, late_steps = durability.offer_delays(run, offers, observed)
     skew, clocks_apart = clocks.report()
     findings = {
-        "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers, scores),
+        "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers),
         "durability": durability.check(run, observed),
         "warnings": {"late_offer": late_offers, "clocks_apart": clocks_apart},
     }

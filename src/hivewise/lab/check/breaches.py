@@ -1,7 +1,7 @@
 """A run's breaches one by one, so that each can be put down to a known issue or left standing."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -74,20 +74,6 @@ class Breaches:
         ended = int((self._unpooled & ~left).sum())
         self._unpooled &= left
         return +Counter({UNPOOLED: ended})
-
-    def excuse_spells(self, spells: Iterable[tuple[float, float]]) -> Counter[str]:
-        """The poor answers from one time to another."""
-        due_s = self._judge.scores.asked.due_s
-        during = np.zeros(len(due_s), bool)
-        for from_s, to_s in spells:
-            during |= (from_s <= due_s) & (due_s < to_s)
-        return self._excuse_poor(during)
-
-    def hubs_during(self, from_s: float, to_s: float) -> set[str]:
-        size = len(self._run.names)
-        window = np.full(size, from_s), np.full(size, to_s)
-        served = self._judge.journeys.links.hubs.meets(np.arange(size), *window)
-        return {self._run.names[device] for device in np.flatnonzero(served)}
 
     def _with(self, cuts: Sequence[Event]) -> Judge:
         return Judge(Run(self._run.folder, supposed=cuts))

@@ -4,7 +4,6 @@ An ask that a query starts and waits for is part of it, whatever its id. So that
 a fresh answer must come from a node that recorded the query, by links between nodes that did.
 """
 
-from collections.abc import Iterator
 from functools import cached_property
 from typing import Final
 
@@ -17,7 +16,6 @@ from scipy.special import bdtrc
 from hivewise.lab.check.findings import EXAMPLES, Finding, Findings, found
 from hivewise.lab.check.links import Links
 from hivewise.lab.check.lookup import Bools, History
-from hivewise.lab.check.maps import other_zones, read_maps
 from hivewise.lab.check.repeats import LEASE_S
 from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, HOP_LIMIT, Run
 from hivewise.lab.check.scoring import Scores
@@ -192,8 +190,6 @@ class Journeys:
         unexplained = self._from_afar & young & ~self._node_recorded
         window = scores.asked.due_s - scores.age_s, scores.column("replied_s") - scores.age_s
         alone = self._unprompted(unexplained, window, self._run.zones(scores.asked.context))
-        for met, zones in self._other_maps() if alone.any() else ():
-            alone &= ~met | self._unprompted(alone & met, window, zones)
         return found(alone, scores.describe)
 
     def _unprompted(self, among: Bools, window: tuple[Floats, Floats], zones: Ints) -> Bools:
@@ -229,15 +225,6 @@ class Journeys:
         pairs = asked.filter(among).join(stragglers, on=["zone", "node"])
         rows: Ints = pairs.filter(pl.col("due_s").is_between("from_s", "to_s"))["row"].to_numpy()
         return rows
-
-    def _other_maps(self) -> Iterator[tuple[Bools, Ints]]:
-        """For each other map, the replies that met a device with it, and every question's zone."""
-        run, scores, key = self._run, self._scores, ["device", "from_s"]
-        segments = pl.Series(run.world.questions.segment[scores.question])
-        maps = read_maps(run).partition_by(key, as_dict=True)
-        for whose, met in other_zones(run, scores).partition_by(key, as_dict=True).items():
-            zones = segments.replace_strict(maps[whose]["segment"], maps[whose]["zone"], default=-1)
-            yield np.bincount(met["row"], minlength=len(segments)) > 0, zones.to_numpy()
 
     def _unrecorded(self) -> Finding:
         """Nodes on an answer's path that have no record of it. Then the records are incomplete."""

@@ -6,10 +6,8 @@ import numpy as np
 import polars as pl
 
 from hivewise.lab.check.findings import Finding, Findings, listed
-from hivewise.lab.check.maps import other_zones
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.run import Run
-from hivewise.lab.check.scoring import Scores
 from hivewise.model.context import SLOTS
 
 _CLOSE: Final = 2**53 // 1000
@@ -21,7 +19,7 @@ _RARE: Final = 0.03
 _OFTEN: Final = 0.15
 
 
-def check(run: Run, offers: Offers, scores: Scores) -> Findings:
+def check(run: Run, offers: Offers) -> Findings:
     figures = {**offers.figures, **offers.spreads, "count": offers.count}
     rows = pl.DataFrame(
         {
@@ -45,34 +43,23 @@ def check(run: Run, offers: Offers, scores: Scores) -> Findings:
         "figure_links_zones": _telling_figures(rows, [*figures]),
     }
     if run.needs("shown.csv", "the names that riders were shown"):
-        findings |= _names(run, scores)
+        findings |= _names(run)
     return findings
 
 
-def _names(run: Run, scores: Scores) -> Findings:
-    shown = run.read("shown.csv", {"name": str, "zone": int, "device": str}, {"question": int})
+def _names(run: Run) -> Findings:
+    shown = run.read("shown.csv", {"name": str, "zone": int, "device": str})
     boxes = pl.Series(run.names).filter(run.is_fog)
     shown = shown.filter(~pl.col("device").is_in(boxes.implode()))
     names = shown.group_by("name", "device").agg(zones=pl.col("zone").n_unique()).sort("name")
     is_real = pl.col("name").is_in(run.names)
     real, aliases = names.filter(is_real), names.filter(~is_real, pl.col("zones") > 1)
-    if len(aliases):
-        aliases = aliases.join(_of_one_zone(run, scores, shown), on="name", how="anti")
     return {
         "real_name": listed([f"{name} was shown to other riders" for name in real["name"]]),
         "alias_links_zones": listed(
             [f"{device} was {name} in {zones} zones" for name, device, zones in aliases.rows()]
         ),
     }
-
-
-def _of_one_zone(run: Run, scores: Scores, shown: pl.DataFrame) -> pl.DataFrame:
-    """The names that were always shown in one zone, on the world's map or on that of a party."""
-    shown = shown.with_row_index("showing").with_columns(times=pl.len().over("name"))
-    others = other_zones(run, scores, shown.drop_nulls("question")).select("question", "zone")
-    also = shown.drop("zone").join(others, on="question").select(shown.columns)
-    zones = pl.concat([shown, also]).group_by("name", "zone", "times")
-    return zones.agg(pl.col("showing").n_unique()).filter(pl.col("showing") == pl.col("times"))
 
 
 def _telling_versions(rows: pl.DataFrame) -> Finding:

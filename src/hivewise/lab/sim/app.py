@@ -19,6 +19,7 @@ class Question:
     deadline_ms: float = DEADLINE_MS
     hop_limit: int = HOP_LIMIT
     explain: bool = False
+    exit: int | None = None
     replied: bool = False
     """Whether the app has its reply, from the node or from its own timer."""
     node_replied: bool = False
@@ -53,7 +54,13 @@ def ask(network: Network, question: Question) -> None:
         left_s = ends - RETURN_S - network.time_on(question.asker)
         if left_s > 0:
             router.ask(
-                question.id, question.context, left_s, question.hop_limit, done, question.explain
+                question.id,
+                question.context,
+                left_s,
+                question.hop_limit,
+                done,
+                question.explain,
+                question.exit,
             )
 
     if question.asker.state == "down" or question.asker.leaving:

@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 from hashlib import blake2s
-from itertools import product
 from math import inf
 from typing import Final
 from zlib import crc32
@@ -66,7 +65,6 @@ class City:
             for name, kind, capacity, dial in world.devices
         }
         self.names = Names()
-        self._other_zones: set[int] = set()
         for listed, device in zip(world.devices, self.devices.values(), strict=True):
             device.role = listed.role
             self._give_key(device)
@@ -85,14 +83,6 @@ class City:
         disks = len(self.names.keys.get(device.name, ()))
         device.alias_key = blake2s(f"{self.network.seed}/{device.name}/{disks}".encode()).digest()
         self.names.add(device.name, device.alias_key)
-        for zone in self._other_zones:
-            self.names.expect(device.name, zone)
-
-    def expect_aliases(self, zones: set[int]) -> None:
-        """Resolve those of another map's zones too, even under keys that later wipes bring."""
-        self._other_zones |= zones
-        for name, zone in product(self.devices, zones):
-            self.names.expect(name, zone)
 
     def adopt(self, shard: Shard, hold_back: bool = False) -> None:
         """Take on this shard's devices, and train their models."""

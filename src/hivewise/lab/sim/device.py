@@ -21,13 +21,14 @@ class Backup(NamedTuple):
     saved_at: float
     hubs: HubList
     wire_disk: WireDisk
+    shelf: dict[bytes, bytes]
 
 
 class Device(Station):
     __slots__ = (
         "agenda", "backlog", "calls", "city", "clock_s", "hubs", "leaving", "memory", "model",
-        "observer", "restored", "router", "saved_at", "settings", "started_at", "starts", "state",
-        "wakes_at", "wire", "wire_disk",
+        "observer", "outdated", "restored", "router", "saved_at", "settings", "shelf", "started_at",
+        "starts", "state", "wakes_at", "wall_ahead_s", "wire", "wire_disk",
     )  # fmt: skip
     agenda: Agenda
     model: Published
@@ -40,6 +41,11 @@ class Device(Station):
         self.observer: Observer | None = None
         self.city: CityMap | None = None
         """Its own copy of the map, if that differs from the network's."""
+        self.outdated = False
+        """Whether its node knows of a calendar that it has yet to adopt."""
+        self.shelf: dict[bytes, bytes] = {}
+        self.wall_ahead_s = 0.0
+        """How wrong its wall clock is."""
         self.memory = b""
         self.saved_at = self.started_at = 0.0
         """When `memory` was saved, on the network's clock."""
@@ -62,10 +68,12 @@ class Device(Station):
         return self.settings.relay and self.nat is None
 
     def backup(self) -> Backup:
-        return Backup(self.memory, self.saved_at, self.hubs.current, deepcopy(self.wire_disk))
+        files = deepcopy(self.wire_disk), dict(self.shelf)
+        return Backup(self.memory, self.saved_at, self.hubs.current, *files)
 
     def restore(self, backup: Backup) -> None:
         """Its node must be down."""
         self.memory, self.saved_at = backup.memory, backup.saved_at
+        self.shelf = dict(backup.shelf)
         self.hubs = KnownList(backup.hubs, self.hubs.verify, self.hubs.given)
         self.wire_disk, self.restored = deepcopy(backup.wire_disk), True

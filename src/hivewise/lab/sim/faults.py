@@ -16,9 +16,10 @@ from msgspec import structs
 
 from hivewise.lab.sim.city import SEEDS, City
 from hivewise.lab.sim.medium import Conditions
-from hivewise.lab.world import Action, Device, Event
+from hivewise.lab.world import Action, Device, Event, World
 from hivewise.lab.world.blocks import ARROW
 from hivewise.model.citymap import CityMap, Segment
+from hivewise.model.revising import revise
 from hivewise.routing.params import TRUST_S, USUAL_KEEP_ALIVE_S
 
 WEIGHTS: Final = {
@@ -42,7 +43,7 @@ IN_PLOTS: Final = (
     "lost",  # a crash for good
     "retire",  # it is taken off the list, and runs on until the end of the fault
     "switch_off",  # it dies, and at the end of the fault is struck from every list
-    "other_map",  # it reloads with another map, which it keeps if it cannot be a hub
+    "edition",  # these take a new edition, and at the end of the fault all that can be hubs do
     "surge",  # these ask far more than the boxes can serve
 )
 _EVENTS: Final[dict[str, tuple[Action | None, Action | None]]] = {
@@ -131,7 +132,6 @@ class Fault:
     def inject(self, city: City, usual: Conditions | None) -> None:
         """Schedule the part of this fault that is not among the world's events."""
         network = city.network
-        other = other_map(city, f"{self.at_s}") if self.kind == "other_map" else None
         for device in [city.devices[name] for name in self.names]:
             if self.kind == "burst":
                 burst = Conditions(loss=0.6, duplication=0.3, reordering=0.3, straggle_s=1.0)
@@ -147,10 +147,6 @@ class Fault:
             elif self.kind in ("retire", "switch_off"):
                 via, off = city.devices[self.others[0]], self.kind == "switch_off"
                 city.at(self.end_s if off else self.at_s, partial(network.retire, device, via, off))
-            elif self.kind == "other_map":
-                city.at(self.at_s, partial(network.remap, device, other))
-                if device.kind == "fog" or device.may_relay:
-                    city.at(self.end_s, partial(network.remap, device, None))
             elif self.kind == "clock_step":
                 city.at(self.at_s, partial(network.step_clock, device, self.for_s))
             elif self.kind == "starve":
@@ -158,22 +154,20 @@ class Fault:
                 city.at(self.at_s, partial(network.starve, device, stall_s, self.for_s))
 
 
-def other_map(city: City, edition: str) -> CityMap:
-    """It has every road that is asked about or driven, lacks half the others, and has new ones.
+def next_edition(old: CityMap, world: World, random: Random) -> CityMap:
+    """It has every road that is asked about or driven, retires half the others, and has new ones.
 
-    Its midpoints may be corrected, which takes some roads to another zone, or have another origin.
+    Its midpoints may be corrected, or have another origin.
     """
-    world, random = city.world, Random(f"map {city.network.seed} {edition}")
     used = {*world.questions.segment.tolist(), *world.observations.segment.tolist()}
-    roads = [road for road in world.segments if road.segment in used or random.random() < 0.5]
-    first, reach_m = max(world.city.segments) + 1, 1.3 * max(road.x for road in roads)
+    roads = [r for r in old.segments.values() if r.segment in used or random.random() < 0.5]
+    first, reach_m = max([*old.segments, *old.retired]) + 1, 1.3 * max(road.y for road in roads)
     for new in range(first, first + len(world.segments) // 3):
         x, y = random.uniform(0, reach_m), random.uniform(0, reach_m)
         roads.append(Segment(new, new, new + 1, x, y, 250.0, 20.0))
     shift_m = random.choice([0, 200, 200, 100_000])
-    other = CityMap(structs.replace(road, x=road.x + shift_m) for road in roads)
-    city.expect_aliases({other.zone_of[road] for road in used})
-    return other
+    shifted = (structs.replace(road, x=road.x + shift_m) for road in roads)
+    return revise(old, shifted, edition=old.edition + 1)
 
 
 def brief(names: Sequence[str]) -> str:

@@ -23,12 +23,14 @@ from hivewise.node.runtime.driver import BATCH
 from hivewise.node.runtime.reactor import TICK_S
 from hivewise.pki.hublist import KnownList
 from hivewise.pki.seating import LISTED_RELAYS
-from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Status
+from hivewise.routing.interface import Host, Router, RouterFactory, Settings, Shelf, Status
 
 GOODBYE_S: Final = 0.3
 SOCKET_PACKETS: Final = 256
 """How many packets wait for a paused node that has no processor. Later ones are lost."""
 _UPTIME_S: Final = 100_000.0
+_UNIX_S: Final = 1_800_000_000.0
+_COMMIT_S: Final = 0.005
 _INSTANT_S: Final = 0.001
 _ROUNDING_S: Final = 1e-9
 """Added to each wake-up, so that a timer is due on its own node's clock too."""
@@ -36,6 +38,30 @@ _ACTION: Final = -1
 """Marks a queue entry as (when, _ACTION, order, action)."""
 _WAKE: Final = -1
 """Marks a queue entry as (when, device, _WAKE)."""
+
+
+class _Shelf(Shelf):
+    """A write is lost if its node is killed before the commit."""
+
+    def __init__(self, network: "Network", device: Device) -> None:
+        self._network, self._device, self._life = network, device, device.starts
+
+    def read(self) -> dict[bytes, bytes]:
+        return dict(self._device.shelf)
+
+    def write(self, changes: dict[bytes, bytes | None], saved: Callable[[], None]) -> None:
+        at = self._network.time_on(self._device) + _COMMIT_S
+        self._network.at(at, partial(self._commit, dict(changes), saved))
+
+    def _commit(self, changes: dict[bytes, bytes | None], saved: Callable[[], None]) -> None:
+        device = self._device
+        if device.starts == self._life and device.state != "down":
+            for key, value in changes.items():
+                if value is None:
+                    device.shelf.pop(key, None)
+                else:
+                    device.shelf[key] = value
+            self._network.call(device, lambda _: saved())
 
 
 class Network(Medium):
@@ -111,13 +137,19 @@ class Network(Medium):
     def wipe(self, device: Device) -> None:
         """Kill it, empty its disk and enrol it again."""
         self.kill(device)
-        device.memory, device.restored = b"", False
+        device.memory, device.restored, device.shelf = b"", False, {}
         self.enrol(device)
 
     def remap(self, device: Device, city: CityMap | None) -> None:
-        """Give it a map of its own, or the network's again. A running node reloads at once."""
-        device.city = city
-        if device.state == "running" and not device.leaving:
+        """Give it a map of its own, or the network's again.
+
+        A running node takes a later edition as it runs. For any other map it joins again.
+        """
+        old, new, device.city = device.city or self.city, city or self.city, city
+        if old.digest in new.lineage:
+            if not device.leaving:
+                self.call(device, lambda router: router.set_city(new))
+        elif device.state == "running" and not device.leaving:
             self._remember(device, device.router.memory())
             self.call(device, lambda router: router.leave())  # as the real node does
             life = device.starts
@@ -177,6 +209,9 @@ class Network(Medium):
             device.hubs,
             self.now - device.saved_at if device.memory else 0.0,
             self.now - device.started_at,
+            outdated=lambda: device.outdated,
+            shelf=_Shelf(self, device),
+            wall=lambda: _UNIX_S + self.time_on(device) + device.wall_ahead_s,
         )
         if device.processor is not None:
             device.processor.begin(self.now)

@@ -149,9 +149,9 @@ def _busy_start(random: Random, devices: Sequence[Device], at_s: float) -> list[
     return [down, Fault("starve", down.end_s + 0.02, random.uniform(3, UNSTABLE_S), names)]
 
 
-def _other_map(random: Random, devices: Sequence[Device], at_s: float) -> list[Fault]:
+def _edition(random: Random, devices: Sequence[Device], at_s: float) -> list[Fault]:
     pool = _names(devices, random.choice([None, "fog", "phone"])) or _names(devices)
-    return [Fault("other_map", at_s, random.uniform(12, 60), some(random, pool))]
+    return [Fault("edition", at_s, random.uniform(12, 60), some(random, pool))]
 
 
 def _restore(random: Random, devices: Sequence[Device], at_s: float) -> list[Fault]:
@@ -167,7 +167,7 @@ PLOTS: Final[dict[Plot, int]] = {
     _short_cuts: 3,
     _long_cut: 2,
     _busy_start: 2,
-    _other_map: 2,
+    _edition: 2,
     _restore: 2,
 }
 

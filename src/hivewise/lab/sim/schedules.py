@@ -2,9 +2,9 @@
 
 import csv
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise, product
 from math import inf
 from pathlib import Path
@@ -19,7 +19,7 @@ from hivewise.lab.check.news import NO_OFFERS
 from hivewise.lab.check.run import Run
 from hivewise.lab.sim.city import City
 from hivewise.lab.sim.device import Device as Machine
-from hivewise.lab.sim.faults import Fault, brief, draw_fault, other_map, seeds_of, some
+from hivewise.lab.sim.faults import Fault, brief, draw_fault, next_edition, seeds_of, some
 from hivewise.lab.sim.medium import Conditions
 from hivewise.lab.sim.plots import draw_plot
 from hivewise.lab.sim.simulate import simulate
@@ -77,7 +77,7 @@ class Schedule:
     busy: tuple[str, ...] = ()
     """These are starved as the city first starts."""
     old_maps: tuple[str, ...] = ()
-    """These have another map from the start."""
+    """These start on an older edition than the others."""
     skipped: frozenset[int] = frozenset()
     """The faults, by their places, that are left out in the search for those that matter."""
 
@@ -119,7 +119,7 @@ class Schedule:
         head = f"schedule {self.seed}: {self.boxes} fog boxes, {phones}, {self.seconds:.0f} s"
         head += ", untidy links" * bool(self.usual) + f", speed {self.speed}" * bool(self.speed)
         head += f", busy at the start: {brief(self.busy)}" * bool(self.busy)
-        head += f", on another map: {brief(self.old_maps)}" * bool(self.old_maps)
+        head += f", on an old edition: {brief(self.old_maps)}" * bool(self.old_maps)
         faults = (f"{n:3} {fault}" for n, fault in enumerate(self.faults) if n not in self.skipped)
         return "\n".join([head, *faults])
 
@@ -149,24 +149,24 @@ class Schedule:
                     city.network.starve(device, *_BUSY_START_S)
 
             city.on_start = on_start
-            old_map = other_map(city, "old")
-            for name in self.old_maps:
-                city.devices[name].city = old_map
-
-        maps: dict[float, CityMap] = {}
+            for name in city.devices.keys() - self.old_maps if self.old_maps else ():
+                city.devices[name].city = editions[0]
 
         def script(city: City) -> None:
             for device in city.network.devices:
                 device.conditions = self.usual
             for fault in self.happening:
                 fault.inject(city, self.usual)
-            for at_s in {at_s for at_s, _, _ in self._map_spells()}:
-                maps[at_s] = other_map(city, "old" if at_s == -inf else f"{at_s}")
+            for fault, edition in zip(self._publications(), editions[1:], strict=True):
+                self._roll_out(city, fault, edition)
             if watch is not None:
                 watch(city)
 
         world = Traffic(self.seed, self.devices, self.faults, self.seconds).world(self.happening)
         write_world(world, folder / "world")
+        editions = [next_edition(world.city, world, random := Random(f"editions {self.seed}"))]
+        for _ in self._publications():
+            editions.append(next_edition(editions[-1], world, random))
         run = folder / "run"
         # No measured waits: a seed that found a bug must not change when they are measured again.
         simulate(
@@ -180,32 +180,32 @@ class Schedule:
             speed=self.speed,
         )
         _add_events(run, list(self._other_events()))
-        if maps:
-            _write_maps(run, self._map_spells(), maps, {*world.questions.segment.tolist()})
         return run
 
-    def _map_spells(self) -> list[tuple[float, float, str]]:
-        """From when to when each device has another map. One that cannot be a hub keeps it."""
-        hubs = {device.name for device in self.devices if device.dialable}
-        given = [(-inf, inf, name) for name in self.old_maps]
-        for fault in (fault for fault in self.happening if fault.kind == "other_map"):
-            at_s, names = fault.at_s, fault.names
-            given = [(a, min(b, at_s) if name in names else b, name) for a, b, name in given]
-            given += [(at_s, fault.end_s if name in hubs else inf, name) for name in names]
-        return given
+    def _publications(self) -> list[Fault]:
+        return [fault for fault in self.happening if fault.kind == "edition"]
+
+    def _roll_out(self, city: City, fault: Fault, edition: CityMap) -> None:
+        def hand(machine: Machine) -> None:
+            if machine.city is None or machine.city.edition < edition.edition:
+                city.network.remap(machine, edition)
+
+        for device in self.devices:
+            if device.name in fault.names or device.dialable:
+                at_s = fault.at_s if device.name in fault.names else fault.end_s
+                city.at(at_s, partial(hand, city.devices[device.name]))
 
     def _other_events(self) -> Iterator[tuple[float, str, tuple[str, ...]]]:
-        """The start and the end of each fault that a world's events do not tell, by its name."""
-        if self.old_maps:
-            yield -1.0, "other_map", self.old_maps
+        """The start and the end of each fault that a world's events do not tell, by its name.
+
+        An edition is left out, so that it ends no stable period.
+        """
         for fault in self.happening:
-            if fault.kind in ("retire", "switch_off") or not any(fault.events()):
+            untold = fault.kind in ("retire", "switch_off") or not any(fault.events())
+            if untold and fault.kind != "edition":
                 yield fault.at_s, fault.kind, fault.names
-                ended = fault.names
-                if fault.kind == "other_map":
-                    ended = tuple(n for _, to_s, n in self._map_spells() if to_s == fault.end_s)
-                if ended and fault.kind not in ("roam", "clock_step"):  # these take no time
-                    yield fault.end_s, f"end_{fault.kind}", ended
+                if fault.kind not in ("roam", "clock_step"):  # these take no time
+                    yield fault.end_s, f"end_{fault.kind}", fault.names
 
     def lossy_links(self) -> dict[str, list[Event]]:
         """Each device whose link loses most packets, as if it were cut off for that long."""
@@ -214,15 +214,6 @@ class Schedule:
             for name in fault.names:
                 cuts[name] += _alone(name, fault.at_s, fault.end_s)
         return cuts
-
-    def mixed_maps(
-        self, hubs_during: Callable[[float, float], set[str]]
-    ) -> Iterator[tuple[float, float]]:
-        """When some of those that served as hubs have a map that another has not."""
-        for fault in (fault for fault in self.happening if fault.kind == "other_map"):
-            hubs = hubs_during(fault.at_s, fault.end_s)
-            if 0 < len(hubs & {*fault.names}) < len(hubs):
-                yield fault.at_s, fault.end_s
 
     def mute_phones(self, beside_a_box: bool = False) -> Iterator[Event]:
         """A phone on a side where it knows nobody who can be dialled, as if it were alone there.
@@ -321,10 +312,6 @@ class Schedule:
             (unheard_of, breaches.excuse_unpooled(ways)),
             (unheard_of, breaches.excuse_cuts([*ways, *self.mute_phones(beside_a_box=True)])),
             ("84, phones with nobody to dial", breaches.excuse_cuts([*self.mute_phones()])),
-            (
-                "84, hubs on different maps",
-                breaches.excuse_spells(self.mixed_maps(breaches.hubs_during)),
-            ),
         ):
             known.update({f"{issue}: {kind}": count for kind, count in ended.items()})
         return breaches.findings()
@@ -443,19 +430,6 @@ def _draw_next_s(random: Random, last: Fault) -> float:
     within, around = random.uniform(0, min(last.for_s, 40)), last.for_s + random.uniform(-3, 3)
     later = last.for_s + random.choice([10, 10, 10, TRUST_S]) * random.uniform(0.5, 1.2)
     return last.at_s + max(random.choices([within, around, later], [4, 5, 1])[0], 0)
-
-
-def _write_maps(
-    run: Path,
-    spells: Iterable[tuple[float, float, str]],
-    maps: Mapping[float, CityMap],
-    segments: set[int],
-) -> None:
-    with (run / "other_maps.csv").open("w", newline="", encoding="utf-8") as file:
-        write = csv.writer(file, lineterminator="\n").writerow
-        write(("from_s", "to_s", "device", "segment", "zone"))
-        for (from_s, to_s, name), segment in product(spells, sorted(segments)):
-            write((from_s, to_s, name, segment, maps[from_s].zone_of[segment]))
 
 
 def _add_events(run: Path, events: Sequence[tuple[float, str, tuple[str, ...]]]) -> None:

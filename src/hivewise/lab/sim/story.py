@@ -169,6 +169,8 @@ class Story:
         nat_s: float | None = None,
         relay: bool = True,
         lease_s: float = 1.0,
+        deposit_s: float = 0.0,
+        live: bool = False,
         seeds: Sequence[str] | None = None,
         seconds: float = 60.0,
         city: CityMap | None = None,
@@ -184,7 +186,9 @@ class Story:
             seeds = list(islice((d.name for d in self.network.devices if d.nat is None), 3))
         addresses = [self.devices[seed].address for seed in seeds]
         capacity = capacity or DEFAULT_CAPACITY[kind]
-        settings = Settings(name, kind, capacity, None, addresses, relay, lease_s)
+        settings = Settings(
+            name, kind, capacity, None, addresses, relay, lease_s, deposit_s=deposit_s, live=live
+        )
         device = self.devices[name] = self.network.add(settings, dialable)
         if nat_s is not None:
             device.nat = Nat(nat_s)
@@ -285,6 +289,7 @@ class Story:
         deadline_ms: float = DEADLINE_MS,
         hop_limit: int = HOP_LIMIT,
         explain: bool = False,
+        exit: int | None = None,
     ) -> Asked:
         """Ask without waiting. The result fills in as the story runs."""
         query_id, asked = self.random.getrandbits(63), Asked(self.now, hop_limit)
@@ -299,7 +304,7 @@ class Story:
         asker = self.devices[name]
         ask(
             self.network,
-            Question(query_id, asker, context, on_reply, deadline_ms, hop_limit, explain),
+            Question(query_id, asker, context, on_reply, deadline_ms, hop_limit, explain, exit),
         )
         return asked
 

@@ -56,7 +56,7 @@ class Deputies:
         self, host: Host, mesh: Mesh, keeper: Keeper, catching_up: CatchingUp, leases: Leases,
         riders: Riders, answering: Answering,
     ) -> None:  # fmt: skip
-        self._agenda, self._settings, self._zone_of = host.agenda, host.settings, host.city.zone_of
+        self._agenda, self._settings = host.agenda, host.settings
         self._mesh, self._keeper, self._catching_up = mesh, keeper, catching_up
         self._leases, self._riders, self._answering = leases, riders, answering
         self.all: dict[Neighbour, _Post] = {}
@@ -127,7 +127,6 @@ class Deputies:
             for link in self._riders.willing
             if link.hello and link.usable and link.hello.capacity >= least
             if link not in self.all and link.name not in self._refused
-            if link.other_map is None  # its copy and its loans go by ids
         ]
         last = self._labelling if self._choosy else set[str]()
         return sorted(free, key=lambda one: (one[0].name in last, -one[1]))
@@ -154,7 +153,7 @@ class Deputies:
 
     def on_duty(self, link: Neighbour, duty: m.Duty) -> None:
         now, keeper, mesh = self._agenda.now, self._keeper, self._mesh
-        if link.seat >= 0 and link.other_map is None:  # loans go by ids
+        if link.seat >= 0 and not link.foreign:
             self._fellows[link] = _Post(0, now)
             self._fellows[link].offset_s = duty.clock_ms / 1000 - now
         if (post := self.all.get(link)) is None:
@@ -175,8 +174,11 @@ class Deputies:
         due = [number for number in unsure if keeper.sure(keeper.zones[number])]
         unbroken = m.pack_seats(mesh.telling())
         link.send(
-            m.Orders(duty.clock_ms, keeper.range, unsure, mesh.trust.steady, unbroken, mesh.load)
-        )
+            m.Orders(
+                duty.clock_ms, keeper.range, unsure, mesh.trust.steady, unbroken, mesh.load,
+                mesh.oldest_revision,
+            )
+        )  # fmt: skip
         if due and not self._agenda.behind:
             post.copied.update({number: keeper.zones[number].tenure for number in due[:_ZONES]})
             link.send(self._hand_over(due[:_ZONES]))
@@ -222,33 +224,35 @@ class Deputies:
 
     # Loans
 
-    def on_query(self, link: Neighbour, context: Context) -> None:
+    def on_query(self, link: Neighbour, context: Context, zone: int) -> None:
         """A deputy lacked something of this row. What the hub lacks too will follow."""
         row = self._keeper.table.rows.get(context)
         if row is None:
             return
         for _, _, holding in row.entries[:EXPERTS]:
             if holding.expert.name == self._settings.name:
-                ask = m.Ask(0, context >> SLOT_BITS, context & SLOT_MASK, 0, first=True)
-                zone = self._zone_of[ask.segment]
+                ask = m.Ask(0, context >> SLOT_BITS, context & SLOT_MASK, first=True)
                 self._leases.hold_own(holding, context, zone, self._answering.reply_to(ask))
             if context in holding.answers:
                 fresh = self._agenda.now < holding.asked_at + self._settings.lease_s
-                self._lend([link], holding, context, fresh and holding is row.entries[0][2])
+                self._lend([link], holding, zone, context, fresh and holding is row.entries[0][2])
 
     def _fetched(self, fetch: Fetch) -> None:
         if self._serving or self._fellows:
             seats = self._mesh.ring.keepers(fetch.zone)
             fellows = [link for link in self._fellows if link.seat in seats]
-            self._lend(self._serving + fellows, fetch.holding, fetch.context, fetch.first)
+            links = self._serving + fellows
+            self._lend(links, fetch.holding, fetch.zone, fetch.context, fetch.first)
 
     def on_loan(self, link: Neighbour, loan: m.Loan) -> None:
-        wanted = link.seat >= 0 and link.other_map is None and self._serving
+        wanted = link.seat >= 0 and not link.foreign and self._serving
         holding = self._leases.borrow(loan) if wanted else None
         if holding is not None:
             self._send(self._serving, holding, loan.zone, loan.answers)
 
-    def _lend(self, links: list[Neighbour], holding: Holding, context: Context, more: bool) -> None:
+    def _lend(
+        self, links: list[Neighbour], holding: Holding, zone: int, context: Context, more: bool
+    ) -> None:
         """With `more`, the latest answers that came beside it go too."""
         held = holding.answers
         beside = [c for c in islice(reversed(held), more * m.MAX_LENT) if c != context]
@@ -259,7 +263,7 @@ class Deputies:
             for c, one in [(c, held[c]) for c in [context, *beside][: m.MAX_LENT] if c in held]
             if one is None or not one.outdated
         ]
-        self._send(links, holding, self._zone_of[context >> SLOT_BITS], answers)
+        self._send(links, holding, zone, answers)
 
     def _send(
         self, links: list[Neighbour], holding: Holding, zone: int,

@@ -22,11 +22,12 @@ from hivewise.routing.hub.keeper.leases import Leases
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import MAX_DEADLINE_S, MAX_HOP_LIMIT, Host, Outcome, Reason
-from hivewise.routing.messages import InformedQuery, Query, Reply, Road, Working, unpack_seats
+from hivewise.routing.messages import InformedQuery, Query, Reply, Working, unpack_seats
 from hivewise.routing.neighbour import UNTRUSTED, Neighbour
 from hivewise.routing.next_hop import HOP, KEEPS, RELAYS, Way, choose, score
 from hivewise.routing.pressure import NEW, PASSED_ON, RELAYED, Shares
 from hivewise.routing.recent import Recent
+from hivewise.routing.revisions import revision_of
 
 _FELLOW_RTTS: Final = 3.5
 """Round trips that a query may take from here by a fellow keeper and a home, with some to spare."""
@@ -74,7 +75,7 @@ class Serving:
     ) -> None:  # fmt: skip
         self._agenda, self._random = host.agenda, host.random.random
         self._name, self._lease_s = host.settings.name, host.settings.lease_s
-        self._zone_of, self._estimates = host.city.zone_of, host.model.estimates
+        self._host, self._estimates = host, host.model.estimates
         self._mesh, self._keeper, self._answering = mesh, keeper, answering
         self._load, self._shares = answering.load, Shares(host.agenda, host.settings.capacity)
         self._consulting, self._paths = consulting, paths
@@ -86,7 +87,7 @@ class Serving:
         """The queries, refused or not, that a deputy could have taken."""
         self.judged: dict[tuple[bool, Reason | None], int] = {}
         """The queries that ended here, by whether they had an answer and by label."""
-        self.on_deputy_query: Callable[[Neighbour, Context], None] = lambda link, context: None
+        self.on_deputy_query: Callable[[Neighbour, Context, int], None] = lambda *_: None
         leases.resume = self._resume
 
     def ask(
@@ -100,7 +101,7 @@ class Serving:
         explain: bool,
         exit: int | None,
     ) -> None:
-        agenda, zone = self._agenda, self._zone_of[context >> SLOT_BITS]
+        agenda, zone = self._agenda, self._host.city.zone_of[context >> SLOT_BITS]
         query = Served(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
         )
@@ -115,24 +116,17 @@ class Serving:
             link.recast(body)
         elif (waiting := self.pending.get(query_id)) is not None:
             link.cast((waiting.origin is link and self._interim(waiting)) or Working(query_id))
-        elif message.road is None or link.other_map is None:
-            self._take(link, message, message.segment)
-        elif (segment := link.other_map.find(message.road)) is not None:
-            self._take(link, message, segment)
-        elif link.other_map.number is not None:  # else a resend may find the road
-            rebuilt = link.other_map.has_ends_of(message.road)
-            self._take(link, message, message.road.segment if rebuilt else None, message.road)
+        else:
+            self._take(link, message)
 
-    def _take(
-        self, link: Neighbour, message: Query, segment: int | None, road: Road | None = None
-    ) -> None:
-        """`segment` is the road's id on this hub's map. With `road`, it is not the same here."""
-        agenda, query_id = self._agenda, message.id
-        zone = None if segment is None else self._zone_of.get(segment)
+    def _take(self, link: Neighbour, message: Query) -> None:
+        agenda, query_id, segment, city = self._agenda, message.id, message.segment, self._host.city
+        foreign = link.foreign or (bool(message.register) and message.register != city.register)
+        zone = None if foreign else city.zone_of.get(segment)
         if not self._admit(link, message, zone in self._keeper.zones):
             self.busy += 1
             self._send(link, Reply(query_id, max(self._load.percent, 100), None, "busy"))
-        elif segment is None or zone is None:
+        elif zone is None:
             self._send(link, Reply(query_id, self._load.percent, None, "no_route"))
         else:
             self.served += 1
@@ -147,15 +141,15 @@ class Serving:
                 visited,
                 message.explain,
             )
-            query.salt, query.road, query.exit = message.salt, road, message.exit
+            query.salt, query.exit = message.salt, message.exit
             if message.avoid:
                 query.avoid = unpack_seats(message.avoid)
             if isinstance(message, InformedQuery) and message.answer and is_sound(message.answer):
                 query.known = message.answer
-                if not message.visited:  # it is the asker's own, whatever its map calls it
+                if not message.visited:  # it is the asker's own, whatever name it gave
                     query.known = replace(query.known, node=visited[-1])
             if link.deputy:
-                self.on_deputy_query(link, query.context)
+                self.on_deputy_query(link, query.context, zone)
             self._begin(query, link)
 
     def _admit(self, link: Neighbour, message: Query, kept: bool) -> bool:
@@ -169,9 +163,6 @@ class Serving:
         now = query.began_at = self._agenda.now
         query.serving, query.origin, query.open = self, origin, True
         self._mesh.catch_up_with_clock()
-        if query.road is not None:
-            self._pass_to_its_map(query)
-            return
         if query.context in self._estimates:
             own = self._answering.own(query.context)
             query.known = own if thousandths(own) > thousandths(query.known) else query.known
@@ -184,17 +175,6 @@ class Serving:
         query.unbroken = repeat.link.trusted
         reply = Reply(0, 0, old.answer, old.reason, age_ms, old.keeper, old.consensus, old.best)
         self._end_here(query, reply)
-
-    def _pass_to_its_map(self, query: Served) -> None:
-        """While a new map goes out in batches, other hubs have the road as the asker does."""
-        theirs = query.origin and query.origin.other_map
-        ways = [way for way in self._paths.toward(query.zone) if way.link.other_map is theirs]
-        ways = [way for way in ways if not query.avoid >> max(way.link.seat, 0) & 1]
-        way = choose(ways, query.visited, query.zone, self._agenda.now, self._random)
-        if way is not None and query.hops_left > 0 and query.in_time(way):
-            self._forward(query, way)
-        else:
-            self._end_here(query, refusal("no_route"))
 
     def _route(self, query: Served) -> None:
         zone = self._keeper.zones.get(query.zone)
@@ -224,6 +204,8 @@ class Serving:
         elif (expert := self._consulting.out_of_reach(query)) is not None:
             own -= UNTRUSTED - 2 * HOP
             ways = [way for way in self._paths.toward(number) if way.link.name in expert.homes]
+            # A home with another edition may refuse the query, and could then not carry its ask.
+            ways = [way for way in ways if way.link.revision == revision_of(self._host.city)]
         else:
             return None
         if zone is not None and origin is not None and origin.seat in mesh.ring.keepers(number):
@@ -255,10 +237,6 @@ class Serving:
             self._hold(query, reply)
             return
         query.replied(way, reply)
-        if query.road is not None:  # nothing that this hub knows or keeps is about that road
-            reply.referral = None
-            self.finish(query, reply)
-            return
         if reply.referral is not None and self._consulting.take_over(query, reply.referral):
             self._consult(query)
             return
@@ -331,8 +309,7 @@ class Serving:
             return
         query.open = False
         self.pending.pop(query.id, None)
-        knows = query.road is None and query.context in self._estimates
-        own = self._answering.own(query.context) if knows else None
+        own = self._answering.own(query.context)
         query.conclude(reply, own, self._mesh.trust.steady)
         if query.origin is None:
             query.done(outcome(reply, self._name, self._answering.public(query.zone)))

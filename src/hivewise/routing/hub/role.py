@@ -5,8 +5,6 @@ from functools import partial
 from math import inf
 from typing import Any, Final
 
-from msgspec.structs import replace
-
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
 from hivewise.routing import messages as m
@@ -31,6 +29,7 @@ from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, REFRESH_S, SPREAD_S
 from hivewise.routing.pressure import Door
+from hivewise.routing.revisions import turnover_after
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster
 from hivewise.routing.summary import OwnSummary
@@ -71,7 +70,7 @@ class Hub:
         now = self._mended_at = self._turn_at = self._review_at = self._placed_at = host.agenda.now
         self.knows_others = len(directory.members) > 1
         self._memory, self._saved, self._saved_at = memory, (-1, False, False), -inf
-        self._retire_at, self._held_up_at = inf, now
+        self._retire_at, self._held_up_at, self._common_revision = inf, now, mesh.common_revision
         self._timer: Timer = host.agenda.at(now, self._tick)
 
     def start(self) -> None:
@@ -113,6 +112,14 @@ class Hub:
     def adopt_list(self) -> None:
         self.mesh.adopt_list()
 
+    def follow_map(self, retired_in: set[int]) -> None:
+        """No zone moves, so the only work is for the roads that have come or gone."""
+        self.mesh.ring.city = self._host.city
+        self.riders.zones = self.mesh.ring.range_of(self.mesh.seat)
+        self.keeper.keep(self.riders.zones)
+        self.keeper.drop_retired(retired_in)
+        self._links.greet_all()
+
     def retire(self) -> None:
         """Serves on for a moment, while its phones move."""
         self._retire_at = min(self._retire_at, self._agenda.now + SPREAD_S / 2)
@@ -133,8 +140,7 @@ class Hub:
         roster = better_roster(self.adviser.roster(""), kept) if members else kept
         partitioned = mesh.trust.recently_partitioned(self._agenda.now)
         oldest_list = max(directory.seating.oldest, self._memory.oldest_list)
-        memory = m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)
-        return replace(memory, boxes_map=self._links.boxes_map)
+        return m.Memory(partitioned, mesh.age.initialised, oldest_list, [], roster, members)
 
     @property
     def delivered(self) -> bool:
@@ -228,7 +234,7 @@ class Hub:
 
     def _on_routed(self, link: Neighbour, routed: m.Routed) -> None:
         body = routed.body
-        if link.member is None:
+        if link.member is None or link.foreign:
             return
         if isinstance(body, m.Ask) and body.query is not None and routed.to != self.mesh.seat:
             self._reaching.pass_on(routed, body)
@@ -288,7 +294,7 @@ class Hub:
         self.adviser.tick()
         mesh.troubled = self._door.is_shut()
         mesh.tick()
-        # A hub with another map files offers under other zones.
+        # No offer crosses to a foreign hub, or comes from one.
         mended_at = now if mesh.other_maps else mesh.trust.lost_track_at
         if mended_at > self._mended_at + mesh.other_maps * EPOCH_S:
             self._mended_at = mended_at
@@ -305,10 +311,20 @@ class Hub:
         if now >= self._review_at:
             self._review()
 
+    def _deliver_new_roads(self) -> None:
+        """Once every hub has them. A keeper that had not would wait for the next refresh."""
+        before, self._common_revision = self._common_revision, self.mesh.common_revision
+        if before < self._common_revision:
+            city, keepers = self._host.city, self.mesh.ring.keepers
+            added = [road for road in turnover_after(city, before) if road in city.zone_of]
+            zones = sorted({city.zone_of[road] for road in added})
+            self.agent.serve([(zone, seat) for zone in zones for seat in keepers(zone)])
+
     def _review(self) -> None:
         now, mesh = self._agenda.now, self.mesh
         self._review_at = now + 0.9 * HEARTBEAT_S
         self._catching_up.tick()
+        self._deliver_new_roads()
         if self.riders.all and mesh.trust.steady:  # a wiped box has an old list, but is not steady
             self._host.hubs.note_use()
         if mesh.trust.steady and not mesh.age.initialised:

@@ -3,12 +3,11 @@
 from math import inf
 from typing import Final
 
-from msgspec.structs import replace
-
-from hivewise.links.agenda import Agenda
+from hivewise.routing.interface import Host
 from hivewise.routing.messages import MAX_HOMES, Summary, SummaryAck, ZoneOffers
 from hivewise.routing.params import PROBE_S
 from hivewise.routing.phone.home import PATIENCE_S, UNSEEN, Home
+from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED
 from hivewise.routing.summary import OwnSummary
 
@@ -20,10 +19,10 @@ def _zones_of(parts: list[list[ZoneOffers]]) -> list[int]:
 
 
 class Agents:
-    __slots__ = ("_agenda", "_delivered", "_former", "_homes", "_hurry_s", "_summary")
+    __slots__ = ("_agenda", "_delivered", "_former", "_homes", "_host", "_hurry_s", "_summary")
 
-    def __init__(self, agenda: Agenda, summary: OwnSummary, homes: list[Home]) -> None:
-        self._agenda, self._summary, self._homes = agenda, summary, homes
+    def __init__(self, host: Host, summary: OwnSummary, homes: list[Home]) -> None:
+        self._host, self._agenda, self._summary, self._homes = host, host.agenda, summary, homes
         self._former: dict[str, Home] = {}
         """Its last few agents, the latest last, as they were when they last acknowledged."""
         self._delivered = -1
@@ -40,8 +39,7 @@ class Agents:
     def tell(self, zones: list[int], agents: list[Home] | None = None) -> None:
         summary = self._summary
         agents = [home for home in self._homes if home.is_agent] if agents is None else agents
-        other_map = any(home.link.other_map is not None for home in agents)
-        parts = summary.parts(zones, other_map) if agents else []
+        parts = summary.parts(zones) if agents else []
         for number, part in enumerate(parts):
             message = summary.message(part, 1, first=False)
             message.coming = _zones_of(parts[number + 1 :])
@@ -50,16 +48,24 @@ class Agents:
 
     def _send(self, home: Home, message: Summary) -> None:
         home.sent, home.sent_stamp = message.version, self._summary.stamp
-        if (other := home.link.other_map) is not None:
-            message = replace(message, roads=other.roads_of(message.zones))
+        home.lags |= self._is_older(home)
         home.link.send(message)
+
+    def _is_older(self, home: Home) -> bool:
+        return home.link.revision < revision_of(self._host.city)
+
+    def greeted(self, home: Home) -> None:
+        if home.lags and home.is_agent and not self._is_older(home):
+            home.lags = False
+            self.tell(list(self._summary.stamps))
 
     def _begin(self, home: Home) -> None:
         summary, former = self._summary, self._former.get(home.link.name)
+        former = None if former is None or former.lags else former
         base, stamp = (0, -1) if former is None else (former.settled, former.settled_stamp)
-        home.relieved, home.resumed = False, former is not None
+        home.relieved, home.lags, home.resumed = False, False, former is not None
         zones = [zone for zone, changed in summary.stamps.items() if changed > stamp]
-        parts = summary.parts(zones, home.link.other_map is not None)
+        parts = summary.parts(zones)
         for number, part in enumerate([*parts, []] if base and zones else parts):
             message = summary.message(part, 1 if number else base, first=not number)
             message.coming = _zones_of(parts[number + 1 :])
@@ -143,8 +149,8 @@ class Agents:
             self.tell([])
         return inf
 
-    def _fitness(self, home: Home) -> tuple[bool, int, float]:
+    def _fitness(self, home: Home) -> tuple[bool, bool, int, float]:
         """Of its former agents, keepers have its offers from the latest."""
         former, name = list(self._former), home.link.name
         recency = former.index(name) if name in former else -1
-        return home.view.supermajority, recency, -home.link.cost()
+        return not home.link.foreign, home.view.supermajority, recency, -home.link.cost()

@@ -17,7 +17,7 @@ from hivewise.routing.next_hop import FILLING, FULL, choose, load_of
 from hivewise.routing.params import GRID, LEASE_S, SOONEST_S
 from hivewise.routing.phone.homes import Homes
 from hivewise.routing.pressure import Throttle
-from hivewise.routing.ring import holds, layout_of
+from hivewise.routing.ring import holds
 
 _CROWD: Final = 3
 """Questions that are already waiting for one hub."""
@@ -29,7 +29,6 @@ class Question(Call):
     open = 0
     spent = 0
     """The hubs that its present try may visit, and those that earlier tries may have."""
-    layout = -1
     in_a_crowd = False
     best: Reply | None = None
     best_at = 0.0
@@ -64,8 +63,7 @@ class Question(Call):
 class Asking:
     def __init__(self, host: Host, homes: Homes, answering: Answering) -> None:
         self._agenda, self._homes, self._name = host.agenda, homes, host.settings.name
-        self._zone_of, self._random = host.city.zone_of, host.random.random
-        self._answering, self._layout = answering, layout_of(host.city)
+        self._host, self._random, self._answering = host, host.random.random, answering
         self.pending: dict[int, Question] = {}
         self.forwards, self._throttle = 0, Throttle()
         homes.on_home = self._send_waiting
@@ -81,7 +79,7 @@ class Asking:
         explain: bool,
         exit: int | None,
     ) -> None:
-        agenda, zone = self._agenda, self._zone_of[context >> SLOT_BITS]
+        agenda, zone = self._agenda, self._host.city.zone_of[context >> SLOT_BITS]
         self._homes.note_question()
         question = self.pending[query_id] = Question(
             agenda, query_id, context, zone, agenda.now + deadline_s, hop_limit, [], explain
@@ -97,16 +95,14 @@ class Asking:
                 self.finish(question, refusal("no_route"))
 
     def _send(self, question: Question) -> bool:
-        now, zone, homes = self._agenda.now, question.zone, self._homes.all
-        if question.spent:  # a hub with another map would not know the experts' aliases
-            homes = [home for home in homes if home.link.layout == question.layout]
+        now, zone = self._agenda.now, question.zone
+        homes = [home for home in self._homes.all if not home.link.foreign]
+        if question.spent:
+            homes = [home for home in homes if home.link.member is not None]
             homes = [home for home in homes if not question.spent >> home.seat & 1]
-            homes = [home for home in homes if self._can_name(home.link)]
         ways = [home.kept if holds(home.zones, zone) else home.elsewhere for home in homes]
         if self._homes.deputies.ways and not (self._homes.split or question.spent):
             ways += self._homes.deputies.toward(zone)
-        if question.visited and not question.spent:  # it names hubs by its own map's aliases
-            ways = [way for way in ways if way.link.layout == self._layout]
         way = choose(ways, question.visited, zone, now, self._random)
         if way is None or not way.link.usable:
             return False
@@ -129,17 +125,12 @@ class Asking:
             # Its list may have grown since its view.
             width = (1 << min(home.view.seats + GRID, SEATS)) - 1
             question.avoid = question.spent | home.absent & width
-            question.open, question.layout = width & ~question.avoid, home.link.layout
-            question.open *= self._can_name(home.link)
+            question.open = width & ~question.avoid
         if question.steps is not None:
             expected = max(way.first - way.link.cost(), 0.0)
             question.note(self._name, way.link.public(zone), expected, "is the most promising home")
         question.send(way)
         return True
-
-    def _can_name(self, link: Neighbour) -> bool:
-        """By another map a phone has another alias, and a second try could visit it again."""
-        return link.layout == self._layout or not link.alias_key
 
     def _admits(self) -> bool:
         return self._throttle.admits(self._agenda.now)
@@ -152,6 +143,8 @@ class Asking:
         question = self.pending.get(reply.id)
         if question is None or (way := question.way) is None or way.link is not link:
             return
+        if link.foreign:  # the question went out before the greeting came
+            reply = Reply(reply.id, reply.load, None, "no_route", held_ms=reply.held_ms)
         if reply.interim:
             question.hold(reply)
             return

@@ -18,8 +18,8 @@ PATIENCE_S: Final = 1.0
 
 class Home:
     __slots__ = (
-        "absent", "edition", "elsewhere", "kept", "link", "others", "owes_roster", "relieved",
-        "resumed", "sent", "sent_stamp", "settled", "settled_stamp", "view", "zones",
+        "absent", "edition", "elsewhere", "kept", "lags", "link", "others", "owes_roster",
+        "relieved", "resumed", "sent", "sent_stamp", "settled", "settled_stamp", "view", "zones",
     )  # fmt: skip
 
     def __init__(self, link: Neighbour) -> None:
@@ -38,6 +38,8 @@ class Home:
         """Whether another agent has taken over, so that this one is sent no more."""
         self.resumed = False
         """Whether it was sent only what had changed since an earlier link."""
+        self.lags = False
+        """Whether it was sent offers while its map was older, and so may have dropped some."""
         self.edition, self.owes_roster = UNSEEN.edition, False
         """Of the latest roster that it was asked for, and whether that has yet to come."""
 

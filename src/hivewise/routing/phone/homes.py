@@ -56,7 +56,7 @@ class Homes:
         oldest_list = max(memory.oldest_list, host.hubs.given.contents.oldest)
         self._trust = AskerTrust(now, memory.recently_partitioned, oldest_list)
         self.watch = Watch(host.agenda, self.all, self._trust, host.random.random())
-        self._agents = Agents(host.agenda, summary, self.all)
+        self._agents = Agents(host, summary, self.all)
         self._resting, links.endpoint.on_nudge = Resting(host, summary, self.watch), self._nudged
         self._returning = Returning(host, self.search, self._agents, memory.homes)
         self.deputies = Referrals(host, links)
@@ -148,7 +148,6 @@ class Homes:
             oldest_list=trust.oldest_list,
             homes=self.placement.advised,
             roster=self.search.roster,
-            boxes_map=self._links.boxes_map,
         )
 
     @property
@@ -173,7 +172,8 @@ class Homes:
     @property
     def hopeful(self) -> bool:
         """Whether it has only just begun to look for a home."""
-        return self._agenda.now < self.search.alone_at + PATIENCE_S
+        foreign = any(home.link.foreign for home in self.all)
+        return self._agenda.now < self.search.alone_at + PATIENCE_S and not foreign
 
     @property
     def delivered(self) -> bool:
@@ -195,7 +195,8 @@ class Homes:
         self.search.took_call(link.session.address)
         if link.member is not None and link.hello is not None:
             self.joined |= self.search.known().quorate
-            self.watch.remember(self._add(link))
+            self.watch.remember(home := self._add(link))
+            self._agents.greeted(home)
             number = self._host.hubs.current.number
             if self._host.settings.kind == "fog" and link.hello.list_number > number:
                 link.send(m.Sync(number))
@@ -275,7 +276,8 @@ class Homes:
 
     def on_summary_ack(self, link: Neighbour, ack: m.SummaryAck) -> None:
         if (home := home_of(self.all, link)) is not None:
-            heeded = self._trust.heeds(home.view.list_number)
+            # An agent that has dropped offers takes the phone for no expert.
+            heeded = self._trust.heeds(home.view.list_number) and not home.lags
             self._agents.on_ack(home, ack if heeded else replace(ack, rest_ms=0))
             if home.is_agent and ack.rest_ms and self._agenda.now < self._summary.rest_until:
                 self._resting.begin(link.session.address, ack)
@@ -360,7 +362,8 @@ class Homes:
             elif not self.watch.active:
                 self._trust.excuse(now, 0.0)  # now, so that a restart does not lose the silence
             resting = now < summary.rest_until and self.joined and not self.watch.active
-            if not resting or self._with_other_rosters():
+            fetching = any(home.link.foreign for home in self.all)  # its node needs their map
+            if not resting or fetching or self._with_other_rosters():
                 due = self._tend()
             else:
                 self._links.close_all()

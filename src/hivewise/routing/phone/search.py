@@ -24,9 +24,6 @@ _LEADING: Final = 3
 _PINGS: Final = 34
 """At once. A long roster takes a few such rounds, all within `PING_S`."""
 _SLOWEST_ROUND_S: Final = 4 * PING_S
-_OTHER_MAP_S: Final = 3 * GRACE_S
-"""A phone without the boxes' map waits so much longer. Several that step up in a short cut, and
-then retire, can look like hubs that come and go, which costs labels."""
 
 
 def _round_s(searched_s: float) -> float:
@@ -186,8 +183,6 @@ class Search:
             to: at for to, at in self._ahead_heard_at.items() if agenda.now < at + _SLOWEST_ROUND_S
         }
         turn_s = min(PROBE_S * (1 + len(ahead)), GRACE_S)
-        if self._links.boxes_map not in ("", self._host.city.digest):
-            turn_s += _OTHER_MAP_S
         return alone_s > turn_s and (chosen or settings.founder)
 
     def _successors(self) -> list[Address]:

@@ -45,8 +45,7 @@ _STANDBYS: Final = 32
 
 class Adviser:
     def __init__(self, host: Host, mesh: Mesh) -> None:
-        self._agenda, self._random, self._zones = host.agenda, host.random, host.city.zones
-        self._mesh = mesh
+        self._agenda, self._random, self._mesh = host.agenda, host.random, mesh
         self._trouble_at = self._add_at = -inf
         self._gap_s = _QUERIES_A_HOME / host.settings.capacity
         self.deputised = False
@@ -75,7 +74,8 @@ class Adviser:
         self._count()
         mesh, capacity = self._mesh, 0 if link.hello is None else link.hello.capacity
         budget = min(HOMES + capacity // _CAPACITY_A_LINK, MAX_HOMES)
-        known = {zone: weight for zone, weight in advise.weights if zone in mesh.ring.zones}
+        on_map = mesh.ring.city.place_of
+        known = {zone: weight for zone, weight in advise.weights if zone in on_map}
         homes, lasting = self.choose(known, advise, budget, link.name)
         roster = self.roster(link.name)
         fresh = b"" if crc32(roster) == advise.roster else roster
@@ -113,7 +113,7 @@ class Adviser:
         if self._mostly_phones or full:
             # A detour through a phone takes a quarter of the deadline, and one through a full hub
             # is refused, so the phone links to the whole ring.
-            sample = self._zones[:: -(-len(self._zones) // _SAMPLE)]
+            sample = self._sample(_SAMPLE)
             weights = {zone: weight // 4 for zone, weight in weights.items()}
             weights.update({zone: weights.get(zone, 0) + EARNS_A_LINK for zone in sample})
             budget = 2 * HOMES
@@ -147,6 +147,10 @@ class Adviser:
         slighted = any(merits.get(seat, 0.0) < _SLIGHTED * best for seat in keepers)
         return [mesh.directory.members[s] for s in homes], not (slighted or rationed or full)
 
+    def _sample(self, count: int) -> list[int]:
+        zones = self._mesh.ring.city.zones
+        return zones[:: -(-len(zones) // count)]
+
     def _quietest(self, weights: dict[int, int], far: set[int]) -> dict[int, int]:
         """One zone, by preference one that few phones have named. This hub cannot see far crowds.
 
@@ -161,7 +165,7 @@ class Adviser:
     def _fill_out(self, homes: list[int], best: list[int], merits: dict[int, float]) -> list[int]:
         """Among full hubs a phone only adds homes: for the zones that it lacks, then the `best`."""
         keepers = self._mesh.ring.keepers
-        gaps = [keepers(zone) for zone in self._zones[:: -(-len(self._zones) // (4 * _SAMPLE))]]
+        gaps = [keepers(zone) for zone in self._sample(4 * _SAMPLE)]
         homes = homes or best
         while len(homes) < MAX_HOMES:
             gaps = [seats for seats in gaps if not any(seat in homes for seat in seats)]

@@ -15,7 +15,6 @@ from hivewise.routing.hub.home.checks import Checks
 from hivewise.routing.hub.home.courier import Courier
 from hivewise.routing.hub.home.recalls import Recalls
 from hivewise.routing.hub.home.registration import UNKNOWN, Registration, ZoneCutOffs
-from hivewise.routing.hub.membership.maps import HubMaps
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
@@ -52,7 +51,7 @@ _RENEW_S: Final = REST_S - REFRESH_S - 2 * GRACE_S
 
 class Agent:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths) -> None:
-        self._agenda, self._city, self._mesh = host.agenda, host.city, mesh
+        self._agenda, self._host, self._mesh = host.agenda, host, mesh
         round_trip = RoundTrip(host.random)
         self._courier = Courier(host, mesh, paths, round_trip)
         self._courier.on_restart = self._restarted
@@ -68,9 +67,6 @@ class Agent:
         """Since when the rest of a summary has been on its way, and its zones."""
         self._in_zone: dict[int, dict[Registration, None]] = {}
         self._gathering = False
-        self._maps = HubMaps(mesh)
-        self._mixed = False
-        """Whether any hub has another map, as while a new one goes out in batches."""
         self._phase = host.random.random()
         self._swept = self._sweep_due()
         self._sweeping: deque[tuple[Registration, int]] = deque()
@@ -81,13 +77,15 @@ class Agent:
     # Summaries
 
     def on_summary(self, link: Neighbour, summary: m.Summary) -> None:
+        if link.foreign:  # it is acknowledged all the same, so that the phone is ready
+            summary.zones, summary.shown, summary.coming = [], [], []
         self.take(link.name, link.alias_key, summary, link)
         if not link.open:
             self.parted(link)
 
     def take(self, name: str, key: bytes, summary: m.Summary, link: Neighbour | None) -> None:
         """With no link, it is this hub's own."""
-        r, zones = self.registrations.get(name), summary.zones
+        r, on_map = self.registrations.get(name), self._host.city.place_of
         if r is not None and (r.incarnation, r.alias_key) != (summary.incarnation, key):
             self._lose(r)
             r = None
@@ -98,23 +96,13 @@ class Agent:
         r.link, r.version, r.acked = link, summary.version, []
         since, _ = self._coming.pop(r, (self._agenda.now, []))
         if summary.coming:
-            self._coming[r] = since, summary.coming
-        if link is not None and link.other_map is not None:
-            zones, rebuilt = link.other_map.translated(zones, summary.roads)
-            r.rebuilt |= rebuilt
-            zones = r.place(zones, self._city, self._mixed)
+            self._coming[r] = since, [zone for zone in summary.coming if zone in on_map]
         for zone in summary.shown:  # whatever this agent shows there replaces what another did
-            if zone in self._city.place_of and zone not in r.offers:
+            if zone in on_map and zone not in r.offers:
                 r.shown.setdefault(zone, UNKNOWN)
-        for zone, stamp, offers in zones:
-            # With another map, several parts of a summary may add to one zone under one stamp.
-            changed = stamp != r.stamps.get(zone) or offers != r.offers.get(zone)
-            if zone in self._city.place_of and (changed or not summary.base):
+        for zone, stamp, offers in summary.zones:
+            if zone in on_map and (stamp != r.stamps.get(zone) or not summary.base):
                 self._take_zone(r, zone, stamp, offers, _RECENT_S)
-        if r.as_sent is not None and not summary.coming:
-            # A zone that is empty on another map does not say which of these it was.
-            for zone in [zone for zone in r.shown if zone not in r.offers]:
-                self._take_zone(r, zone, max(r.stamps.values(), default=0), b"", _RECENT_S)
         if summary.homes != r.homes or not summary.zones:
             # Keepers can do without a new home, and see for themselves that an old one has died.
             left = [home for home in r.homes if home not in summary.homes]
@@ -130,12 +118,10 @@ class Agent:
         r = self.registrations[name] = Registration(name, key, summary.incarnation)
         r.check_at = self._agenda.now + REFRESH_S
         if summary.base and old is not None:
-            r.as_sent, r.rebuilt = old.as_sent, old.rebuilt
             r.shown = {zone: UNKNOWN for zone in summary.shown if zone in old.offers}
             within_s = _RECENT_S if summary.zones else _RESTING_S  # with news it is out of turn
             for zone, offers in old.offers.items():
                 self._take_zone(r, zone, old.stamps[zone], offers, within_s)
-            self._place_again(r)
         return r
 
     def _take_zone(
@@ -331,7 +317,6 @@ class Agent:
         overdue = self._courier.overdue() | self._checks.overdue() | self._still_coming()
         self._mesh.owed = overdue & self._mesh.presence.heard_since(now - 2 * EPOCH_S)
         self._stirred.update(self.unsettled)
-        self._follow_maps()
         for zone in self._checks.orphaned():
             self._checks.renew(zone)
             for r in self._in_zone.get(zone, ()):
@@ -356,40 +341,26 @@ class Agent:
 
     def _still_coming(self) -> int:
         """The keepers whose offers have been too long on a phone's link."""
-        now, hubs, known = self._agenda.now, 0, self._city.place_of
+        now, hubs = self._agenda.now, 0
         for r, (since, zones) in self._coming.items():
             if now > since + OVERDUE_S and r.link is not None and now < r.link.heard_at + PROBE_S:
-                # The zones of another map may be none of this one's.
-                for zone in zones if all(zone in known for zone in zones) else self._city.zones:
+                for zone in zones:
                     hubs |= sum([1 << seat for seat in self._mesh.ring.keepers(zone)])
         return hubs
-
-    def _follow_maps(self) -> None:
-        was, self._mixed = self._mixed, self._maps.differ()
-        for r in self.registrations.values() if self._mixed != was else ():
-            self._place_again(r)
-
-    def _place_again(self, r: Registration) -> None:
-        as_sent = r.as_sent.offers if r.as_sent is not None and r.rebuilt else {}
-        sent = [(zone, 0, offers) for zone, offers in as_sent.items()]
-        for zone, _, offers in r.place(sent, self._city, self._mixed) if sent else ():
-            if offers != r.offers.get(zone):
-                self._take_zone(r, zone, r.stamps.get(zone, 0), offers, _RECENT_S)
-                self._stir(r)
 
     def _sweep_due(self) -> int:
         """How many zones the sweep should have passed by now. A lap takes `REFRESH_S`.
 
         It moves once a second, since zones that are passed together share batches.
         """
-        return int((self._agenda.now // 1 / REFRESH_S + self._phase) * len(self._city.zones))
+        return int((self._agenda.now // 1 / REFRESH_S + self._phase) * len(self._host.city.zones))
 
     def _sweep(self) -> None:
         """Experts are refreshed and checked along the ring, so that a keeper's share packets.
 
         A zone that many know is spread over ticks, or questions would wait behind it.
         """
-        zones, due, sweeping = self._city.zones, self._sweep_due(), self._sweeping
+        zones, due, sweeping = self._host.city.zones, self._sweep_due(), self._sweeping
         for step in range(max(self._swept, due - len(zones)), due):
             zone = zones[step % len(zones)]
             sweeping.extend([(r, zone) for r in self._in_zone.get(zone, ())])

@@ -4,11 +4,9 @@ from math import inf
 from typing import Final
 
 from hivewise.links.wire import Address
-from hivewise.model.citymap import CityMap
-from hivewise.model.context import SLOT_BITS
-from hivewise.routing.messages import Offers, Report, ZoneOffers, pack, unpack
+from hivewise.routing.messages import Offers, Report
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.packing import RESURVEY, Ranks, above, mark_of, misfit, unpack_slots
+from hivewise.routing.packing import Ranks, above, unpack_slots
 from hivewise.routing.params import LOST_MEMORY_S, OFFER_MEMORY_S
 
 UNKNOWN: Final = b"\0"
@@ -38,20 +36,11 @@ class ZoneCutOffs:
         return new
 
 
-class AsSent:
-    """A summary by the phone's own zones, but this hub's ids."""
-
-    def __init__(self) -> None:
-        self.offers: dict[int, Offers] = {}
-        self.sources: dict[int, set[int]] = {}
-        """For each of this hub's zones, those of the phone that have had offers for it."""
-
-
 class Registration:
     __slots__ = (
-        "acked", "address", "alias_key", "as_sent", "changed_at", "check_at", "cut_offs", "homes",
-        "incarnation", "link", "lost_at", "name", "nudge", "offers", "rebuilt", "recalled",
-        "refreshed", "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
+        "acked", "address", "alias_key", "changed_at", "check_at", "cut_offs", "homes",
+        "incarnation", "link", "lost_at", "name", "nudge", "offers", "recalled", "refreshed",
+        "rests_until", "shown", "stamps", "unchecked", "version", "waiting",
     )  # fmt: skip
 
     def __init__(self, name: str, alias_key: bytes, incarnation: int) -> None:
@@ -63,10 +52,6 @@ class Registration:
         self.lost_at = inf
         self.offers: dict[int, Offers] = {}
         self.stamps: dict[int, int] = {}
-        self.as_sent: AsSent | None = None
-        """If it has another map."""
-        self.rebuilt: set[int] = set()
-        """The segments among those that have had an offer for another length than this hub's."""
         self.cut_offs: dict[int, ZoneCutOffs] = {}
         """Those that its offers were last held to."""
         self.shown: dict[int, Offers] = {}
@@ -89,32 +74,6 @@ class Registration:
         """The number of its latest nudge. No earlier one counts."""
         self.recalled = False
         """Whether it has been nudged in that rest."""
-
-    def place(self, zones: list[ZoneOffers], city: CityMap, mixed: bool) -> list[ZoneOffers]:
-        """Sorts the changes of a phone with another map into the hubs' zones.
-
-        While the hubs' maps are `mixed`, a keeper may have a rebuilt road as the phone does. Its
-        offers are then passed on, and any other keeper leaves them out.
-        """
-        sent = self.as_sent = self.as_sent or AsSent()
-        stamp, touched = 0, dict[int, list[tuple[int, int]]]()
-        for theirs, their_stamp, offers in zones:
-            for context in unpack(sent.offers.get(theirs, b"") + offers):
-                if (zone := city.zone_of.get(context >> SLOT_BITS)) is not None:
-                    touched[zone] = []
-                    sent.sources.setdefault(zone, set()).add(theirs)
-            sent.offers[theirs], stamp = offers, max(stamp, their_stamp)
-        sources = {theirs for zone in touched for theirs in sent.sources[zone]}
-        near = [offers for theirs, offers in sent.offers.items() if theirs in sources]
-        for offer in unpack(b"".join(near)).items():
-            found = touched.get(city.zone_of.get(offer[0] >> SLOT_BITS, -1))
-            if found is not None and (mixed or not self._is_rebuilt(*offer, city)):
-                found.append(offer)
-        return [(zone, stamp, pack(offers)) for zone, offers in touched.items()]
-
-    def _is_rebuilt(self, context: int, offer: int, city: CityMap) -> bool:
-        road = city.segments[context >> SLOT_BITS]
-        return road.segment in self.rebuilt and misfit(offer, mark_of(road.length_m)) > RESURVEY
 
     def above_cut_offs(self, zone: int) -> Offers:
         offers, cut_offs = self.offers[zone], self.cut_offs.get(zone)

@@ -60,7 +60,8 @@ class Riders:
             return
         if link not in self.all:  # a box that is off the list is served like a phone
             self._add(link)
-        if link.hello is not None and link.hello.willing and link.session.role != "fog":
+        willing = link.hello is not None and link.hello.willing and not link.foreign
+        if willing and link.session.role != "fog":
             self.willing[link] = None
 
     def _add(self, link: Neighbour) -> None:

@@ -14,6 +14,7 @@ from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.packing import unpack_ranks
 from hivewise.routing.params import FULL_MESH, KEEPERS, REFRESH_S, RETRY_S, SPREAD_S, UNAIDED_S
+from hivewise.routing.revisions import revision_of
 from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE
 
 _ZONES: Final = 128
@@ -22,7 +23,7 @@ _ZONES: Final = 128
 
 class CatchingUp:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths, keeper: Keeper) -> None:
-        self._agenda, self._zone_of = host.agenda, host.city.zone_of
+        self._agenda, self._host = host.agenda, host
         self._mesh, self._paths, self._keeper = mesh, paths, keeper
         self._handed: set[tuple[int, int]] = set()
         """To whom and which zone, since the last tick. A handover costs far more than a request."""
@@ -56,7 +57,7 @@ class CatchingUp:
         restarted = now < self._settled_at and mesh.directory.seating.count > FULL_MESH
         for giver, zones in wanted.items():
             blank = [number for number, _, _ in zones if restarted and number not in self._given]
-            self._paths.send(giver, m.CatchUp(zones, blank))
+            self._paths.send(giver, m.CatchUp(zones, blank, revision_of(self._host.city)))
 
     def _next_giver(self, number: int, zone: Zone) -> int:
         """Its fellows in turn, and then those next to them, which may just have handed it on."""
@@ -73,6 +74,8 @@ class CatchingUp:
 
     def on_catch_up(self, origin: int, catch_up: m.CatchUp) -> None:
         now, keeper, trust = self._agenda.now, self._keeper, self._mesh.trust
+        if catch_up.revision < revision_of(self._host.city):
+            return
         self._mesh.catch_up_with_clock()
         blank = catch_up.blank[:_ZONES] if now >= self._settled_at else []
         for number, kept_ms, unsure_ms in catch_up.zones[:_ZONES]:
@@ -94,16 +97,22 @@ class CatchingUp:
         cut_offs = [
             (context, cut_off)
             for context in table.with_fallen_cut_offs(zone.holdings.values())
-            if self._zone_of.get(context >> SLOT_BITS) == number
+            if self._host.city.zone_of.get(context >> SLOT_BITS) == number
             and (cut_off := table.rows[context].fallen_cut_off(now))
         ]
         standing = zone.cut_offs.since(0)[1]
-        return m.Handover(number, _ms(vouches_at - now), reports, m.pack(cut_offs), standing)
+        handover = m.Handover(number, _ms(vouches_at - now), reports, m.pack(cut_offs), standing)
+        lately = sorted(self._mesh.new_roads.until.items())[: m.MAX_LINEAGE]
+        handover.revisions = [(revision, _ms(until - now)) for revision, until in lately]
+        return handover
 
     def on_handover(self, origin: int, handover: m.Handover) -> None:
         now, keeper = self._agenda.now, self._keeper
         if (zone := keeper.unsure.get(handover.zone)) is not None:
             keeper.take(handover.reports)
+            for revision, left_ms in handover.revisions:
+                self._mesh.new_roads.note(revision, now + min(left_ms / 1000, UNAIDED_S))
+                self._mesh.oldest_revision = min(self._mesh.oldest_revision, revision)
             if now < self._settled_at:
                 self._given.add(handover.zone)
             for context, cut_off in m.unpack(handover.cut_offs).items():

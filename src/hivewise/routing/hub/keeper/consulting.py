@@ -4,18 +4,18 @@ from functools import cache
 from typing import Final
 
 from hivewise.model.consensus import Consensus, weigh
-from hivewise.model.context import SLOT_MASK, Context, slot_distance, slots_like
+from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, slot_distance, slots_like
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
-from hivewise.routing.hub.keeper.offers import EXPERTS, Entry, Expert, Holding, OfferTable, Row
+from hivewise.routing.hub.keeper.offers import EXPERTS, Expert, Holding, OfferTable, Row
 from hivewise.routing.hub.keeper.panels import challengers, is_belied, is_in_doubt
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.labels import judge, near
-from hivewise.routing.messages import MAX_REFERRED, Referral, Reply, in_ms, pack
+from hivewise.routing.messages import MAX_REFERRED, OUTDATED, Referral, Reply, in_ms, pack
 from hivewise.routing.neighbour import public_name
 from hivewise.routing.params import LAST_RESORT_S, LEASE_S, OPINION_S
 
@@ -63,8 +63,8 @@ def _follow_restart(holding: Holding, row: Row | None) -> None:
 
 
 def _is_among(held: Answer, answers: list[Answer], known: Answer | None) -> bool:
-    """A device may be held under an earlier run's alias too, and an asker with another map has
-    another. Its version is a keyed hash of the figures, which no other device would give.
+    """A device may be held under an earlier run's alias too. Its version is a keyed hash of the
+    figures, which no other device would give.
     """
     return any(
         (one.version, one.estimate) == (held.version, held.estimate)
@@ -154,11 +154,7 @@ class Consulting:
         expert = holding.expert
         near_by = expert.name == self._name or self._reaching.link_to(expert) is not None
         held = query.context in holding.answers and self._fresh(holding, query)
-        if near_by or held or not expert.present:
-            return None
-        # A home with another map may refuse the query, and could then not carry its ask.
-        homes = [self._mesh.link_to(self._mesh.seat_of(name)) for name in expert.homes]
-        return None if any(link is not None and link.other_map for link in homes) else expert
+        return None if near_by or held or not expert.present else expert
 
     def consult(self, query: Consultation, last: bool = False) -> Reply | None:
         """None while it must wait for an expert. With `last`, there is no more time for that."""
@@ -181,7 +177,7 @@ class Consulting:
             return self._reply(query, answer, None, have, None)
         best = max(row.may_hide(self._agenda.now), have)
         alone = not query.may_ask and not query.visited  # its own app asks this node alone
-        entries = row.entries or self._worth_asking(row)
+        entries = row.entries
         heard: tuple[str, ...] = ()
         for minus, _, holding in entries:
             expert, offered = holding.expert, -minus
@@ -201,7 +197,7 @@ class Consulting:
             else:
                 tries = 0 if last else self._ask(query, holding, offered, first=not hope)
                 best, hope = max(best, offered), max(hope, offered if tries > 0 else 0)
-                refers = tries < 0 and not hope and not near(have, offered) and bool(row.entries)
+                refers = tries < 0 and not hope and not near(have, offered)
                 if refers and query.target in holding.answers:
                     # The other hub would not know that its answer belies its offer or is disputed.
                     refers = near(thousandths(holding.answers[query.target]), offered)
@@ -221,11 +217,6 @@ class Consulting:
         if answer is None or alone:
             return self._reply(query, answer, source, best, None)
         return self._weigh(query, row, answer, source, best, last)
-
-    def _worth_asking(self, row: Row) -> tuple[Entry, ...]:
-        """An agent's doubt about a road holds here too, unless the hubs' maps differ."""
-        mixed = row.doubted and any(link.other_map for link in self._mesh.peers)
-        return row.doubted if mixed else ()
 
     def _row(self, query: Consultation) -> Row | None:
         return self._rows.get(query.target) if query.referred is None else query.referred[1]
@@ -319,8 +310,8 @@ class Consulting:
             for minus, _, holding in entries[:MAX_REFERRED]
         ]
         rest = [-minus for minus, _, _ in entries[MAX_REFERRED:]]
-        cut_off = max([row.beyond_entries(now), *rest])
-        reply.referral = Referral(self._answering.public(zone), self._sure(query), cut_off, experts)
+        cut_off = max([row.fallen_cut_off(now), *rest])
+        reply.referral = Referral(self._answering.public(zone), self.sure(query), cut_off, experts)
         query.hops_left = 0  # they are the other hub's now, so no ask from here may go further
         return reply
 
@@ -518,21 +509,23 @@ class Consulting:
         if holding.agent == self._mesh.seat and holding.asked_at < self._mesh.trust.lost_track_at:
             # This hub has been away since, and may have missed word that the phone has restarted.
             watched = watched and self._reaching.has_heard(holding.expert)
-        return watched or at < holding.asked_at + OPINION_S
+        # No agent tells when an expert has caught up with the calendar.
+        return (watched and holding.stamp != OUTDATED) or at < holding.asked_at + OPINION_S
 
     # The reply
 
-    def _sure(self, query: Consultation) -> bool:
+    def sure(self, query: Consultation) -> bool:
         if query.referred is not None:
             return query.referred[0].sure
         zone = self._keeper.zones.get(query.zone)
-        return zone is not None and self._keeper.sure(zone)
+        is_new = self._mesh.is_new(query.context >> SLOT_BITS)
+        return zone is not None and self._keeper.sure(zone) and not is_new
 
     def _reply(
         self, query: Consultation, answer: Answer | None, source: Holding | None, best: int,
         verdict: tuple[Consensus, int, bool] | None,
     ) -> Reply:  # fmt: skip
-        disputed, sure = verdict is not None and verdict[2], self._sure(query)
+        disputed, sure = verdict is not None and verdict[2], self.sure(query)
         age_ms, keeper = self._renew(query, source), self._answering.public(query.zone)
         if query.referred is not None:
             keeper, best = query.referred[0].keeper, max(best, query.referred[0].cut_off)

@@ -13,7 +13,7 @@ from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.interface import Host
 from hivewise.routing.labels import Tenure
-from hivewise.routing.packing import MAX_AGE_S, mark_of, with_mark
+from hivewise.routing.packing import MAX_AGE_S
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REFRESH_S, REST_S, SPREAD_S
 from hivewise.routing.ring import NOTHING, seats_in
 
@@ -49,11 +49,11 @@ class Zone:
 
 class Keeper:
     def __init__(self, host: Host, mesh: Mesh, paths: Paths) -> None:
-        self._agenda, self._city, self._mesh, self._paths = host.agenda, host.city, mesh, paths
+        self._agenda, self._host, self._mesh, self._paths = host.agenda, host, mesh, paths
         self._random = host.random
         self._incarnation = host.random.getrandbits(32)
-        self.table = OfferTable(host.city.segments)
-        self.range = NOTHING
+        self.table = OfferTable()
+        self.range, self._map = NOTHING, host.city.digest
         self.zones: dict[int, Zone] = {}
         self.others: dict[int, Zone] = {}
         """Those that it has just handed on, or that some agent already takes to be its own."""
@@ -67,10 +67,10 @@ class Keeper:
         return zone.tenure.sure(self._agenda.now, self._mesh.trust.born_at)
 
     def keep(self, zones: m.Range) -> None:
-        if zones == self.range:
+        if zones == self.range and self._map == self._host.city.digest:
             return
-        self.range, now = zones, self._agenda.now
-        wanted = self._city.zones_between(*zones)
+        self.range, self._map, now = zones, self._host.city.digest, self._agenda.now
+        wanted = self._host.city.zones_between(*zones)
         for number in self.zones.keys() - set(wanted):
             zone = self.others[number] = self.zones.pop(number)
             zone.tenure.ended_at, zone.until = now, now + _HAND_OVER_S
@@ -80,6 +80,15 @@ class Keeper:
                 self.zones[number] = zone
                 if not zone.tenure.resumes(now):
                     self._begin(number, zone)
+
+    def drop_retired(self, numbers: set[int]) -> None:
+        """Given the zones in which roads have been retired."""
+        for number in sorted(numbers & self.zones.keys()):
+            zone = self.zones[number]
+            for held in zone.holdings.values():
+                if (left := self._within(number, held.offers)) != held.offers:
+                    zone.cut_offs.stale.update(m.unpack(held.offers))
+                    self.table.replace(held, left, self._agenda.now)
 
     def _new_zone(self) -> Zone:
         return Zone(self._random.getrandbits(47) + 1)
@@ -169,7 +178,7 @@ class Keeper:
 
     def _other(self, number: int) -> Zone | None:
         """An agent may see a moment before this hub does that the zone has fallen to it."""
-        if number not in self._city.place_of:
+        if number not in self._host.city.place_of:
             return None
         zone = self.others[number] = self.others.get(number) or self._new_zone()
         zone.until = max(zone.until, self._agenda.now + _HAND_OVER_S)
@@ -177,14 +186,13 @@ class Keeper:
 
     def _within(self, number: int, offers: m.Offers) -> m.Offers:
         """Otherwise one device could have several entries in a row, or rows off the map."""
-        zone_of, every = self._city.zone_of, m.unpack(offers)
+        zone_of, every = self._host.city.zone_of, m.unpack(offers)
         own = [offer for offer in every.items() if zone_of.get(offer[0] >> SLOT_BITS) == number]
         return offers if len(own) == len(every) else m.pack(own)
 
     def on_check(self, home: int, check: m.Check) -> None:
         now, reply = self._agenda.now, m.CutOffs(check.number, [], [])
         young_since = max(now - _YOUNG_S, self._mesh.trust.born_at)
-        roads = self._city.segments
         for number, version in check.zones:
             zone = self.zones.get(number)
             if zone is None or zone.tenure.since > young_since:
@@ -195,7 +203,6 @@ class Keeper:
             zone.checkers[home] = now + REST_S
             if (cut_offs := self._cut_offs(zone)).version != version:
                 base, ranks = cut_offs.since(version)
-                ranks = [(n, with_mark(one, mark_of(roads[n].length_m))) for n, one in ranks]
                 reply.cut_offs.append((number, base, cut_offs.version, ranks))
         self._paths.send(home, reply)
 
@@ -216,7 +223,7 @@ class Keeper:
         now, fallen = self._agenda.now, dict[int, list[tuple[Context, int]]]()
         for context in self.table.to_recheck:
             number, row = (
-                self._city.zone_of.get(context >> SLOT_BITS, -1),
+                self._host.city.zone_of.get(context >> SLOT_BITS, -1),
                 self.table.rows.get(context),
             )
             if (zone := self.zones.get(number) or self.others.get(number)) is not None:

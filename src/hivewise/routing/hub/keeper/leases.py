@@ -25,7 +25,6 @@ from hivewise.routing.hub.keeper.reaching import Reaching, Route
 from hivewise.routing.interface import Answer, Host, Reason
 from hivewise.routing.messages import Ask, AskReply, Loan, in_ms
 from hivewise.routing.neighbour import public_name
-from hivewise.routing.other_maps import describe, number_of
 from hivewise.routing.params import LEASE_S, SOONEST_S
 from hivewise.routing.recent import Recent
 
@@ -35,10 +34,6 @@ MAX_HELD: Final = 400_000
 HELD_S: Final = 600.0
 """An answer is let go this long after it was fetched, or sooner to make room."""
 _BUSY_S: Final = 1.0
-
-
-def _road_key(expert: Expert, context: Context) -> int:
-    return context >> SLOT_BITS << 64 | expert.incarnation
 
 
 class Fetch:
@@ -91,16 +86,13 @@ class Leases:
     def __init__(self, host: Host, reaching: Reaching, table: OfferTable) -> None:
         self._agenda, self._random = host.agenda, host.random
         self._reaching, self._table, self._lease_s = reaching, table, host.settings.lease_s
-        self._city, self._zone_of, self._map = host.city, host.city.zone_of, number_of(host.city)
-        host.city.meeting()  # now, and not while the first ask waits
+        self._host = host
         self.resume: Callable[[Call, Reason | None], None] = lambda call, failure: None
         """Is given each waiter when its ask has been answered, is late or has failed."""
         self.on_end: Callable[[Fetch], None] = lambda fetch: None
         self._room = min(HELD_FOR_CAPACITY * host.settings.capacity, MAX_HELD)
         self._by_nonce: dict[int, Fetch] = {}
         self._given_up: Recent[Fetch] = Recent()
-        self._no_road: Recent[bool] = Recent()
-        """By segment and incarnation: the roads that experts have lately failed to find."""
         self._by_expert: dict[Expert, list[Fetch]] = {}
         self.held: deque[tuple[float, Holding, Context]] = deque()
         self.direct = self.via_home = self.opinions = 0
@@ -132,8 +124,6 @@ class Leases:
         shunned = expert.is_shunned(self._agenda.now)
         if shunned and expert in self._by_expert:
             return None
-        if self._no_road and self._no_road.get(_road_key(expert, context)):
-            return None
         taken = None
         if call is not None and not opinion and not shunned:
             taken = reaching.take_along(expert, call, 0, first=True)
@@ -161,16 +151,8 @@ class Leases:
         live = fetch.carried and starter is not None and agenda.now < starter.deadline
         query = starter.id if live and starter is not None else None
         first = fetch.first = context not in fetch.holding.answers
-        ask = Ask(
-            fetch.nonce,
-            context >> SLOT_BITS,
-            context & SLOT_MASK,
-            self._map,
-            query,
-            not fetch.urgent,
-            first,
-        )
-        ask.road = describe(self._city, context >> SLOT_BITS)  # the expert's map is not known here
+        segment, slot = context >> SLOT_BITS, context & SLOT_MASK
+        ask = Ask(fetch.nonce, segment, slot, query, not fetch.urgent, first)
         ask.salt = starter.salt if live and starter is not None else 0
         ask.run = 0 if query is None else fetch.run
         calls = fetch.waiters if starter is None else [starter, *fetch.waiters]
@@ -269,10 +251,7 @@ class Leases:
             self._end(fetch, None)
             return
         expert.busy_until = now + _BUSY_S
-        if reply.refusal == "no_road":
-            self._no_road.new[_road_key(expert, fetch.context)] = True
-            self._end(fetch, None)
-        elif not fetch.urgent or fetch.tries >= MAX_TRIES:
+        if not fetch.urgent or fetch.tries >= MAX_TRIES:
             self._end(fetch, "busy" if fetch.urgent else None)
         else:  # the resend may find room, and a runner-up may do meanwhile
             fetch.refused, fetch.refused_try = True, fetch.tries
@@ -314,11 +293,11 @@ class Leases:
         holding.asked_beside = -1 if fetch.carried or starter is None else starter.id
         holding.asked_for = starter.id if fetch.carried and starter is not None else -1
         holding.answered_at = self._agenda.now
-        if answer is not None and answer.node != name:  # its own map has other zones
-            answer = Answer(name, answer.version, answer.estimate)
+        if answer is not None and answer.node != name:  # no expert may speak in another's name
+            answer = Answer(name, answer.version, answer.estimate, answer.outdated)
         self._keep(holding, fetch.context, answer)
         for segment, slot, version, estimate in reply.beside:
-            if self._zone_of.get(segment) == fetch.zone:
+            if self._host.city.zone_of.get(segment) == fetch.zone:
                 self._keep(holding, segment << SLOT_BITS | slot, Answer(name, version, estimate))
 
     def _keep(self, holding: Holding, context: Context, answer: Answer | None) -> None:
@@ -335,7 +314,6 @@ class Leases:
 
     def tick(self) -> None:
         self._given_up.turn()
-        self._no_road.turn()
         while self.held and self.held[0][0] < self._agenda.now:
             self._let_go()
 

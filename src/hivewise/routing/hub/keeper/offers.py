@@ -1,17 +1,16 @@
 """The exact table: for each context in a keeper's zones, who offers what confidence."""
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from math import inf
 from typing import Final, TypeAlias
 
-from hivewise.model.citymap import Segment
-from hivewise.model.context import SLOT_BITS, Context
+from hivewise.model.context import Context
 from hivewise.model.estimate import Consensus
 from hivewise.routing.interface import Answer
 from hivewise.routing.labels import FallenCutOff, known_to_all, near
 from hivewise.routing.messages import Offers, Report, unpack
-from hivewise.routing.packing import CONFIDENCE, RESURVEY, confidence_of, mark_of, misfit, rank_of
+from hivewise.routing.packing import confidence_of, rank_of
 from hivewise.routing.params import GRACE_S, OFFER_MEMORY_S, REST_S
 
 EXPERTS: Final = 6
@@ -127,14 +126,12 @@ Entry: TypeAlias = tuple[int, int, Holding]
 
 class Row:
     __slots__ = (
-        "doubted", "entries", "fallen", "granted", "granted_until", "in_doubt", "level",
-        "open_until", "recalled", "verdict", "weighed",
+        "entries", "fallen", "granted", "granted_until", "in_doubt", "level", "open_until",
+        "recalled", "verdict", "weighed",
     )  # fmt: skip
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
-        self.doubted: tuple[Entry, ...] = ()
-        """Offers that may be for another road. They have poorer answers labelled, and no more."""
         self.fallen: FallenCutOff | None = None
         self.level = 0
         """The rank that an offer must have to be wanted, if the row has been full."""
@@ -153,12 +150,8 @@ class Row:
     def fallen_cut_off(self, now: float) -> int:
         return 0 if self.fallen is None else self.fallen.value(now)
 
-    def beyond_entries(self, now: float) -> int:
-        """The best offer that may stand with no entry here."""
-        return max(-self.doubted[0][0] if self.doubted else 0, self.fallen_cut_off(now))
-
     def remembered(self, now: float) -> int:
-        return max(-self.entries[0][0] if self.entries else 0, self.beyond_entries(now))
+        return max(-self.entries[0][0] if self.entries else 0, self.fallen_cut_off(now))
 
     def may_hide(self, now: float) -> int:
         """The best offer that a cut-off may be holding back, whatever the experts now answer.
@@ -167,7 +160,7 @@ class Row:
         devices have since restarted with less.
         """
         last = self.last_firm()
-        return max(0 if last is None else -self.entries[last][0], self.beyond_entries(now))
+        return max(0 if last is None else -self.entries[last][0], self.fallen_cut_off(now))
 
     def last_firm(self) -> int | None:
         """The place of the offer that bounds every cut-off. All of a device's runs count once."""
@@ -249,15 +242,16 @@ def _level(ranks: list[int], level: int) -> int:
 
 
 class OfferTable:
-    def __init__(self, roads: Mapping[int, Segment] | None = None) -> None:
-        """Without `roads`, it takes offers of any length."""
-        self._roads = roads or {}
+    def __init__(self) -> None:
         self.rows: dict[Context, Row] = {}
         self.experts: dict[int, Expert] = {}
         """By incarnation."""
         self.to_recheck: set[Context] = set()
         """Rows that have changed, or lost an expert."""
         self._empty: set[Context] = set()
+
+    def is_offered(self, context: Context) -> bool:
+        return context in self.rows and bool(self.rows[context].entries)
 
     def locate(self, report: Report) -> None:
         expert = self.experts.get(report.incarnation)
@@ -286,11 +280,11 @@ class OfferTable:
                 holding.changed_at = now
             holding.reported = stamp
             if offers != holding.offers:
-                self._replace(holding, offers, now)
+                self.replace(holding, offers, now)
         return holding
 
     def drop(self, holding: Holding, zone: int, now: float) -> None:
-        self._replace(holding, b"", now)
+        self.replace(holding, b"", now)
         expert = holding.expert
         del expert.holdings[zone]
         if not expert.holdings:
@@ -319,8 +313,8 @@ class OfferTable:
             elif not row.remembered(now):
                 del self.rows[context]
 
-    def _replace(self, holding: Holding, offers: Offers, now: float) -> None:
-        (old, was_doubted), (new, doubted) = self._sorted(holding.offers), self._sorted(offers)
+    def replace(self, holding: Holding, offers: Offers, now: float) -> None:
+        old, new = unpack(holding.offers), unpack(offers)
         incarnation = holding.expert.incarnation
         if risen := [context for context, value in new.items() if value > old.get(context, 0)]:
             holding.since, holding.risen = now, holding.risen.union(risen)
@@ -337,30 +331,6 @@ class OfferTable:
             if context not in self.rows:
                 self.rows[context] = Row()
             insort(self.rows[context].entries, (-confidence, incarnation, holding))
-        for context in sorted({context for context, _ in was_doubted.items() ^ doubted.items()}):
-            holding.answers.pop(context, None)
-            row = self.rows.setdefault(context, Row())
-            entries = [entry for entry in row.doubted if entry[2] is not holding]
-            if context in doubted:
-                insort(entries, (-doubted[context], incarnation, holding))
-            row.doubted = tuple(entries)
-            self._tidy(context, row)
-
-    def _sorted(self, offers: Offers) -> tuple[dict[Context, int], dict[Context, int]]:
-        """The confidences for this map's roads, and for those in doubt. Others are left out.
-
-        A length just beyond a resurvey's is in doubt, since a keeper with one in between may take
-        it for this road, and set a cut-off by it.
-        """
-        usable, doubted = dict[Context, int](), dict[Context, int]()
-        segment, mark = None, 0
-        for context, offer in unpack(offers).items():
-            if context >> SLOT_BITS != segment:
-                road = self._roads.get(segment := context >> SLOT_BITS)
-                mark = 0 if road is None else mark_of(road.length_m)
-            if (gap := misfit(offer, mark)) <= 2 * RESURVEY:
-                (usable if 0 <= gap <= RESURVEY else doubted)[context] = offer & CONFIDENCE
-        return usable, doubted
 
     def _move(self, context: Context, row: Row, entry: Entry, confidence: int, now: float) -> None:
         """Any keeper may have set a cut-off as high as the last firm offer, so all remember it."""
@@ -371,10 +341,7 @@ class OfferTable:
         del entries[place]
         if confidence:
             insort(entries, (-confidence, incarnation, holding))
-        self._tidy(context, row)
-
-    def _tidy(self, context: Context, row: Row) -> None:
-        if not (row.entries or row.doubted) and row.fallen is None:
+        if not row.entries and row.fallen is None:
             del self.rows[context]
         elif not row.entries:
             self._empty.add(context)

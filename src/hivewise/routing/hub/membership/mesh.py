@@ -27,8 +27,10 @@ from hivewise.routing.params import (
     PRESENT_S,
     REFRESH_S,
     SPREAD_S,
+    UNAIDED_S,
 )
-from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE, VOLUNTEERS, Ring, layout_of, seats_in
+from hivewise.routing.revisions import NewRoads, revision_of
+from hivewise.routing.ring import FIRST_LISTED, IN_CHARGE, VOLUNTEERS, Ring, seats_in
 
 TICK_S: Final = HEARTBEAT_S / 4
 _LATELY_S: Final = 1.75 * EPOCH_S
@@ -41,7 +43,7 @@ class Mesh:
         self, host: Host, links: Links, directory: Directory, strangers: list[Address],
         initialised: bool,
     ) -> None:  # fmt: skip
-        self._agenda, self._links, self._layout = host.agenda, links, layout_of(host.city)
+        self._agenda, self._links, self._host = host.agenda, links, host
         now = self._judged_at = self._beat_at = self._retest_at = host.agenda.now
         self._behind_at = self._recount_at = -inf
         self._listed_at = inf
@@ -60,6 +62,9 @@ class Mesh:
         """The links to hubs, in the order of their next heartbeats."""
         self.agreed_list = 0
         """Every hub in contact has this list or a later one."""
+        self.new_roads = NewRoads()
+        self.common_revision = self.oldest_revision = revision_of(host.city)
+        """The oldest map that a hub in contact has, and the oldest that one has lately had."""
         self.other_maps = self.in_charge = False
         self.outdated = False
         """Whether this volunteer has found the listed hubs again, and lacks their map."""
@@ -116,6 +121,10 @@ class Mesh:
                 return volunteer
         return seat if self.is_present(seat) or seat in self.linking.by_seat else -1
 
+    def is_new(self, segment: int) -> bool:
+        """Whether some hub has lately lacked this road, and so may have dropped offers for it."""
+        return segment in self.new_roads.after(self.oldest_revision, self._host.city)
+
     @property
     def missing(self) -> int:
         return self.directory.seating.listed & ~self.present
@@ -136,7 +145,6 @@ class Mesh:
         self._count_neighbours()
         self._unbroken = -1
         self._place(self.ring.present)
-        self._links.calendars.recount(is_hub=True)
         self._links.greet_all()
 
     def greeted(self, link: Neighbour) -> None:
@@ -148,15 +156,14 @@ class Mesh:
             self.parted(link)
             return
         self.changes += 1
-        self.presence.epochs[0].other_maps |= self._has_other_zones(link)
+        self.presence.epochs[0].other_maps |= link.foreign
         self.directory.compare(link, self.directory.digest, hello.list_number)
         held = self.directory.members.get(member.seat)
         if held is not None and held != member:  # from before it restarted, or a rival's
             link.send(m.Members([held]))
         if link in self.peers:
             return
-        leads = member.seat >= FIRST_LISTED or hello.map == self._links.boxes_map
-        if leads and link.layout != self._layout and self._is_among_volunteers():
+        if link.foreign and self._is_among_volunteers():
             self.outdated = True  # if it joined them, they would label for minutes
             return
         self.peers.append(link)
@@ -167,13 +174,8 @@ class Mesh:
         """Whether it hears no listed hub, and has not just been recruited by one."""
         if self.present >> FIRST_LISTED:
             return False
-        alike = [link.member for link in self._links.all.values() if link.layout == self._layout]
+        alike = [link.member for link in self._links.all.values() if not link.foreign]
         return all(member is None or member.seat < FIRST_LISTED for member in alike)
-
-    def _has_other_zones(self, link: Neighbour) -> bool:
-        """A volunteer counts from its first heartbeat, since one that is `outdated` sends none."""
-        is_listed = link.member is not None and link.member.seat >= FIRST_LISTED
-        return link.layout != self._layout and (is_listed or link.answered_at > -inf)
 
     def parted(self, link: Neighbour) -> None:
         self.linking.parted(link)
@@ -204,7 +206,7 @@ class Mesh:
         if heard_s <= overdue_s:
             link.answered_at = sent_at
             self.presence.merge(link, beat.epochs, sent_at, link.answers_since, sent_at - heard_s)
-            self.presence.epochs[0].other_maps |= self._has_other_zones(link)
+            self.presence.epochs[0].other_maps |= link.foreign
         elif heard_s > overdue_s + EPOCH_S and not self._agenda.behind:
             link.probe()  # it is heard, but may not hear
         self._trust(link)
@@ -228,7 +230,8 @@ class Mesh:
         # A hub that puts a move off may be leaving a stand-in without its offers.
         if self.troubled or self._agenda.now > self._placed_at + OVERDUE_S:
             epoch.troubled = 1 << self.seat % 64
-        epoch.other_maps = any(self._has_other_zones(link) for link in self.peers)
+        epoch.oldest_revision = revision_of(self._host.city)
+        epoch.other_maps = any(link.foreign for link in self.peers)
 
     def _judge(self) -> None:
         now, presence, trust = self._agenda.now, self.presence, self.trust
@@ -237,7 +240,7 @@ class Mesh:
         presence.advance(now)
         present = presence.heard_since(now - PRESENT_S)
         troubled = newest = 0
-        is_owed = False
+        is_owed, self.common_revision = False, revision_of(self._host.city)
         self.agreed_list, self.other_maps = seating.number, False
         for epoch in presence.since(now - 2 * EPOCH_S):
             is_owed |= epoch.owed & self._marks == self._marks
@@ -245,6 +248,9 @@ class Mesh:
             newest = max(newest, epoch.newest_list)
             self.agreed_list = min(self.agreed_list, epoch.oldest_list)
             self.other_maps |= epoch.other_maps
+            self.common_revision = min(self.common_revision, epoch.oldest_revision)
+        self.new_roads.note(self.common_revision, now + UNAIDED_S)
+        self.oldest_revision = self.new_roads.oldest(now)
         old_list = newest > seating.number
         trouble = is_troubled(
             is_owed, troubled.bit_count(), seating.count, old_list, self.other_maps

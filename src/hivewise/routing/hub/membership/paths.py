@@ -15,7 +15,7 @@ from hivewise.routing.messages import MAX_STOPS, Deliver, Delivered, Reopen, Rou
 from hivewise.routing.neighbour import UNTRUSTED, Neighbour
 from hivewise.routing.next_hop import KEEPS, RELAYS, Way
 from hivewise.routing.params import PRESENT_S
-from hivewise.routing.ring import corners, layout_of
+from hivewise.routing.ring import corners
 
 _HOPS: Final = 16
 _AFFINITY: Final = 0.01
@@ -25,7 +25,6 @@ _AFFINITY: Final = 0.01
 class Paths:
     def __init__(self, host: Host, mesh: Mesh) -> None:
         self._agenda, self._random, self._mesh = host.agenda, host.random, mesh
-        self._layout = layout_of(host.city)
         self.deliver: Callable[[int, Routable], None] = lambda origin, message: None
         self._ways: dict[int, list[Way]] = {}
         """For the zones that have been asked about since anything changed."""
@@ -127,5 +126,4 @@ class Paths:
                 for link in self.first_steps(seat):
                     way = ways.setdefault(link.name, Way(link, 0.0))
                     way.first = max(way.first, RELAYS - doubt)
-        # A hub with another map keeps other zones, and knows the query's nodes by other aliases.
-        return [way for way in ways.values() if way.link.layout == self._layout]
+        return [way for way in ways.values() if not way.link.foreign]

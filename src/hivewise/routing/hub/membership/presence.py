@@ -35,14 +35,14 @@ def marks_of(hubs: int) -> int:
 
 class Epoch:
     __slots__ = (
-        "began_at", "hubs", "newest_list", "number", "oldest_list", "other_maps", "owed",
-        "sources", "troubled",
+        "began_at", "hubs", "newest_list", "number", "oldest_list", "oldest_revision", "other_maps",
+        "owed", "sources", "troubled",
     )  # fmt: skip
 
     def __init__(self, number: int, began_at: float, list_number: int) -> None:
         self.number, self.began_at = number, began_at
         self.oldest_list = self.newest_list = list_number
-        self.hubs = self.owed = self.troubled = 0
+        self.hubs = self.owed = self.troubled = self.oldest_revision = 0
         self.other_maps = False
         self.sources: list[tuple[Neighbour, int]] = []
         """Each neighbour that told of new hubs, with all that were known after that. Followed from
@@ -88,6 +88,7 @@ class Presence:
                     epoch.sources.append((link, merged))
                 epoch.oldest_list = min(epoch.oldest_list, theirs.oldest_list)
                 epoch.newest_list = max(epoch.newest_list, theirs.newest_list)
+                epoch.oldest_revision = min(epoch.oldest_revision, theirs.oldest_revision)
                 epoch.other_maps |= theirs.other_maps
                 if theirs.owed or theirs.troubled:
                     epoch.owed |= m.unpack_seats(theirs.owed)
@@ -137,7 +138,8 @@ class Presence:
                 break
             hubs, owed, troubled = [m.pack_seats(bits) for bits in (e.hubs, e.owed, e.troubled)]
             age_ms, lists = m.in_ms(now - e.began_at), (e.oldest_list, e.newest_list)
-            epoch = m.Epoch(e.number, age_ms, hubs, *lists, owed, troubled, e.other_maps)
+            maps = e.other_maps, e.oldest_revision
+            epoch = m.Epoch(e.number, age_ms, hubs, *lists, owed, troubled, *maps)
             room -= len(m.encode(epoch))
             if room < 0 and told:
                 break

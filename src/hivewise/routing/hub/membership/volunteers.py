@@ -49,7 +49,7 @@ class Volunteers:
         phones = {link.hello.address: link for link in willing if link.hello and link.hello.address}
         if now >= self._named_at + SPREAD_S / 2:
             self._name_standbys(phones)
-        self._fill(hubs, fog, {to: link for to, link in phones.items() if link.other_map is None})
+        self._fill(hubs, fog, phones)
         spare = mesh.seat < FIRST_LISTED and self._is_spare(fog)
         self._spare_since = min(self._spare_since, now) if spare else inf
         return now > self._spare_since + SPREAD_S
@@ -67,17 +67,14 @@ class Volunteers:
         box = mesh.link_to(mesh.seat + FIRST_LISTED)
         relieves = box is not None and mesh.trust.steady and not box.steady
         # All hubs label while any has another map, and the operator cannot update a rider's phone.
-        alike = {link.other_map is None for link in mesh.peers if link.seat >= FIRST_LISTED}
-        outdated = alike == {False}
+        outdated = {link.foreign for link in mesh.peers if link.seat >= FIRST_LISTED} == {True}
         return outdated or (self._is_a_boxs(mesh.seat, fog) and not relieves)
 
     def _fill(self, hubs: list[m.Member], fog: bool, phones: dict[Address, Neighbour]) -> None:
         mesh, now = self._mesh, self._agenda.now
         taken = {hub.address for hub in hubs}
         named = {one for hub in hubs for one in hub.standbys}
-        standbys = sorted(
-            [(capacity, to) for capacity, to in named if capacity and to not in taken]
-        )
+        standbys = sorted([(capacity, to) for capacity, to in named if to not in taken])
         vouching = mesh.trust.steady or any(link.steady for link in mesh.peers)
         for needed, seat in sorted(self._vacancies(fog, vouching)):
             if not standbys or standbys[-1][0] < needed:
@@ -109,17 +106,10 @@ class Volunteers:
         return found
 
     def _name_standbys(self, phones: dict[Address, Neighbour]) -> None:
-        """Every hub and phone is told of a change, so that is rare unless a seat needs filling.
-
-        A phone with another map is given no capacity. It is offered no seat, and steps up last.
-        """
+        """Every hub and phone is told of a change, so that is rare unless a seat needs filling."""
         directory = self._mesh.directory
         needed = bool(self._vacant_since) or self._agenda.now > self._named_at + _STANDBYS_S
-        ranked = [
-            (link.hello.capacity if link.other_map is None else 0, to)
-            for to, link in phones.items()
-            if link.hello
-        ]
+        ranked = [(link.hello.capacity, to) for to, link in phones.items() if link.hello]
         best = tuple(sorted(ranked, reverse=True)[: m.MAX_STANDBYS])
         named = directory.own.standbys
         if best == named or (len(named) >= len(best) and not needed):
