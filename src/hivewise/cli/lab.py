@@ -28,6 +28,9 @@ Links = Annotated[
     Literal["city", "mobile", "none"], typer.Option(help="Delay and loss to add to packets.")
 ]
 LeaseMs = Annotated[int, typer.Option(min=0, max=1000, help="How long a relay may repeat answers.")]
+DepositS = Annotated[
+    int, typer.Option(min=0, max=0, help="The lease of deposits. Nodes take none yet, so it is 0.")
+]
 Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
 HoldBack = Annotated[
     bool, typer.Option("--hold-back", help="Phones wait 5 to 20 minutes to publish a trip.")
@@ -148,6 +151,7 @@ def up(
     out: Out,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
+    deposit_s: DepositS = 0,
     hold_back: HoldBack = False,
     console_port: Annotated[int, typer.Option(min=0, max=65535, help="0 is any free one.")] = 0,
 ) -> None:
@@ -178,6 +182,7 @@ def replay(
     out: Out,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
+    deposit_s: DepositS = 0,
     hold_back: HoldBack = False,
     processes: Processes = None,
     hub_processes: HubProcesses = None,
@@ -200,6 +205,7 @@ def simulate(
     seed: Seed = 1,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
+    deposit_s: DepositS = 0,
     processes: Annotated[int, typer.Option(min=1, help="More is faster, with the same run.")] = 1,
     hold_back: HoldBack = False,
 ) -> None:
@@ -243,6 +249,7 @@ def plan(
     first_port: Annotated[int, typer.Option(help="Each process takes one, from here up.")] = 20_000,
     links: Links = "city",
     lease_ms: LeaseMs = 1000,
+    deposit_s: DepositS = 0,
     hold_back: HoldBack = False,
     processes: Processes = None,
     hub_processes: HubProcesses = None,

@@ -61,6 +61,14 @@ class Radio:
         """With `paged_at`, it listens while idle only then, and every `PAGING_S` from then."""
         self._wake_s, self._idle_s, self._paged_at = wake_s, idle_s, paged_at
         self._awake_from = self._awake_until = -inf
+        self._on_s, self._wakings = 0.0, 0
+
+    def used(self, now: float) -> tuple[float, int]:
+        """How long it has been on, and how often it has woken."""
+        if not self._wakings:
+            return 0.0, 0
+        latest_s = min(now, self._awake_until) - self._awake_from + self._wake_s
+        return self._on_s + latest_s, self._wakings
 
     def hears_at(self, now: float) -> float:
         """When to try again with a packet that has come for it, or `now` if it gets in."""
@@ -72,6 +80,7 @@ class Radio:
 
     def awake_at(self, now: float) -> float:
         if now > self._awake_until:
+            self._on_s, self._wakings = self.used(now)[0], self._wakings + 1
             self._awake_from = now + self._wake_s
         awake = max(now, self._awake_from)
         self._awake_until = max(self._awake_until, awake + self._idle_s)

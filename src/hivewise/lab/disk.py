@@ -76,6 +76,17 @@ class Disk:
         defences = defences and _Defences.blank(defences.city, defences.live, secret)
         return Disk(model, [], self.tapes, defences)
 
+    def erase(self, recorder: Recorder, router: Router) -> None:
+        """All of its observations."""
+        model, ids, self.ids = self.model, self.ids, []
+        if (defences := self._defences) is not None:
+            self._defences = _Defences.blank(defences.city, defences.live, model.secret)
+        nothing = dict.fromkeys(model.cells)
+        self._publish(
+            model.review(model.today, model.version + 1, replace=nothing), recorder, router
+        )
+        recorder.erased(ids)
+
     def store(
         self,
         samples: Mapping[int, Sample],

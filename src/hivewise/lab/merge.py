@@ -1,10 +1,11 @@
 """Joins what the nodes and clients recorded apart into the files of a run."""
 
 import shutil
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain, repeat
 from pathlib import Path
-from typing import IO, Final, get_args
+from typing import IO, Any, Final, get_args
 
 import msgspec
 import numpy as np
@@ -32,6 +33,19 @@ _STATEMENT: Final = np.dtype(
 _CONTEXT: Final = ("segment", "hour", "weather", "days")
 _NEARBY: Final = "^nearby_.*$"
 _NOTES: Final[msgspec.json.Decoder[Note]] = msgspec.json.Decoder(Note)
+
+_NOTED: Final[dict[str, dict[str, type]]] = {
+    "acks.csv": {"id": str, "segment": int, "slot": int, "trip": int},
+    "erased.csv": {"id": str},
+    "opaque.csv": {"message": str},
+    "link_changes.csv": {"peer": str, "open": bool},
+    "volunteers.csv": {"hub": bool},
+    "receipts.csv": {"zone": int, "sent_s": float, "until_s": float},
+    "served.csv": {"id": int, "pooled": str},
+    "held.csv": {"zone": int, "contexts": int},
+    "keepers.csv": {"zone": int, "devices": str},
+}
+"""The files that are made from notes, and their columns after `at_s` and `device`."""
 
 
 class _Output:
@@ -71,7 +85,7 @@ def merge(
     parts = run / records.PARTS
     tapes = read_tapes(run) if tapes is None else tapes
     resolver = None if world is None else Resolver(world, names or read_keys(run))
-    out, loads, placed = _Output(run), [], []
+    out, loads, placed, keepers = _Output(run), [], [], []
     at_start: dict[str, list[str]] = {}
     for batch in _batches(tapes):
         visits = _decode({d: t.visits for d, t in batch.items()}, _VISIT, zero_s)
@@ -82,9 +96,18 @@ def merge(
             placed.append(visits.select("id", "at_s", "mark", machine=machine))
         statements = _decode({d: t.statements for d, t in batch.items()}, _STATEMENT, zero_s)
         _write_statements(out, statements)
-        at_start |= _write_notes(out, batch, zero_s)
         if resolver is not None:
             resolver.expect(statements.filter(pl.col("mark") == records.PUBLISHED), loads[-1])
+        noted = _read_notes(out, batch, zero_s, resolver, at_start)
+        keepers.append(noted.pop("keepers.csv"))
+        for name, rows in noted.items():
+            out.add(name, rows)
+    lists, devices = pl.concat(keepers).sort("at_s", "zone", "devices"), pl.col("devices")
+    is_new = devices.ne_missing(devices.shift().over("zone"))
+    out.add("keepers.csv", lists.filter(is_new).drop("device"))
+    if world is not None:
+        zones = list(world.city.zone_of.items())
+        out.add("zones.csv", pl.DataFrame(zones, {"segment": int, "zone": int}, orient="row"))
     out.add("links.csv", _links(at_start))
     out.add("load.csv", pl.concat(loads).sort("second", "device"))
     if machine_of:
@@ -209,49 +232,65 @@ def _write_statements(out: _Output, statements: pl.DataFrame) -> None:
     out.add("sent_confidences.csv", confidences)
 
 
-def _write_notes(out: _Output, tapes: Mapping[str, Tapes], zero_s: float) -> dict[str, list[str]]:
-    """Returns the neighbours of each device that was running when play began."""
-    at_start: dict[str, list[str]] = {}
-    acks: list[tuple[float, str, str | None, int, int, int | None]] = []
-    erased: list[tuple[float, str, str]] = []
-    opaque: list[tuple[float, str, str]] = []
-    linked: list[tuple[float, str, str, bool]] = []
-    hubs: list[tuple[float, str, bool]] = []
+def _read_notes(
+    out: _Output,
+    tapes: Mapping[str, Tapes],
+    zero_s: float,
+    resolver: Resolver | None,
+    at_start: dict[str, list[str]],
+) -> dict[str, pl.DataFrame]:
+    """Writes the snapshots, and adds the neighbours that each device had `at_start`."""
+    rows = defaultdict[str, list[tuple[Any, ...]]](list)
     with out.open("snapshots.jsonl") as snapshots:
         for device, tape in tapes.items():
             for note in _NOTES.decode_lines(tape.notes):
                 at_s = round(note.at_s - zero_s, 6)
-                match note:
-                    case Acknowledged():
-                        trips = zip(
-                            note.observations, chain(note.trips, repeat(None)), strict=False
-                        )
-                        acks += [(at_s, device, *row, trip) for row, trip in trips]
-                    case Erased():
-                        erased += [(at_s, device, id_) for id_ in note.ids]
-                    case Opaque():
-                        opaque.append((at_s, device, note.message))
-                    case records.Linked():
-                        linked.append((at_s, device, note.peer, note.open))
-                    case records.Hub():
-                        hubs.append((at_s, device, note.hub))
-                    case Snapshot():
-                        if at_s < _START_S:
-                            at_start.setdefault(device, note.status.neighbours)
-                        row = msgspec.structs.asdict(note) | {"at_s": at_s, "device": device}
-                        snapshots.write(msgspec.json.encode(row) + b"\n")
-    schema = {"at_s": float, "device": str, "id": str, "segment": int, "slot": int, "trip": int}
-    frame = _spell_slots(pl.DataFrame(acks, schema, orient="row"))
-    out.add("acks.csv", frame.select("at_s", "device", "id", *_CONTEXT, "trip"))
-    schema = {"at_s": float, "device": str, "id": str}
-    out.add("erased.csv", pl.DataFrame(erased, schema, orient="row"))
-    schema = {"at_s": float, "device": str, "message": str}
-    out.add("opaque.csv", pl.DataFrame(opaque, schema, orient="row"))
-    schema = {"at_s": float, "device": str, "peer": str, "open": bool}
-    out.add("link_changes.csv", pl.DataFrame(linked, schema, orient="row"))
-    schema = {"at_s": float, "device": str, "hub": bool}
-    out.add("volunteers.csv", pl.DataFrame(hubs, schema, orient="row"))
-    return at_start
+                if isinstance(note, Snapshot):
+                    if at_s < _START_S:
+                        at_start.setdefault(device, note.status.neighbours)
+                    row = msgspec.structs.asdict(note) | {"at_s": at_s, "device": device}
+                    snapshots.write(msgspec.json.encode(row) + b"\n")
+                elif isinstance(note, records.Receipt) and note.lasts_s is None:
+                    rows["receipts.csv"].append((None, device, note.zone, at_s, None))
+                else:
+                    name, cells = _cells(note, at_s, resolver)
+                    rows[name] += [(at_s, device, *its) for its in cells]
+    noted = {
+        name: pl.DataFrame(rows[name], {"at_s": float, "device": str, **columns}, orient="row")
+        for name, columns in _NOTED.items()
+    }
+    acks = _spell_slots(noted["acks.csv"]).select("at_s", "device", "id", *_CONTEXT, "trip")
+    served = noted["served.csv"].select("id", "device", "pooled")
+    return noted | {"acks.csv": acks, "served.csv": served}
+
+
+def _cells(note: Note, at_s: float, resolver: Resolver | None) -> tuple[str, list[tuple[Any, ...]]]:
+    """A note's file, and its rows there."""
+    match note:
+        case Acknowledged():
+            trips = zip(note.observations, chain(note.trips, repeat(None)), strict=False)
+            return "acks.csv", [(*row, trip) for row, trip in trips]
+        case Erased():
+            return "erased.csv", [(id_,) for id_ in note.ids]
+        case Opaque():
+            return "opaque.csv", [(note.message,)]
+        case records.Linked():
+            return "link_changes.csv", [(note.peer, note.open)]
+        case records.Hub():
+            return "volunteers.csv", [(note.hub,)]
+        case records.Receipt():
+            times_s = at_s - note.sent_ago_s, at_s + (note.lasts_s or 0)
+            return "receipts.csv", [(note.zone, *(round(s, 6) for s in times_s))]
+        case records.Pooled():
+            models = (
+                f"{resolver.device(node, note.zone) if resolver else node}:{version}"
+                for node, version in note.answers
+            )
+            return "served.csv", [(note.id, " ".join(models))]
+        case records.Held():
+            return "held.csv", [(note.zone, note.contexts)]
+    assert isinstance(note, records.Keepers)
+    return "keepers.csv", [(note.zone, " ".join(note.devices))]
 
 
 def _write_stalls(out: _Output, parts: Iterable[Path]) -> None:

@@ -25,6 +25,7 @@ _SERVED: Final[int] = records.SERVED
 _BUSY: Final[int] = records.BUSY
 _pack_visit: Final = VISIT.pack
 _WITHDRAWN: Final = Estimate(0.0, 0.0, 0.0, 0.0, 0, 0.0, 0.0)
+_WITNESSES: Final = 8
 _REMEMBERED: Final = 100_000
 """Claims that a recorder keeps in mind. Forgetting costs only a repeated record."""
 SILENT: Final = frozenset({messages.Query, messages.Ask, messages.Working, messages.Heartbeat})
@@ -114,6 +115,24 @@ class Recorder(Observer):
 
     def volunteered(self, is_hub: bool) -> None:
         self._write(records.Hub(self._clock(), is_hub))
+
+    def deposited(self, zone: int) -> None:
+        self._write(records.Receipt(self._clock(), zone))
+
+    def receipted(self, zone: int, sent_ago_s: float, lasts_s: float) -> None:
+        self._write(records.Receipt(self._clock(), zone, sent_ago_s, lasts_s))
+
+    def pooled(self, query_id: int, zone: int, answers: list[Answer]) -> None:
+        models = [(answer.node, answer.version) for answer in answers]
+        self._write(records.Pooled(self._clock(), query_id, zone, models))
+
+    def holds(self, zone: int, contexts: int) -> None:
+        self._write(records.Held(self._clock(), zone, contexts))
+
+    def keeps(self, zone: int | None, keepers: list[str]) -> None:
+        """A long list is recorded only by its oldest and its newest hubs."""
+        if self._device in keepers[:_WITNESSES] + keepers[-_WITNESSES:]:
+            self._write(records.Keepers(self._clock(), zone, keepers))
 
     def sent(self, to: str, message: msgspec.Struct) -> None:
         """Records, once each, what this device says of its own knowledge and of others'.

@@ -120,7 +120,37 @@ class Hub(msgspec.Struct, tag=True):
     hub: bool
 
 
-Note: TypeAlias = Acknowledged | Erased | Snapshot | Opaque | Linked | Hub
+class Receipt(msgspec.Struct, tag=True):
+    at_s: float
+    zone: int
+    sent_ago_s: float = 0.0
+    lasts_s: float | None = None
+    """None for a deposit that has only been sent."""
+
+
+class Pooled(msgspec.Struct, tag=True):
+    at_s: float
+    id: int
+    zone: int
+    answers: list[tuple[str, int]]
+    """Each one's node, or its alias, and its model's version."""
+
+
+class Held(msgspec.Struct, tag=True):
+    at_s: float
+    zone: int
+    contexts: int
+
+
+class Keepers(msgspec.Struct, tag=True):
+    at_s: float
+    zone: int | None
+    devices: list[str]
+
+
+Note: TypeAlias = (
+    Acknowledged | Erased | Snapshot | Opaque | Linked | Hub | Receipt | Pooled | Held | Keepers
+)
 
 
 class Tapes(NamedTuple):
@@ -175,6 +205,7 @@ class ReplyRow(msgspec.Struct, omit_defaults=True, gc=False):
     count: int | None = None
     variance: float | None = None
     entropy: float | None = None
+    deposited: bool | None = None
     consensus_seconds: float | None = None
     consensus_low_s: float | None = None
     consensus_high_s: float | None = None
@@ -208,11 +239,12 @@ class ReplyLog:
         self._write, self.flush, self.close = file.write, file.flush, file.close
         self._encode = msgspec.json.Encoder().encode
 
-    def reply(self, question: int, replied_s: float, r: Reply) -> None:
+    def reply(self, question: int, replied_s: float, r: Reply, deposited: bool = False) -> None:
         row = ReplyRow(
             question, replied_s, r.id, r.outcome, " ".join(r.path), r.seconds, r.low_s, r.high_s,
             r.node, r.model_version, r.confidence, r.degraded, r.age_ms, r.reason, r.vouched_by,
             r.best_confidence, r.count, r.variance, r.entropy,
+            None if r.node is None else deposited,
         )  # fmt: skip
         if (pooled := r.consensus) is not None:
             row.consensus_seconds, row.consensus_experts = pooled.seconds, pooled.experts
@@ -224,7 +256,7 @@ class ReplyLog:
 
     def outcome(self, question: int, replied_s: float, query_id: int, outcome: Outcome) -> None:
         """The same, straight from a router."""
-        self.reply(question, replied_s, reply_to(query_id, outcome))
+        self.reply(question, replied_s, reply_to(query_id, outcome), outcome.deposited)
 
 
 def stalls_part(run: Path, part: str | int) -> Path:
@@ -259,6 +291,7 @@ class NodeRow(NamedTuple):
     api: str = ""
     token: str = ""
     config: str = ""
+    deposit_s: float = 0
 
 
 class RunLog:
@@ -292,6 +325,10 @@ class RunLog:
     def cores(self, used: Iterable[tuple[str, float]]) -> None:
         """(device, the processor time that it took a second), for those that were measured."""
         _write_table(self._run / "cores.csv", ("device", "cores"), used)
+
+    def radios(self, used: Iterable[tuple[str, float, int]]) -> None:
+        """(device, how long its radio was on from time 0, how often it woke)."""
+        _write_table(self._run / "radio.csv", ("device", "on_s", "wakings"), used)
 
     def close(self) -> None:
         self._events.file.close()

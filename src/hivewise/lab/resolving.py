@@ -73,6 +73,9 @@ class Resolver:
             path.list.join(" "), pl.col("^(node|vouched_by|nearby_node)$").replace(old, new)
         )
 
+    def device(self, name: str, zone: int) -> str:
+        return self._names.resolve(name, zone, self._candidates(zone, []))
+
     def shown(self) -> pl.DataFrame:
         """Each name that an app was shown for a device other than its own, and in which zones."""
         return pl.concat(self._shown).unique().sort("device", "zone", "name")

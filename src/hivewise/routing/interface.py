@@ -133,8 +133,8 @@ class Observer:
     def holds(self, zone: int, contexts: int) -> None:
         """For so many contexts it holds others' offers. Call each minute, for each such zone."""
 
-    def keeps(self, zone: int, keepers: list[str]) -> None:
-        """By its list of hubs, it is among these keepers of a zone."""
+    def keeps(self, zone: int | None, keepers: list[str]) -> None:
+        """By its list of hubs, it is among these keepers of a zone. None gives the whole list."""
 
 
 class Shelf:

@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from hivewise.lab.check import durability, knowledge, network, privacy, service, traces
+from hivewise.lab.check import durability, held, knowledge, network, privacy, service, traces
 from hivewise.lab.check.clocks import Clocks
 from hivewise.lab.check.lookup import Section
 from hivewise.lab.check.observed import Observed
@@ -47,10 +47,15 @@ def _whole(run: Run) -> Section:
     observed, clocks = Observed(run, offers), Clocks(run)
     offering, late_offers, late_steps = durability.offer_delays(run, offers, observed)
     skew, clocks_apart = clocks.report()
+    max_held_share, central = held.check(run, offers)
     findings = {
         "privacy": privacy.check(run, offers, observed, clocks) | traces.check(run, offers),
         "durability": durability.check(run, observed),
-        "warnings": {"late_offer": late_offers, "clocks_apart": clocks_apart},
+        "warnings": {
+            "late_offer": late_offers,
+            "clocks_apart": clocks_apart,
+            "central_index": central,
+        },
     }
     if snapshots.hide_messages:
         run.unchecked.append("privacy of the messages sent: the router showed its observer none")
@@ -64,6 +69,8 @@ def _whole(run: Run) -> Section:
     service.misses(run, scores).write_csv(run.folder / "misses.csv")
     return report | {
         "top1_link_share": shape["top1_link_share"],
+        "max_held_share": max_held_share,
+        "radio": network.radio(run),
         "offering": offering,
         "hardness": knowledge.hardness(run, offers, scores),
         "discovery": knowledge.discovery(offers, scores),

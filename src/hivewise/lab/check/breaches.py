@@ -22,11 +22,11 @@ UNPOOLED: Final = "unpooled_offer"
 
 
 def _labels(judge: Judge) -> Labels:
-    return Labels(judge.run, judge.offers, judge.scores, judge.journeys)
+    return Labels(judge.run, judge.offers, judge.scores, judge.journeys, judge.receipts)
 
 
 def _news(judge: Judge) -> News:
-    return News(judge.run, judge.offers, judge.scores)
+    return News(judge.run, judge.offers, judge.scores, judge.receipts)
 
 
 class Breaches:

@@ -31,7 +31,7 @@ def check(run: Run, observed: Observed) -> Findings:
     gone = _not_erased(erased, gone)
     devices, at_s = gone["device"].to_numpy(), gone["at_s"].to_numpy()
     destroyed = [name for o in run.info.outages if o.to_s >= run.end_s for name in o.devices]
-    excused = run.timeline.next_wipe(devices, at_s) < inf
+    excused = (run.timeline.next_wipe(devices, at_s) < inf) | run.timeline.unsaved(devices, at_s)
     excused |= np.isin(devices, run.devices(pl.Series(destroyed, dtype=pl.String)))
 
     def describe(row: int) -> str:
@@ -83,6 +83,7 @@ def offer_delays(run: Run, offers: Offers, observed: Observed) -> tuple[Section,
     limit_s = np.maximum(at_s + OFFER_WITHIN_S, held_s)
     undisturbed = (run.timeline.running_since(devices, at_s, limit_s) < inf) & (limit_s < run.end_s)
     judged = undisturbed & (stored >= ENOUGH)
+    judged &= run.timeline.next_loss(devices, np.full(len(devices), -inf)) > limit_s
     # A phone may keep a road to itself, but not once it has it on offer.
     standing = History(offers.holding, offers.at_s).latest(holdings, limit_s)
     is_shown = take(offers.confidence, standing, 0) > 0

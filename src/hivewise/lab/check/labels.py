@@ -7,19 +7,24 @@ and (b) the asker, while it was running and had asked in the 30 s before. The as
 (a) too, unless the node that vouched received this query or the one whose answer is repeated.
 
 Restarts, wipes and restored files excuse no witness. `small_groups` has the one exception.
+
+By the *full* rule, which binds a router that gives receipts, an offer also counts wherever its node
+is if (c) it has had a receipt for 10 s, or (d) the asker was given it in the last 2 minutes and has
+not started since. The refusal `unknown` is then an unlabelled answer of confidence 0.
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Final, NamedTuple
 
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.findings import Finding, found
-from hivewise.lab.check.lookup import Bools, Spans, ranges
+from hivewise.lab.check.lookup import Bools, History, Spans, ranges, take
 from hivewise.lab.check.loops import Journeys
-from hivewise.lab.check.offers import Offers
-from hivewise.lab.check.run import Run
+from hivewise.lab.check.offers import Best, Offers
+from hivewise.lab.check.receipts import Receipts
+from hivewise.lab.check.run import DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores, highest_near
 from hivewise.lab.check.small_groups import SmallGroups
 from hivewise.lab.world import Ints
@@ -42,9 +47,12 @@ class _Claims(NamedTuple):
 class Labels:
     """Only an answer far below some running node's offer is a suspect. Most runs have few."""
 
-    def __init__(self, run: Run, offers: Offers, scores: Scores, journeys: Journeys) -> None:
-        self._run, self._offers, self._scores = run, offers, scores
-        rows = np.flatnonzero(scores.answered & ~scores.labelled)
+    def __init__(
+        self, run: Run, offers: Offers, scores: Scores, journeys: Journeys, receipts: Receipts
+    ) -> None:
+        self._run, self._offers, self._scores, self._receipts = run, offers, scores, receipts
+        is_unknown = ~scores.answered & scores.says("reason", "unknown")
+        rows = self._judged = np.flatnonzero(scores.answered & ~scores.labelled | is_unknown)
         limits = highest_near(scores.confidence[rows])
         anyone = offers.highest(scores.asked.only(rows), lambda some, _: some >= 0, limits)
         self._suspects = rows[anyone.device >= 0]
@@ -56,17 +64,13 @@ class Labels:
         self._active = Spans.union([(askers[theirs], due_s[theirs], due_s[theirs] + ACTIVE_S)])
         self.small_groups = SmallGroups(run, journeys.links)
 
-    def missing(
-        self, grace_s: float = GRACE_S, idle_askers: bool = False, exception: bool = True
-    ) -> Finding:
-        return found(*self.unlabelled(grace_s, idle_askers, exception))
-
     def unlabelled(
         self,
         grace_s: float = GRACE_S,
         idle_askers: bool = False,
         exception: bool = True,
         experts: Bools | None = None,
+        full: bool = False,
     ) -> tuple[Bools, Callable[[int], str]]:
         """Which replies lack a label, by all offers or by the `experts`', and words for one."""
         reach = self.small_groups.spans if exception else self._run.timeline.reach.spans
@@ -86,17 +90,51 @@ class Labels:
 
         limits = highest_near(scores.confidence[suspects])
         better = self._offers.highest(scores.asked.only(suspects), is_known, limits)
+        lacks = np.bincount(suspects[better.device >= 0], minlength=len(scores.low)) > 0
+        if full or self._receipts.in_use:
+            certain = self._anywhere(grace_s, experts)
+            lacks[self._judged[certain.device >= 0]] = True
+        else:
+            lacks &= scores.answered
 
         def describe(row: int) -> str:
             reply, place = scores.replies.row(row, named=True), np.searchsorted(suspects, row)
+            if row in suspects and better.device[place] >= 0:
+                offer, why = better, f"within reach of {names[knew[place]]}"
+            else:
+                offer, why = certain, "with a receipt, or to this asker before"
+                place = np.searchsorted(self._judged, row)
             return (
                 f"{scores.describe(row)}: {reply['node']} answered with {scores.confidence[row]},"
                 f" vouched by {reply['vouched_by']} on the path {reply['path']}, while"
-                f" {names[better.device[place]]} offered {better.confidence[place]}"
-                f" within reach of {names[knew[place]]}"
+                f" {names[offer.device[place]]} offered {offer.confidence[place]} {why}"
             )
 
-        return np.bincount(suspects[better.device >= 0], minlength=len(scores.low)) > 0, describe
+        return lacks, describe
+
+    def _anywhere(self, grace_s: float, experts: Bools | None) -> Best:
+        """For each reply that is judged, a far better offer that counts by (c) or (d)."""
+        offers, scores, size = self._offers, self._scores, len(self._run.names)
+        asked, rows = scores.asked.only(self._judged), np.flatnonzero(scores.offered >= 0)
+        replied_s, given_to = scores.column("replied_s")[rows], scores.asked.asker[rows]
+        given = History(offers.holding[scores.offered[rows]] * size + given_to, replied_s)
+        forgotten_s = np.minimum(
+            replied_s + REMEMBERED_S, self._run.timeline.next_start(given_to, replied_s)
+        )
+
+        def counts(places: Ints, offered: Ints) -> Bools:
+            due_s, askers, _ = asked.only(places)
+            last = given.latest(offers.holding[offered] * size + askers, due_s)
+            known: Bools = take(forgotten_s, last, -inf) > due_s + DEADLINE_S
+            # An answer that was old when it was given says nothing of a higher offer since.
+            shown = take(scores.offered[rows], last, -1)
+            known &= offers.from_s[offered] <= take(offers.at_s, shown, -inf)
+            known |= self._receipts.back(offered, due_s, grace_s)
+            known &= offers.revoked_s[offered] > due_s + DEADLINE_S
+            return known if experts is None else known & experts[offers.device[offered]]
+
+        limits = highest_near(scores.confidence[self._judged])
+        return offers.highest(asked, counts, limits, lambda _, from_s, __: from_s)
 
     def _upheld(
         self,

@@ -6,7 +6,7 @@ from itertools import zip_longest
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Section, percentile, top_share
+from hivewise.lab.check.lookup import Section, percentile, share, top_share
 from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.run import Run
 from hivewise.lab.world import Floats, Ints
@@ -71,6 +71,16 @@ def added(loads: Sequence[Section]) -> Section:
         **{key: sum(load[key] for load in loads) for key in ("served", "busy")},
         "top1_share": None,
         "max_ratio_per_second": list(map(max, ratios)),
+    }
+
+
+def radio(run: Run) -> Section:
+    """The mean over the phones. Only the simulator measures it, on mobile links."""
+    rows = run.read("radio.csv", {"on_s": float, "wakings": float})
+    phone_s = len(rows) * run.end_s
+    return {
+        "on_share": share(rows["on_s"].sum(), phone_s),
+        "wakings_per_hour": share(rows["wakings"].sum(), phone_s / 3600),
     }
 
 

@@ -9,12 +9,13 @@ import polars as pl
 from hivewise.lab.check.lookup import Bools, History, search, take
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.panels import OPINIONS, Said, can_give
-from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, Run
+from hivewise.lab.check.receipts import Receipts
+from hivewise.lab.check.repeats import STALE_S
+from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, NEWS_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS, Floats, Ints
 
-NEWS_S: Final = 10.0
 NO_OFFERS: Final = "no recorded offers give them"
 _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
@@ -24,10 +25,24 @@ _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "c
 
 
 class News:
-    def __init__(self, run: Run, offers: Offers, scores: Scores) -> None:
-        self._run, self._offers, self._scores = run, offers, scores
-        self._answers = offers.named_by(scores.node, scores.asked.context, scores.replies)
+    def __init__(self, run: Run, offers: Offers, scores: Scores, receipts: Receipts) -> None:
+        self._run, self._offers, self._scores, self.receipts = run, offers, scores, receipts
+        self._answers = scores.offered
         self._told_s = self._told()
+        served = run.read("served.csv", {"id": str, "device": str}, {"pooled": str})
+        replies = scores.replies.select("id", "path", "node", "model_version")
+        own = pl.format("{}:{}", "node", "model_version")
+        served = (
+            served.join(replies.with_row_index("reply"), on="id", maintain_order="left")
+            .with_columns(pl.col("pooled", "path").str.split(" "))
+            .filter(own.is_in("pooled"), pl.col("device").is_in("path"))
+        )
+        # Where two hubs gave the same answer, nothing says whose reply the app got.
+        self._served = served.unique(["reply", "device"], keep="last").unique("reply", keep="none")
+        """Each `reply` whose hub, the `device`, has recorded what it `pooled`."""
+        last = scores.replies["path"].str.extract(r"(\S+)$")
+        self._hub = run.devices(scores.replies["vouched_by"].fill_null(last)).copy()
+        self._hub[self._served["reply"].to_numpy()] = run.devices(self._served["device"])
 
     def _told(self) -> Floats:
         """By when a hub knew that each offer had been replaced or withdrawn.
@@ -92,11 +107,47 @@ class News:
             )
         return overdue
 
+    def _is_revived(self, replies: Ints, offered: Ints) -> Bools:
+        """Whether each offer's end had had its receipt for 10 s, on whichever side."""
+        scores, safe_s = self._scores, np.full(len(replies), inf)
+        if self.receipts.in_use:
+            safe_s[offered >= 0] = self.receipts.replaced_s(offered[offered >= 0])
+        late_s = scores.asked.due_s[replies] - safe_s - NEWS_S
+        revived: Bools = late_s > 0
+        rows = np.flatnonzero(
+            revived & (late_s <= STALE_S) & ~scores.says("degraded", "false")[replies]
+        )
+        started_s = self._run.timeline.next_start(self._hub[replies[rows]], safe_s[rows])
+        revived[rows] = started_s < scores.asked.due_s[replies[rows]]
+        return revived
+
+    def superseded(self) -> Bools:
+        """The superseded answers, but for changes that were made while cut off from their hub."""
+        superseded = self._scores.superseded.copy()
+        rows = np.flatnonzero(superseded & (self._hub >= 0))
+        changed_s = self._offers.changed_s[self._answers[rows]]
+        superseded[rows] = self._run.timeline.reach.throughout(
+            self._scores.node[rows], self._hub[rows], changed_s, changed_s + _TELLING_S
+        )
+        return superseded
+
+    def _pools(self) -> tuple[Ints, Ints, Bools]:
+        """For all that hubs say they pooled: the reply, the offer, and if its device came twice."""
+        scores, words = self._scores, pl.col("pooled").str.extract_groups(r"^(.*):(\d+)$")
+        each = self._served.explode("pooled").select("reply", words).unnest("pooled")
+        replies, devices = each["reply"].to_numpy().astype(np.int64), self._run.devices(each["1"])
+        versions = each["2"].cast(pl.Int64, strict=False).fill_null(-1).to_numpy()
+        when = scores.asked.context[replies], scores.column("replied_s")[replies]
+        twice = each.select("reply", "1").is_duplicated().to_numpy()
+        return replies, self._offers.row_of(devices, versions, *when), twice
+
     def faults(self) -> dict[str, Bools]:
         scores = self._scores
-        stale = np.flatnonzero(scores.stale)
+        stale, deposited = np.flatnonzero(scores.stale), np.flatnonzero(scores.deposited)
+        others = np.flatnonzero(scores.answered & (scores.node != scores.asked.asker))
+        pooling, in_pool, twice = self._pools()
         said = scores.replies.select(*_POOLED, disputed=scores.disputed).with_row_index("reply")
-        said = said.with_columns(offer=self._answers)
+        said = said.with_columns(offer=self._answers).join(self._served, on="reply", how="anti")
         pooled = said.filter(pl.col("disputed") | (pl.col("consensus_experts") > 1))
         nearby = self._nearby()
         replies, offered = nearby["reply"].to_numpy(), nearby["offer"].to_numpy()
@@ -104,7 +155,14 @@ class News:
             pl.concat([pooled, nearby.filter("disputed")], how="diagonal_relaxed")
         )
         is_disputed = scores.disputed[outvoted] | ~scores.answered[outvoted]
+        showing = np.concatenate([others, pooling, replies])
+        shown = np.concatenate([self._answers[others], in_pool, offered])
         found = {
+            "outdated_deposit": deposited[self._is_overdue(deposited, self._answers[deposited])],
+            "outdated_pool": pooling[self._is_overdue(pooling, in_pool)],
+            "false_pool": pooling[in_pool < 0],
+            "pooled_twice": pooling[twice],
+            "revived": showing[self._is_revived(showing, shown)],
             "outdated_stale": stale[self._is_overdue(stale, self._answers[stale])],
             "outdated_consensus": outvoted[~is_disputed],
             "outdated_dispute": outvoted[is_disputed],

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Mapping
 from functools import cache, cached_property
 from math import inf
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, TypeAlias
 
 import numpy as np
 import polars as pl
@@ -21,6 +21,9 @@ _MARGIN: Final = 0.04
 share of its width in logarithms added at each end."""
 _SPREADS: Final = ("variance", "entropy")
 _LONG_AGO_S: Final = -1e9
+
+Since: TypeAlias = Callable[[Ints, Floats, Floats], Floats]
+"""Such as `Timeline.running_since`."""
 
 
 class Asked(NamedTuple):
@@ -109,10 +112,14 @@ class Offers:
 
     @cached_property
     def changed_s(self) -> Floats:
-        """When each row's figures ended."""
+        """When each row's figures ended, or their device was revoked."""
         same = self._repeats(self.figures.values())
         ends_s: Floats = self.until_s[np.roll(~same, -1)][np.cumsum(~same) - 1]
-        return ends_s
+        return np.minimum(ends_s, self.revoked_s)
+
+    @cached_property
+    def revoked_s(self) -> Floats:
+        return self._run.timeline.revoked_s(self.device, self.at_s)
 
     def present(self, devices: Ints, contexts: Ints, at_s: Floats) -> Floats:
         """Each device's offer at a moment, whether or not it was running."""
@@ -143,7 +150,7 @@ class Offers:
             moving = moving[has_neighbour[edge[moving]]]
         return edge
 
-    def best(self, asked: Asked, among: Bools | None = None) -> Best:
+    def best(self, asked: Asked, among: Bools | None = None, since: Since | None = None) -> Best:
         """The highest offer, `among` some devices, that is within reach of each question."""
 
         def reachable(questions: Ints, rows: Ints) -> Bools:
@@ -151,16 +158,21 @@ class Offers:
             near = self._run.timeline.reach.throughout(askers, devices, due_s, due_s + DEADLINE_S)
             return near if among is None else near & among[devices]
 
-        return self.highest(asked, reachable)
+        return self.highest(asked, reachable, since=since)
 
     def highest(
-        self, asked: Asked, counts: Callable[[Ints, Ints], Bools], above: Floats | None = None
+        self,
+        asked: Asked,
+        counts: Callable[[Ints, Ints], Bools],
+        above: Floats | None = None,
+        since: Since | None = None,
     ) -> Best:
         """The highest offer of a running node that `counts`, given questions' and offers' rows.
 
         It walks all questions down their contexts' rankings at once. Most stop at the top.
+        `since` may give running another meaning.
         """
-        size = len(asked.due_s)
+        size, since = len(asked.due_s), since or self._run.timeline.running_since
         best = Best(np.zeros(size), np.full(size, -1), np.full(size, inf))
         place, end = self._places(asked.context)
         looking = np.flatnonzero(place < end)
@@ -171,7 +183,7 @@ class Offers:
             covers = (self.from_s[rows] <= due_s) & (due_s + DEADLINE_S < self._to_s[rows])
             found, rows, due_s = looking[covers], rows[covers], due_s[covers]
             devices = self.device[rows]
-            running_s = self._run.timeline.running_since(devices, due_s, due_s + DEADLINE_S)
+            running_s = since(devices, due_s, due_s + DEADLINE_S)
             since_s = np.maximum(running_s, self.from_s[rows])
             fits = np.flatnonzero(since_s < inf)
             fits = fits[counts(found[fits], rows[fits])]
@@ -203,19 +215,22 @@ class Offers:
         """One number for each (node, version). Negative if nobody published that version."""
         return position(self._versions, versions) * len(self._run.names) + devices
 
-    def named_by(self, devices: Ints, contexts: Ints, said: pl.DataFrame) -> Ints:
-        """The row behind each answer: -1 unless that version of that node has those figures."""
-        models = self.models(devices, said["model_version"].fill_null(-1).to_numpy())
-        models = np.where(devices < 0, -1, models)
+    def row_of(self, devices: Ints, versions: Ints, contexts: Ints, replied_s: Floats) -> Ints:
+        """What that version of each device said of the context, or -1."""
+        models = np.where(devices < 0, -1, self.models(devices, versions))
         # Equal figures have an equal version, so a version can recur. The reply's time tells which.
-        replied_s = said["replied_s"].fill_null(inf).to_numpy() + CLOCK_ERROR_S
-        turn = search(np.sort(self.at_s), replied_s, side="right") - 1
+        turn = search(np.sort(self.at_s), replied_s + CLOCK_ERROR_S, side="right") - 1
         newest = self._models.latest(models, turn)
         # A machine that was lost may have taken the first record with it.
         early = np.flatnonzero((newest < 0) & (models >= 0) & self._run.lost_records[devices])
         newest[early] = self._models.latest(models[early], np.full(len(early), inf))
         holdings = self._run.holdings(devices, contexts, take(self.at_s, newest, inf))
-        rows = self._by_turn.latest(holdings, take(self._turn, newest, -1))
+        return self._by_turn.latest(holdings, take(self._turn, newest, -1))
+
+    def named_by(self, devices: Ints, contexts: Ints, said: pl.DataFrame) -> Ints:
+        """The row behind each answer: -1 unless that version of that node has those figures."""
+        versions = said["model_version"].fill_null(-1).to_numpy()
+        rows = self.row_of(devices, versions, contexts, said["replied_s"].fill_null(inf).to_numpy())
         low, high = (take(self.figures[name], rows, np.nan) for name in ("low_s", "high_s"))
         lowest = np.fmin(low, said["consensus_low_s"].to_numpy())
         highest = np.fmax(high, said["consensus_high_s"].to_numpy())

@@ -25,7 +25,7 @@ def check(run: Run, offers: Offers, scores: Scores, news: News) -> Findings:
         "malformed": replied & ~_well_formed(run, scores),
         "unvouched": scores.says("degraded", "false") & ~_is_vouched(run, scores),
         "false_tags": scores.answered & ~_truly_tagged(offers, scores),
-        **repeats.faults(run, offers, scores),
+        **repeats.faults(run, offers, scores, news.receipts),
         **news.faults(),
     }
     findings = {name: found(rows, scores.describe) for name, rows in faults.items()}
@@ -51,9 +51,8 @@ def _is_vouched(run: Run, scores: Scores) -> Bools:
 
 def _truly_tagged(offers: Offers, scores: Scores) -> Bools:
     """The node really made that offer, and it still stood when the answer says it was given."""
-    rows = offers.named_by(scores.node, scores.asked.context, scores.replies)
     given_after_s = scores.asked.due_s - scores.age_s - DEADLINE_S
-    return take(offers.until_s, rows, -inf) >= given_after_s
+    return take(offers.until_s, scores.offered, -inf) >= given_after_s
 
 
 def _reused_versions(run: Run, offers: Offers) -> Finding:

@@ -32,7 +32,8 @@ def check(run: Run, offers: Offers, observed: Observed, clocks: Clocks) -> Findi
     least = np.fmax(offers.count[rows], observed.surely_in(holdings, offers.at_s[rows]))
     # A version that lost trips is no step, and nothing says how many it has or has left waiting.
     undone = _after_losses(run, offers, observed, rows)
-    least = np.where(undone, offers.count[rows], least)
+    lost_s = run.timeline.next_loss(offers.device[rows], np.full(len(rows), -np.inf))
+    least = np.where(undone | (lost_s <= offers.at_s[rows]), offers.count[rows], least)
     chains = np.cumsum(undone | ~continues(holdings), dtype=np.int64)
     # A change with no new observation comes from a new day, unless it shows a higher count.
     counts = offers.count[rows]
@@ -88,7 +89,9 @@ def _after_losses(run: Run, offers: Offers, observed: Observed, rows: Ints) -> B
     figures = {name: values[rows] for name, values in offers.figures.items()}
     said = pl.DataFrame({"holding": holdings, "count": offers.count[rows], **figures})
     is_earlier: Bools = ~said.select(pl.struct("*").is_first_distinct()).to_series().to_numpy()
-    return since_the_last(erasures, holdings) | (is_earlier & since_the_last(restarts, devices))
+    lost: Bools = run.timeline.next_loss(devices, before_s) <= at_s
+    lost |= since_the_last(erasures, holdings)
+    return lost | (is_earlier & since_the_last(restarts, devices))
 
 
 def _small_steps(chains: Ints, held: Ints, least: Floats, fading: Bools) -> Bools:

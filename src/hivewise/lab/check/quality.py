@@ -5,11 +5,12 @@ from typing import Final
 
 import numpy as np
 
-from hivewise.lab.check.findings import Findings, listed
+from hivewise.lab.check.findings import Findings, found, listed
 from hivewise.lab.check.labels import Labels
 from hivewise.lab.check.lookup import Bools
 from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.receipts import Receipts
 from hivewise.lab.check.run import DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores
 
@@ -19,18 +20,20 @@ _OWN_VERDICT_ANSWERS: Final = 100
 
 
 def check(
-    run: Run, offers: Offers, scores: Scores, journeys: Journeys
+    run: Run, offers: Offers, scores: Scores, journeys: Journeys, receipts: Receipts
 ) -> tuple[Findings, dict[str, int]]:
     """Also counts the missing labels by stricter rules than the promise's."""
-    judge = Labels(run, offers, scores, journeys)
-    missing = judge.missing()
-    unexcepted = judge.missing(exception=False) if judge.small_groups.matter else missing
-    counts = {
-        "missing": missing["count"],
-        "missing_without_grace": judge.missing(grace_s=0)["count"],
-        "missing_with_idle_askers": judge.missing(idle_askers=True)["count"],
-        "missing_without_exception": unexcepted["count"],
+    judge = Labels(run, offers, scores, journeys, receipts)
+    missing = found(*judge.unlabelled())
+    stricter = {
+        "missing_without_grace": judge.unlabelled(grace_s=0),
+        "missing_with_idle_askers": judge.unlabelled(idle_askers=True),
+        "missing_by_full_rule": judge.unlabelled(full=True),
     }
+    if judge.small_groups.matter:
+        stricter["missing_without_exception"] = judge.unlabelled(exception=False)
+    counts = dict.fromkeys(("missing", "missing_without_exception"), missing["count"])
+    counts |= {rule: int(lacks.sum()) for rule, (lacks, _) in stricter.items()}
     poor = listed([*poor_periods(run, scores, scores.low).values()])
     return {"missing_label": missing, "poor_stable_period": poor}, counts
 

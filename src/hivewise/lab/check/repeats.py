@@ -1,4 +1,4 @@
-"""How old an answer may be: a second under a lease, and 3 minutes as a `stale` last resort."""
+"""How old an answer may be: a second if repeated, 3 minutes if `stale`, a lease if deposited."""
 
 from typing import Final
 
@@ -7,6 +7,7 @@ import numpy as np
 from hivewise.lab.check.lookup import Bools
 from hivewise.lab.check.offers import Offers
 from hivewise.lab.check.reach import Reach
+from hivewise.lab.check.receipts import Receipts
 from hivewise.lab.check.run import DEADLINE_S, TICK_S, Run
 from hivewise.lab.check.scoring import Scores, near
 
@@ -15,11 +16,18 @@ STALE_S: Final = 180.0
 LAST_QUARTER_S: Final = 0.75 * DEADLINE_S
 
 
-def faults(run: Run, offers: Offers, scores: Scores) -> dict[str, Bools]:
+def faults(run: Run, offers: Offers, scores: Scores, receipts: Receipts) -> dict[str, Bools]:
     limit_s = np.where(scores.stale & scores.labelled, STALE_S, LEASE_S)
+    too_old = scores.answered & ~scores.deposited & (scores.age_s > limit_s)
+    false_age = scores.answered & (scores.age_s < 0) | _could_not_be_asked(run, scores)
+    rows = np.flatnonzero(scores.deposited & (scores.offered >= 0))
+    lease_s = run.deposit_s[scores.node[rows]]
+    sent_s = receipts.last_sent_s(scores.offered[rows], scores.column("replied_s")[rows])
+    too_old[rows] = scores.asked.due_s[rows] > sent_s + lease_s
+    false_age[rows] = np.abs(scores.age_s[rows] - lease_s) > 0.001
     return {
-        "too_old": scores.answered & (scores.age_s > limit_s),
-        "false_age": scores.answered & (scores.age_s < 0) | _could_not_be_asked(run, scores),
+        "too_old": too_old,
+        "false_age": false_age,
         "early_stale": scores.stale & (scores.wait_s < LAST_QUARTER_S - TICK_S),
         "needless_stale": _asker_knew(offers, scores),
     }
@@ -30,7 +38,7 @@ def _could_not_be_asked(run: Run, scores: Scores) -> Bools:
 
     A query that is merged with an earlier one may get what was fetched up to a deadline before.
     """
-    rows = np.flatnonzero(scores.answered & (scores.node >= 0))
+    rows = np.flatnonzero(scores.answered & ~scores.deposited & (scores.node >= 0))
     asked_s = scores.asked.due_s - scores.age_s - DEADLINE_S
     window = asked_s[rows], scores.column("replied_s")[rows]
     false = np.zeros(len(asked_s), bool)

@@ -17,6 +17,8 @@ from hivewise.model.context import DAYS, SLOTS, WEATHERS, describe_slot
 
 DEADLINE_S: Final = 0.4
 HOP_LIMIT: Final = 8
+NEWS_S: Final = 10.0
+"""How long a change in what a device publishes may take to reach every reply."""
 TICK_S: Final = 1e-6
 """The files round times to this."""
 
@@ -147,13 +149,32 @@ class Run:
     def timeline(self) -> Timeline:
         rows = self.read("events.csv", {"at_s": float, "action": str}, {"devices": str}).rows()
         events = [Event(at_s, action, tuple((names or "").split())) for at_s, action, names in rows]
-        path = self.folder / "events.csv"
+        path, deposits = self.folder / "events.csv", self.deposit_s > 0
         try:
-            return Timeline(events, self.world.index_of, self.is_fog, self._supposed)
+            return Timeline(events, self.world.index_of, self.is_fog, deposits, self._supposed)
         except KeyError as name:
             raise CheckError(f"{path}: {name} is not a device of the world") from None
         except ValueError as error:
             raise CheckError(f"{path}: {error}") from None
+
+    @cached_property
+    def deposit_s(self) -> Floats:
+        """Each device's lease, or 0 if it is asked live."""
+        rows = self.read("nodes.csv", {"device": str}, {"deposit_s": float}).drop_nulls()
+        leases_s = np.zeros(len(self.names))
+        leases_s[self.devices(rows["device"], "nodes.csv")] = rows["deposit_s"].to_numpy()
+        return leases_s
+
+    @cached_property
+    def keepers(self) -> tuple[pl.DataFrame, Ints]:
+        """The rows of keepers.csv, and the devices in each, with -1 after the last."""
+        rows = self.read("keepers.csv", {"at_s": float, "devices": str}, {"zone": int})
+        names = rows["devices"].str.split(" ")
+        sizes = names.list.len().to_numpy()
+        hubs = np.full((len(rows), sizes.max(initial=0)), -1)
+        listed = self.devices(names.explode().drop_nulls(), "keepers.csv")
+        hubs[np.arange(hubs.shape[1]) < sizes[:, None]] = listed
+        return rows, hubs
 
     @cached_property
     def lost_records(self) -> Bools:

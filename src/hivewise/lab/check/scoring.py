@@ -6,14 +6,15 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from hivewise.lab.check.lookup import Bools
+from hivewise.lab.check.lookup import Bools, take
 from hivewise.lab.check.offers import FIGURES, Asked, Offers
-from hivewise.lab.check.run import DEADLINE_S, TICK_S, CheckError, Run
+from hivewise.lab.check.run import DEADLINE_S, NEWS_S, TICK_S, CheckError, Run
 from hivewise.lab.world import Floats, Ints
 
 _REQUIRED: Final = {"question": int, "replied_s": float}
 _OPTIONAL: Final = {
     **dict.fromkeys(("id", "outcome", "path", "node", "degraded", "reason", "vouched_by"), str),
+    "deposited": str,
     **dict.fromkeys((*FIGURES, "age_ms", "consensus_seconds", "consensus_experts"), float),
     **dict.fromkeys(("consensus_low_s", "consensus_high_s", "count", "variance", "entropy"), float),
     "model_version": int,
@@ -68,13 +69,27 @@ class Scores:
         self.age_s = np.nan_to_num(self.column("age_ms")) / 1000
         self.stale = self.answered & self.says("reason", "stale")
         self.disputed = self.answered & self.says("reason", "disputed")
-        self.low = self.answered & ~near(self._counted(offers), self.best.confidence)
-        self.near_best = self.answerable & self.answered & self.in_time & ~self.low
-        self.good = self.near_best & ~self.stale
+        self.offered = offers.named_by(self.node, self.asked.context, self.replies)
+        """The row of the offers that each answer gives, or -1."""
+        self.deposited = self.answered & self.says("deposited", "true")
+        ended_s = take(offers.changed_s, self.offered, inf)
+        self.superseded = self.deposited & (ended_s < due_s - NEWS_S)
+        node_runs = run.timeline.running_since(self.node.clip(min=0), due_s, due_s) < inf
+        self.from_stopped = self.answered & (self.node >= 0) & (self.node != askers) & ~node_runs
 
-    def _counted(self, offers: Offers) -> Floats:
-        """A stale answer counts at the lower of its tag and its node's present offer."""
-        counted, rows = self.confidence.copy(), np.flatnonzero(self.stale & (self.node >= 0))
+        old = self.stale | self.superseded
+        counted, given = self._counted(offers, old), self.answered & self.in_time
+        self.low = self.answered & ~near(counted, self.best.confidence)
+        self.near_best = self.answerable & given & ~self.low
+        self.good = self.near_best & ~old
+        sleeps = any(event.action == "pause" for event in run.timeline.events)
+        fleet = offers.best(self.asked, since=run.timeline.in_fleet_since) if sleeps else self.best
+        self.fleet_knows = asker_runs & (fleet.confidence > 0)
+        self.fleet_good = self.fleet_knows & given & near(counted, fleet.confidence) & ~old
+
+    def _counted(self, offers: Offers, old: Bools) -> Floats:
+        """An old answer counts at the lower of its tag and its node's present offer."""
+        counted, rows = self.confidence.copy(), np.flatnonzero(old & (self.node >= 0))
         where = self.node[rows], self.asked.context[rows], self.column("replied_s")[rows]
         counted[rows] = np.minimum(counted[rows], offers.present(*where))
         return counted

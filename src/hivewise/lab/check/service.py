@@ -16,12 +16,12 @@ from hivewise.lab.check.lookup import Bools, History, Section, mean, percentile,
 from hivewise.lab.check.run import DEADLINE_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.stalls import explained_by_stalls
-from hivewise.lab.world import Floats, Ints
+from hivewise.lab.world import STARTS, Floats, Ints
 
 RECOVERED_SHARE: Final = 0.98
 _RECOVERED_FOR_S: Final = 5
 _WORST_S: Final = 5
-_WAKES: Final = "resume", "start", "wipe"
+_WAKES: Final = "resume", *STARTS
 _SLEEPS: Final = "pause", "leave", "kill"
 _LISTED_EVENTS: Final = 40
 _LISTED_MISSES: Final = 100_000
@@ -29,11 +29,16 @@ _FLAGS: Final = (
     *("answerable", "answered", "good", "near_best", "low"),
     *("labelled", "stale", "disputed"),
 )
+_FLEET_FLAGS: Final = "fleet_knows", "fleet_good", "deposited", "from_stopped", "superseded"
+_ROUTE_LEGS: Final = 10
+"""So many questions from one device at one moment are a route."""
+_WHOLE_SHARE: Final = 0.9
+_FAR_OFF: Final = 0.5
 _LEVELS: Final = {"p50": 50, "p99": 99, "max": 100}
 
 
 def tabulate(run: Run, scores: Scores) -> pl.DataFrame:
-    """`alike` is how many answerable questions have the same context."""
+    """`alike` is how many answerable questions have the same context, and so for the fleet."""
     due_s = scores.asked.due_s
     _, context = np.unique(scores.asked.context, return_inverse=True)
     return pl.DataFrame(
@@ -41,11 +46,15 @@ def tabulate(run: Run, scores: Scores) -> pl.DataFrame:
             "due_s": due_s,
             "wait_s": scores.wait_s,
             "age_s": scores.age_s,
-            **{flag: getattr(scores, flag) for flag in _FLAGS},
+            **{flag: getattr(scores, flag) for flag in (*_FLAGS, *_FLEET_FLAGS)},
+            "asker": scores.asked.asker.astype(np.int32),
+            "far_off": np.abs(scores.column("seconds") - scores.actual_s)
+            > _FAR_OFF * scores.actual_s,
             "late": scores.late,
             "stalled": explained_by_stalls(run, scores),
             "stable": run.timeline.stable_period(due_s, due_s + DEADLINE_S) >= 0,
             "alike": np.bincount(context, scores.answerable)[context].astype(np.int32),
+            "fleet_alike": np.bincount(context, scores.fleet_knows)[context].astype(np.int32),
             "cause": _causes(scores),
         }
     )
@@ -70,39 +79,70 @@ class Service:
     def __init__(self, table: pl.DataFrame, from_s: float = 0.0) -> None:
         self._table, self._from_s = table, from_s
         self._is: dict[str, Bools] = {
-            name: table[name].to_numpy() for name in (*_FLAGS, "late", "stalled", "stable")
+            flag.name: flag.to_numpy() for flag in table.select(pl.col(pl.Boolean))
         }
         self._due_s: Floats = table["due_s"].to_numpy()
         self._wait_s: Floats = table["wait_s"].to_numpy()
         self._age_s: Floats = table["age_s"].to_numpy()
         self._last_s = float(self._due_s.max(initial=from_s))
-        self._good_before = np.append(0, self._is["good"].cumsum())
-        self._answerable_before = np.append(0, self._is["answerable"].cumsum())
+        self._before = {
+            flag: np.append(0, self._is[flag].cumsum())
+            for flag in ("good", "answerable", "fleet_good", "fleet_knows")
+        }
+
+    def _shares(self, name: str, hit: str, among: str, alike: str) -> tuple[Section, float | None]:
+        """A share in its four forms, and when its worst 5 s began."""
+        good, counted = self._is[hit], self._is[among]
+        starts_s = np.arange(self._from_s, max(self._last_s - _WORST_S, self._from_s) + 0.1, 0.1)
+        windows = self._good_shares(starts_s, _WORST_S, hit, among)
+        worst = np.nanargmin(windows) if np.isfinite(windows).any() else None
+        weights = 1 / self._table[alike].to_numpy()[counted]
+        return {
+            name: share(good.sum(), counted.sum()),
+            f"{name}_worst_5s": None if worst is None else round(float(windows[worst]), 6),
+            f"{name}_by_context": share(weights @ good[counted], weights.sum()),
+            f"{name}_unlabelled": share((good & ~self._is["labelled"]).sum(), counted.sum()),
+        }, None if worst is None else round(float(starts_s[worst]), 1)
+
+    def _routes(self) -> Section:
+        """A route is whole if nine in ten of the legs that the fleet knows are near its best."""
+        legs = self._table.group_by("asker", "due_s").agg(
+            pl.len(), pl.col("fleet_knows", "fleet_good").sum()
+        )
+        routes = legs.filter(pl.col("len") >= _ROUTE_LEGS, pl.col("fleet_knows") > 0)
+        whole = routes["fleet_good"] / routes["fleet_knows"] >= _WHOLE_SHARE
+        return {
+            "asked": len(routes),
+            "mean_legs": mean(routes["len"].to_numpy()),
+            "whole_share": mean(whole.to_numpy()),
+        }
 
     def headline(self) -> Section:
         answerable, answered, good, near_best, low, labelled, stale, disputed = (
             self._is[flag] for flag in _FLAGS
         )
-        starts_s = np.arange(self._from_s, max(self._last_s - _WORST_S, self._from_s) + 0.1, 0.1)
-        windows = self._good_shares(starts_s, _WORST_S)
-        worst = np.nanargmin(windows) if np.isfinite(windows).any() else None
-        weights = 1 / self._table["alike"].to_numpy()[answerable]
+        good_shares, worst_s = self._shares("good_share", "good", "answerable", "alike")
         stable, late, stalled = answered & self._is["stable"], self._is["late"], self._is["stalled"]
+        live = ~stale & ~self._is["deposited"]
         causes = self._table["cause"].drop_nulls().value_counts()
         return {
             "asked": len(self._due_s),
             "answerable": int(answerable.sum()),
             "answered": int(answered.sum()),
             "good": int(good.sum()),
-            "good_share": share(good.sum(), answerable.sum()),
-            "good_share_worst_5s": None if worst is None else round(float(windows[worst]), 6),
-            "worst_5s_from_s": None if worst is None else round(float(starts_s[worst]), 1),
-            "good_share_by_context": share(weights @ good[answerable], weights.sum()),
+            **good_shares,
+            "worst_5s_from_s": worst_s,
+            "fleet_answerable": int(self._is["fleet_knows"].sum()),
+            **self._shares("fleet_share", "fleet_good", "fleet_knows", "fleet_alike")[0],
+            **{f"{flag}_share": mean(self._is[flag][answered]) for flag in _FLEET_FLAGS[2:]},
+            "labelled_share": mean(labelled[answered]),
+            "unlabelled_far_off_share": mean((self._is["far_off"] & ~labelled)[answered]),
+            "routes": self._routes(),
             "near_best_share": share(near_best.sum(), answerable.sum()),
             "answered_share": mean(answered),
             "vouched_share": mean(answered & ~labelled),
-            "oldest_repeat_ms": percentile(self._age_s[~stale] * 1000, 100),
-            "repeated_share": mean(((self._age_s > 0) & ~stale)[answered]),
+            "oldest_repeat_ms": percentile(self._age_s[live] * 1000, 100),
+            "repeated_share": mean(((self._age_s > 0) & live)[answered]),
             "disputed": {
                 "answers": int(disputed.sum()),
                 "share": mean(disputed[answered]),
@@ -193,11 +233,16 @@ class Service:
             "p99_ms_next_10s": self._wait_ms(rows, 99),
         }
 
-    def _good_shares(self, starts_s: NDArray[np.floating], length_s: float) -> Floats:
+    def _good_shares(
+        self,
+        starts_s: NDArray[np.floating],
+        length_s: float,
+        hit: str = "good",
+        among: str = "answerable",
+    ) -> Floats:
         """NaN where nothing was answerable."""
         first, end = np.searchsorted(self._due_s, [starts_s, starts_s + length_s])
-        answerable = self._answerable_before[end] - self._answerable_before[first]
-        good = self._good_before[end] - self._good_before[first]
+        good, answerable = (self._before[f][end] - self._before[f][first] for f in (hit, among))
         shares: Floats = good / np.where(answerable, answerable, np.nan)
         return shares
 
@@ -266,6 +311,8 @@ def _causes(scores: Scores) -> pl.Series:
         .then(pl.lit("no reply"))
         .when(pl.Series(scores.late))
         .then(pl.lit("late"))
+        .when(pl.Series(scores.superseded))
+        .then(pl.lit("superseded"))
         .when(pl.Series(scores.near_best))
         .then(pl.lit("stale"))
         .when(pl.col("outcome") == "answer")

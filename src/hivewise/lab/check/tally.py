@@ -22,6 +22,7 @@ from hivewise.lab.check.lookup import Section, mean, percentile, share
 from hivewise.lab.check.loops import Journeys
 from hivewise.lab.check.news import News
 from hivewise.lab.check.offers import Offers
+from hivewise.lab.check.receipts import Receipts
 from hivewise.lab.check.run import CheckError, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.snapshots import Sizes, Snapshots, sizing
@@ -48,6 +49,7 @@ class Tally(msgspec.Struct):
     findings: dict[str, Findings]
     """For each promise, and under "warnings"."""
     missing_labels: dict[str, int]
+    receipts_due: int
     hops: list[int]
     errors: tuple[float, int]
     """Their sum, and how many."""
@@ -65,15 +67,19 @@ class Judge:
     def __init__(self, run: Run) -> None:
         self.run, self.offers, self.snapshots = run, Offers(run), Snapshots(run)
         self.scores = Scores(run, self.offers)
-        self.journeys = Journeys(run, self.scores)
+        self.journeys, self.receipts = Journeys(run, self.scores), Receipts(run, self.offers)
 
     def tally(self, index: int = 0, slices: int = 1) -> Tally:
         run, offers, scores, journeys = self.run, self.offers, self.scores, self.journeys
-        quality_findings, missing_labels = quality.check(run, offers, scores, journeys)
-        news = News(run, offers, scores)
+        quality_findings, missing_labels = quality.check(
+            run, offers, scores, journeys, self.receipts
+        )
+        quality_findings["late_receipt"], receipts_due = self.receipts.late()
+        news = News(run, offers, scores, self.receipts)
+        superseded = found(news.superseded(), scores.describe)
         unpooled = found(news.unpooled(), scores.describe)
         findings = {
-            "one_reply": one_reply.check(run, offers, scores, news),
+            "one_reply": one_reply.check(run, offers, scores, news) | {"superseded": superseded},
             "loops": journeys.check(),
             "quality": quality_findings,
             "warnings": journeys.warnings() | {"unpooled_offer": unpooled},
@@ -83,6 +89,7 @@ class Judge:
             service.tabulate(run, scores),
             findings,
             missing_labels,
+            receipts_due,
             journeys.hops(),
             (float(errors.sum()), len(errors)),
             network.load(run, served),
@@ -114,6 +121,9 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
     for tally in tallies:
         missing.update(tally.missing_labels)
     headline, load = served.headline(), network.added([t.load for t in tallies])
+    due, late = sum(t.receipts_due for t in tallies), promises["quality"]["late_receipt"]["count"]
+    _allow_a_few(promises["quality"]["late_receipt"], due)
+    _allow_a_few(promises["one_reply"]["superseded"], headline["answered"])
     headline["late"] |= course.stalls
     ungraced_share = share(missing["missing_without_grace"], headline["answered"])
     headline["labels"] |= {**missing, "missing_without_grace_share": ungraced_share}
@@ -129,6 +139,9 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
             for promise, its in promises.items()
         },
         **headline,
+        "late_receipts": late,
+        "receipts": {"due": due, "late_share": share(late, due)},
+        "max_held_share": None,
         "top1_link_share": shape["overlay"]["top1_link_share_at_end"],
         "max_load_ratio": load["max_ratio"],
         "promises": promises,
@@ -145,6 +158,12 @@ def add_up(tallies: Sequence[Tally], more: dict[str, Findings]) -> Section:
         "unchecked": list(dict.fromkeys(what for t in tallies for what in t.unchecked)),
         "run": course.info,
     }
+
+
+def _allow_a_few(finding: Finding, among: int) -> None:
+    """One in 1,000, rounded up, breaks no promise."""
+    if finding["count"] <= -(-among // 1000):
+        finding["count"], finding["examples"] = 0, []
 
 
 def _cores(extra: Section, from_s: float, to_s: float) -> Section | None:

@@ -9,9 +9,17 @@ from hivewise.lab.check.lookup import Section
 
 _MEASURES: Final = {
     "Good share": "{good_share:.2%} of {answerable:,} answerable; worst 5 s"
-    " {good_share_worst_5s:.2%}; contexts weighted equally {good_share_by_context:.2%}",
+    " {good_share_worst_5s:.2%}; contexts weighted equally {good_share_by_context:.2%};"
+    " unlabelled {good_share_unlabelled:.2%}",
+    "Fleet share": "{fleet_share:.2%} of {fleet_answerable:,} with paused phones; worst 5 s"
+    " {fleet_share_worst_5s:.2%}; contexts weighted equally {fleet_share_by_context:.2%};"
+    " unlabelled {fleet_share_unlabelled:.2%}",
+    "Routes": "{routes[whole_share]:.1%} of {routes[asked]:,} are whole",
     "Answered": "{answered_share:.2%} of {asked:,} asked, and {vouched_share:.2%} vouched for;"
     " {repeated_share:.1%} of answers are repeats",
+    "Deposited": "{deposited_share:.2%} of answers; {from_stopped_share:.2%} are from stopped"
+    " devices, and {superseded_share:.3%} superseded",
+    "Receipts": "{late_receipts:,} late, of {receipts[due]:,} due",
     "Disputed": "{disputed[share]:.2%} of answers; {disputed[misses]:,} of these"
     " {disputed[answers]:,} are misses",
     "Stale": "{stale[share]:.2%} of answers, aged {stale[age_p50_ms]:,.0f} ms at p50 and"
@@ -28,10 +36,12 @@ _MEASURES: Final = {
     "Hops": "mean {hops[mean]:.2f}, p99 {hops[p99]:.0f}",
     "Labels": "{labels[missing]:,} missing ({labels[missing_without_grace]:,} with no grace,"
     " {labels[missing_with_idle_askers]:,} if idle askers counted,"
+    " {labels[missing_by_full_rule]:,} by the full rule,"
     " {labels[missing_without_exception]:,} without the 100-box exception);"
     " {labels[needless_share]:.2%} of good answers have a needless one",
     "When stable": "{stable[near_best_share]:.2%} of {stable[answers]:,} answers near the best",
-    "Error": "mean {accuracy[mean_error]:.1%}; 80% intervals cover {accuracy[coverage_80]:.1%}",
+    "Error": "mean {accuracy[mean_error]:.1%}; 80% intervals cover {accuracy[coverage_80]:.1%};"
+    " {unlabelled_far_off_share:.2%} of answers are unlabelled and over 50% off",
     "Consensus": "beside {accuracy[pooled_share]:.0%} of answers; error"
     " {accuracy[pooled_error]:.1%} against the expert's {accuracy[pooled_single_error]:.1%}",
     "Against random": "{accuracy[sample_routed_error]:.1%} error, and"
@@ -58,6 +68,9 @@ _MEASURES: Final = {
     " {overlay[shared_by_random]:.1%} between random nodes;"
     " {overlay[peer_link_query_share]:.1%} of queries use a link between phones",
     "Largest table": "{tables[largest_share]:.1%} of the known contexts",
+    "Most held": "others' offers for {max_held_share:.1%} of the known contexts",
+    "Radio": "on for {radio[on_share]:.1%} of the time; wakes {radio[wakings_per_hour]:.0f} times"
+    " an hour",
     "Bytes sent": "{traffic[phone_bytes_per_s]:,.0f} a second by a phone,"
     " {traffic[hub_bytes_per_s]:,.0f} by a hub",
     "Phone memory": "median {memory[phone_median_mib]:.1f} MiB,"

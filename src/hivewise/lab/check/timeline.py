@@ -1,6 +1,7 @@
 """Who was running, and who could reach whom, from the events as they really happened."""
 
-from collections.abc import Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 from math import inf
 from typing import Final, NamedTuple
@@ -9,7 +10,7 @@ import numpy as np
 
 from hivewise.lab.check.lookup import Bools, History, Parts, Spans, joined_parts, take
 from hivewise.lab.check.reach import Reach
-from hivewise.lab.world import Event, Floats, Ints
+from hivewise.lab.world import STARTS, Event, Floats, Ints
 from hivewise.lab.world.blocks import ARROW
 
 STABLE_AFTER_S: Final = 15.0
@@ -37,6 +38,7 @@ class Timeline:
         events: Sequence[Event],
         index_of: Mapping[str, int],
         is_fog: Bools,
+        deposits: Bools,
         supposed: Sequence[Event] = (),
     ) -> None:
         """Raises KeyError for an unknown name, and ValueError for a block with no direction.
@@ -48,24 +50,16 @@ class Timeline:
             Happening(at_s, action, [index_of[name] for name in names if name != ARROW])
             for at_s, action, names in events
         ]
-        life = _Life()
-        for at_s, action, names in self.events:
-            for name in names:
-                life.apply(at_s, action, name)
-        untouched = np.setdiff1d(np.arange(devices), life.finish(), assume_unique=True)
+        life = _Life(self.events, np.ones(devices, bool))
         self.starts, self._leavings = life.starts, life.leavings
-        always = np.full(len(untouched), inf)
-        self._running = joined_parts([_parts(life.spans), (untouched, -always, always)])
-        device, from_s, to_s = self._running
-        broken = (from_s > -inf) | (to_s < inf)
-        self._always_runs = np.isin(np.arange(devices), device[~broken])
-        self._from_s, self._to_s = from_s[broken], to_s[broken]
-        self._spans = History(device[broken], self._from_s)
+        self._running, self._always_runs = life.running, life.always_runs
+        self.running_since = life.running_since
+        self._is_fog = is_fog
         device, self._wiped_s = self._when(("wipe",))
         self._wipes = History(device, self._wiped_s)
         self.most_disks = int(np.bincount(device).max(initial=0)) + 1
         self.disturbances = [event for event in self.events if _disturbs(event)]
-        self._disturbed_s = np.array([-inf, *(event.at_s for event in self.disturbances)])
+        self._disturbed_s = np.array([-inf, *_unsettling(self.disturbances, is_fog, deposits)])
         events = sorted([*events, *supposed], key=lambda event: event.at_s)
         self.reach = Reach(events, index_of, is_fog, self._runs)
 
@@ -91,18 +85,35 @@ class Timeline:
     def running_at(self, devices: Ints, at_s: float) -> Ints:
         return devices[self._runs(devices, at_s)]
 
-    def running_since(self, devices: Ints, from_s: Floats, to_s: Floats) -> Floats:
-        """Since when each device has run without a break. Infinity unless it runs throughout."""
-        since_s, rows = np.full(len(devices), -inf), np.flatnonzero(~self._always_runs[devices])
-        span = self._spans.latest(devices[rows], from_s[rows])
-        lasts = take(self._to_s, span, -inf) > to_s[rows]
-        since_s[rows] = np.where(lasts, take(self._from_s, span, inf), inf)
-        return since_s
+    @cached_property
+    def in_fleet_since(self) -> Callable[[Ints, Floats, Floats], Floats]:
+        """As `running_since`, but a phone that is paused counts."""
+        return _Life(self.events, self._is_fog).running_since
 
     def end_of_life(self, devices: Ints, at_s: Floats) -> tuple[Floats, Floats]:
         """When each device next stopped, and when it started again after that."""
         stop_s = self._next(("leave", "kill", "wipe"), devices, at_s)
-        return stop_s, self._next(("start", "wipe"), devices, np.nextafter(stop_s, -inf))
+        return stop_s, self.next_start(devices, np.nextafter(stop_s, -inf))
+
+    def next_start(self, devices: Ints, after_s: Floats) -> Floats:
+        return self._next(STARTS, devices, after_s)
+
+    def next_loss(self, devices: Ints, after_s: Floats) -> Floats:
+        """When each was next erased or restored, and so may have lost observations."""
+        return self._next(("erase", "restore"), devices, after_s)
+
+    def unsaved(self, devices: Ints, at_s: Floats) -> Bools:
+        """Whether a restore put back a copy from before each moment."""
+        return self._next(("restore",), devices, at_s) < self._next(("save",), devices, at_s)
+
+    def revoked_s(self, devices: Ints, at_s: Floats) -> Floats:
+        """When the key was revoked that each device had at that moment."""
+        revoked, when_s = self._when(("revoke",))
+        if not len(revoked):
+            return np.full(len(devices), inf)
+        keys = History(revoked * self.most_disks + self.disk(revoked, when_s), when_s)
+        theirs = devices * self.most_disks + self.disk(devices, at_s)
+        return take(when_s, keys.following(theirs, np.full(len(devices), -inf)), inf)
 
     def next_running(self, devices: Ints, after_s: Floats) -> Floats:
         return self._next(("ready", "resume"), devices, after_s)
@@ -143,6 +154,23 @@ def _disturbs(event: Happening) -> bool:
     return event.at_s > 0 or (event.at_s == 0 and not setting_up)
 
 
+def _unsettling(events: Sequence[Happening], is_fog: Bools, deposits: Bools) -> Iterator[float]:
+    """When stable periods end. Depositing phones may come and go, and under 1% of the boxes."""
+    lately, few = deque[tuple[float, int]](), is_fog.sum() / 100
+    for at_s, action, devices in events:
+        if action not in _COMINGS_AND_GOINGS:
+            yield at_s
+            continue
+        boxes = [device for device in devices if is_fog[device]]
+        lately += ((at_s, box) for box in boxes)
+        while lately and lately[0][0] <= at_s - STABLE_AFTER_S:
+            lately.popleft()
+        is_live = any(not (is_fog[device] or deposits[device]) for device in devices)
+        if is_live or (boxes and len({box for _, box in lately}) >= few):
+            yield at_s
+
+
+_COMINGS_AND_GOINGS: Final = "leave", "kill", "pause", "resume", "start", "ready"
 _NEXT_STATE: Final[Mapping[str, Mapping[str, str]]] = {
     "up": {"pause": "paused"},
     "paused": {"resume": "up"},
@@ -150,33 +178,61 @@ _NEXT_STATE: Final[Mapping[str, Mapping[str, str]]] = {
     "starting": {"ready": "up", "pause": "paused starting"},
     "paused starting": {"resume": "starting", "ready": "paused"},
 }
-_FROM_ANY_STATE: Final = {"leave": "down", "kill": "down", "absent": "down", "wipe": "starting"}
+_FROM_ANY_STATE: Final = {
+    "leave": "down",
+    "kill": "down",
+    "absent": "down",
+    "wipe": "starting",
+    "revoke": "revoked",
+}
 
 
 class _Life:
     """Turns events into the spans in which each device was running, or starting."""
 
-    def __init__(self) -> None:
+    def __init__(self, events: Sequence[Happening], pauses: Bools) -> None:
+        """A pause stops only the devices in `pauses`. One that is revoked is out until wiped."""
         self._states: dict[int, tuple[str, float]] = {}
-        self.spans: list[tuple[int, float, float]] = []
+        self._spans: list[tuple[int, float, float]] = []
         self.starts: list[Start] = []
         self.leavings: list[tuple[int, float, float]] = []
+        for at_s, action, devices in events:
+            for device in devices:
+                if pauses[device] or action not in ("pause", "resume"):
+                    self._apply(at_s, action, device)
+        for device in self._states:
+            self._apply(inf, "kill", device)
+        everyone = np.arange(len(pauses))
+        untouched = np.setdiff1d(everyone, list(self._states), assume_unique=True)
+        always = np.full(len(untouched), inf)
+        self.running = joined_parts([_parts(self._spans), (untouched, -always, always)])
+        whose, from_s, to_s = self.running
+        broken = (from_s > -inf) | (to_s < inf)
+        self.always_runs = np.isin(everyone, whose[~broken])
+        self._from_s, self._to_s = from_s[broken], to_s[broken]
+        self._broken = History(whose[broken], self._from_s)
 
-    def apply(self, at_s: float, action: str, device: int) -> None:
+    def running_since(self, devices: Ints, from_s: Floats, to_s: Floats) -> Floats:
+        """Since when each device has run without a break. Infinity unless it runs throughout."""
+        since_s, rows = np.full(len(devices), -inf), np.flatnonzero(~self.always_runs[devices])
+        span = self._broken.latest(devices[rows], from_s[rows])
+        lasts = take(self._to_s, span, -inf) > to_s[rows]
+        since_s[rows] = np.where(lasts, take(self._from_s, span, inf), inf)
+        return since_s
+
+    def _apply(self, at_s: float, action: str, device: int) -> None:
         state, since_s = self._states.get(device, ("up", -inf))
+        if state == "revoked" and action != "wipe":
+            return
         after = _FROM_ANY_STATE.get(action) or _NEXT_STATE[state].get(action)
         if after is None:
             return
+        if action == "revoke":  # it still answers whoever has not heard
+            self.leavings.append((device, at_s, inf))
         if action == "leave" and state != "down":
             self.leavings.append((device, at_s, at_s + _LEAVING_S))
         if state == "up" and (action != "absent" or at_s > 0):
-            self.spans.append((device, since_s, at_s))
+            self._spans.append((device, since_s, at_s))
         elif state == "starting":
             self.starts.append(Start(device, since_s, at_s, action == "ready"))
         self._states[device] = after, at_s
-
-    def finish(self) -> list[int]:
-        """Returns the devices that any event changed."""
-        for device in self._states:
-            self.apply(inf, "kill", device)
-        return list(self._states)

@@ -127,7 +127,10 @@ def _of_folder(pulse_file: Path) -> Life:
         read_keys(folder),
         sorted((folder / PARTS).glob("*-*.*")),
         [Row(float(at_s), action, names.split()) for at_s, action, names in events],
-        [NodeRow(r[0], r[1], int(r[2]) if r[2] else None, *r[3:]) for r in nodes],
+        [
+            NodeRow(r[0], r[1], int(r[2]) if r[2] else None, r[3], r[4], r[5], r[6], float(r[7]))
+            for r in nodes
+        ],
         msgspec.json.decode(info.read_bytes())["extra"] if info.exists() else {},
         [(device, id_) for device, id_ in cells("disks.csv", "device", "id")],
         [(float(at_s), device, int(pss_bytes)) for at_s, device, pss_bytes in memory],

@@ -13,7 +13,7 @@ import msgspec
 from hivewise.lab.citylinks import Links
 from hivewise.lab.records import Outage, RunInfo, world_digest
 from hivewise.lab.run.options import ClusterError, Options
-from hivewise.lab.world import Device, read_roll
+from hivewise.lab.world import Device, Event, read_roll
 from hivewise.lab.world.cast import Cast
 from hivewise.lab.world.parts import read_recipe
 from hivewise.links.wire import Address
@@ -135,6 +135,7 @@ def write_plan(
                 f"not {len(hosts)}"
             )
     devices, events = (recipe.boxes(), []) if recipe else read_roll(world_dir)
+    _refuse_unplayable(devices, events, is_whole=packing is None and len(hosts) == 1)
     try:
         cast = Cast(devices, events, len(hosts))
     except ValueError as error:
@@ -163,6 +164,14 @@ def write_plan(
             authority.enrol(make_request(new_key(), phone.name), role=phone.role)
     (out / _FILE).write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
     return plan
+
+
+def _refuse_unplayable(devices: Sequence[Device], events: Sequence[Event], is_whole: bool) -> None:
+    actions = {event.action for event in events}
+    if "set_clock" in actions or any(device.clock_s for device in devices):
+        raise ClusterError("real nodes read their machine's clock: `lab simulate` plays wrong ones")
+    if not is_whole and (some := actions & {"erase", "revoke", "save", "restore"}):
+        raise ClusterError(f"{min(some)} needs a process for each device, all on one machine")
 
 
 def read_plan(folder: Path, world_dir: Path) -> Plan:

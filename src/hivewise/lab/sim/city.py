@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from hivewise.lab.disk import Disk
 from hivewise.lab.names import Names
 from hivewise.lab.recorder import Recorder
+from hivewise.lab.sim.device import Backup
 from hivewise.lab.sim.network import Device, Network
 from hivewise.lab.sim.shards import Shard
 from hivewise.lab.world import BLOCKS, Action, Ints, World
@@ -23,6 +24,7 @@ from hivewise.lab.world.blocks import Block, blocks_after
 from hivewise.links.wire import Address
 from hivewise.model.holdback import Leg
 from hivewise.model.observation import Sample
+from hivewise.pki.identity import key_mark
 from hivewise.routing.interface import Router, Settings
 
 SEEDS: Final = 4
@@ -39,13 +41,19 @@ class _Recorder(Recorder):
             self.city.on_sent(self._device, to, message)
 
 
+def _mark(device: Device) -> str:
+    return f" {key_mark(device.alias_key):x}"
+
+
 class City:
     """It knows of every device, and runs those that have a disk here.
 
     It is made before the shards are forked, so that they share its memory. Each then calls `adopt`.
     """
 
-    def __init__(self, world: World, network: Network, lease_s: float) -> None:
+    def __init__(
+        self, world: World, network: Network, lease_s: float, deposit_s: float = 0.0
+    ) -> None:
         self.world, self.network = world, network
         self.zero_s = 0.0
         """The network's time at which the world's clock reads 0."""
@@ -59,14 +67,19 @@ class City:
         self._blocks: list[tuple[Block, Callable[[], None]]] = []
         self._releases: dict[Device, float] = {}
         self._recorders: dict[Device, Recorder] = {}
+        self._saved: dict[Device, tuple[Backup, list[str], bool]] = {}
+        """Its files, the observations that it had acknowledged, and whether it had been emptied."""
+        self._emptied: set[Device] = set()
+        self._hold_back = False
         addresses: list[Address] = []
         self.devices = {
             name: network.add(Settings(name, kind, capacity, None, addresses, dial, lease_s), dial)
-            for name, kind, capacity, dial in world.devices
+            for name, kind, capacity, dial, *_ in world.devices
         }
         self.names = Names()
         for listed, device in zip(world.devices, self.devices.values(), strict=True):
-            device.role = listed.role
+            device.role, device.wall_ahead_s = listed.role, listed.clock_s
+            device.settings = replace(device.settings, deposit_s=deposit_s, live=listed.live)
             self._give_key(device)
         absent = {name for e in world.events if e.action == "absent" for name in e.devices}
         self._in_order = sorted(network.devices, key=lambda d: (d.nat is not None, d.kind != "fog"))
@@ -86,6 +99,7 @@ class City:
 
     def adopt(self, shard: Shard, hold_back: bool = False) -> None:
         """Take on this shard's devices, and train their models."""
+        self._hold_back = hold_back
         apart = SEEDS if shard.count > 4 * SEEDS else 0  # every device joins through the seeds
         for rank, device in enumerate(self._in_order):
             # Not round-robin: hubs join at a steady rate, so one shard's timers would coincide.
@@ -100,11 +114,14 @@ class City:
         rows = rows[np.argsort(observations.device[rows], kind="stable")]
         firsts = np.searchsorted(observations.device[rows], here[1:])
         for index, its_rows in zip(here.tolist(), np.split(rows, firsts), strict=False):
-            device, past = self.network.devices[index], np.isnan(observations.at_s[its_rows])
-            history, defends = observations[its_rows[past]], hold_back and device.kind != "fog"
-            self.disks[device] = Disk.trained(
-                self.world, self.world.today, history, its_rows[~past], device.alias_key, defends
-            )
+            past = np.isnan(observations.at_s[its_rows])
+            self._train(self.network.devices[index], its_rows[past], its_rows[~past])
+
+    def _train(self, device: Device, past: Ints, to_come: Ints) -> None:
+        world, defends = self.world, self._hold_back and device.kind != "fog"
+        self.disks[device] = Disk.trained(
+            world, world.today, world.observations[past], to_come, device.alias_key, defends
+        )
 
     def rows_here(self, devices: NDArray[np.int32]) -> Ints:
         """The rows of a table's column whose devices run here."""
@@ -144,6 +161,9 @@ class City:
         elif action == "heal":
             if heals := self._heals[frozenset(names)]:
                 heals.pop()()
+        elif action == "revoke":
+            for device in devices:
+                self._revoke(device.name, _mark(device), hub=device.kind == "fog")
         elif action != "absent":
             to_each: Callable[[Device], None] = {
                 "leave": network.leave,
@@ -152,9 +172,15 @@ class City:
                 "resume": network.resume,
                 "start": self._restart,
                 "wipe": self._wipe,
+                "erase": self._erase,
+                "save": self._save,
+                "restore": self._restore,
+                "set_clock": lambda device: setattr(device, "wall_ahead_s", 0.0),
             }[action]
             for device in devices:
                 if action == "wipe":  # every shard plays the authority, for every device
+                    if device.settings.deposit_s:  # only deposits outlive their key's sessions
+                        self._revoke(_mark(device), hub=False)
                     self._give_key(device)
                     network.wipe(device)
                 elif action == "start" and device in self._unenrolled:
@@ -179,6 +205,48 @@ class City:
 
     def _wipe(self, device: Device) -> None:
         self.disks[device] = self.disks[device].wiped(device.alias_key)
+        self._emptied.add(device)
+        self._restart(device)
+
+    def _revoke(self, *items: str, hub: bool) -> None:
+        """The operator hands the list to the seeds, whether or not they run."""
+
+        def load(seed: Device, _: Router) -> None:
+            for item in items:
+                seed.wire.revocations.revoke(item, hub)
+
+        for seed in self.seeds:
+            if seed.state == "down":
+                seed.wire_disk.revoked |= dict.fromkeys(items, hub)
+            else:
+                self.network.call(seed, partial(load, seed))
+
+    def _erase(self, device: Device) -> None:
+        def erase(router: Router) -> None:
+            self.disks[device].erase(self._recorders[device], router)
+            self._emptied.add(device)
+
+        if not device.leaving:
+            self.network.call(device, erase)
+
+    def _save(self, device: Device) -> None:
+        self._saved[device] = device.backup(), list(self.disks[device].ids), device in self._emptied
+
+    def _restore(self, device: Device) -> None:
+        """As a `start`, it leaves alone a device that runs."""
+        if device in self._saved and (device.state == "down" or device.leaving):
+            (backup, ids, emptied), lost = self._saved[device], self.disks[device]
+            self.network.kill(device)
+            device.restore(backup)
+            (self._emptied.add if emptied else self._emptied.discard)(device)
+            rows = np.flatnonzero(self.world.observations.device == device.index)
+            past = np.isnan(self.world.observations.at_s[rows])
+            held = np.append(rows[past & (not emptied)], np.array(ids, np.int64))
+            self._train(device, held, rows[~past])
+            disk = self.disks[device]
+            disk.ids, disk.tapes = list(ids), lost.tapes
+            gone = lost.model.estimates.keys() - disk.model.estimates.keys()
+            Recorder.in_memory(disk.tapes, device.name, self._clock).published(disk.model, gone)
         self._restart(device)
 
     def _restart(self, device: Device) -> None:
@@ -233,6 +301,10 @@ class City:
         """One that is paused counts."""
         started = (device for device in self.disks if device.state != "down")
         return sum(d.state == "paused" or not self.network.status(d).settled for d in started)
+
+    def radios(self) -> dict[str, tuple[float, int]]:
+        """How long each has been on so far, and how often it has woken."""
+        return {d.name: d.radio.used(self.network.now) for d in self.disks if d.radio is not None}
 
     def snapshot(self) -> None:
         for device in self.running():

@@ -111,7 +111,8 @@ class Medium:
             self._last_host += 1
             address = (str(self._last_host), PORT)
         station.address = address
-        station.radio, expiry_s = carrier(self._links, station.kind, station.name)
+        radio, expiry_s = carrier(self._links, station.kind, station.name)
+        station.radio = station.radio or radio
         if station.nat is not None:  # one that moves keeps its carrier
             expiry_s = station.nat.expiry_s
         station.nat = None if dialable else Nat(expiry_s)

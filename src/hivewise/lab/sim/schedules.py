@@ -140,6 +140,7 @@ class Schedule:
         folder: Path,
         router: RouterFactory = Peer,
         watch: Callable[[City], object] | None = None,
+        deposit_s: float = 0,
     ) -> Path:
         """Writes a world and its run into `folder`. Returns the run, ready for the checker."""
 
@@ -174,6 +175,7 @@ class Schedule:
             run,
             seed=self.seed,
             router=router,
+            deposit_s=deposit_s,
             prepare=prepare,
             script=script,
             waits=False,

@@ -24,7 +24,7 @@ class WireDisk:
     tickets: dict[Address, int] = field(default_factory=dict)
     """The `ticket_key` of each hub that this device has dialled."""
     revoked: dict[str, bool] = field(default_factory=dict)
-    """Names, and whether each was a hub's."""
+    """Names, and whether each was a hub's. A key's mark is in hex, after a space."""
 
 
 class SimRevocations:
@@ -39,6 +39,9 @@ class SimRevocations:
     def revoke(self, name: str, hub: bool) -> None:
         """As when the operator loads a new list into this node."""
         self.accept(bytes([hub]) + name.encode())
+
+    def marks(self) -> list[int]:
+        return [int(name, 16) for name in self._revoked if name.startswith(" ")]
 
     def digest(self) -> bytes:
         return self._checksum(True) + self._checksum(False) if self._revoked else b""

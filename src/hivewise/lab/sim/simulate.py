@@ -19,7 +19,7 @@ from hivewise.lab.sim.city import City
 from hivewise.lab.sim.feed import Feed
 from hivewise.lab.sim.network import Network
 from hivewise.lab.sim.shards import Shard, in_shards
-from hivewise.lab.world import World, read_world
+from hivewise.lab.world import World, leases_s, read_world
 from hivewise.routing.interface import RouterFactory
 from hivewise.routing.peer import Peer
 
@@ -41,6 +41,7 @@ class _Result(NamedTuple):
     readied: list[tuple[float, str]]
     tapes: dict[str, Tapes]
     held: dict[str, list[str]]
+    radios: list[tuple[str, float, int]]
     scripted: object
     names: Names | None
     """Every shard knows them all, so only the first sends them."""
@@ -55,6 +56,7 @@ def simulate(
     waits: bool = True,
     speed: float | None = 1.0,
     lease_ms: int = 1000,
+    deposit_s: float = 0,
     hold_back: bool = False,
     router: RouterFactory = Peer,
     processes: int = 1,
@@ -86,8 +88,9 @@ def simulate(
         world = read_world(world_dir)
     waits = waits and links != "none"
     run = _Run(
-        world, out, seed, links, waits, speed, lease_ms, hold_back, router, prepare, script, say
-    )
+        world, out, seed, links, waits, speed, lease_ms, deposit_s, hold_back, router, prepare,
+        script, say,
+    )  # fmt: skip
     with _rare_collections():
         results = run.play(processes)
         say("writing the run")
@@ -104,6 +107,7 @@ class _Run:
     waits: bool
     speed: float | None
     lease_ms: int
+    deposit_s: float
     hold_back: bool
     router: RouterFactory
     prepare: Callable[[City], object] | None
@@ -124,7 +128,7 @@ class _Run:
             waits=self.waits,
             speed=self.speed,
         )
-        city = City(self.world, network, self.lease_ms / 1000)
+        city = City(self.world, network, self.lease_ms / 1000, self.deposit_s)
         _ = self.world.today, self.end_s  # worked out once, and not by each shard
         return in_shards(processes, partial(self._play_shard, city, Feed(city, self.hold_back)))
 
@@ -136,6 +140,7 @@ class _Run:
         unsettled = _join(city, shard, say)
         city.zero_s = network.now
         city.snapshot()
+        before = city.radios()
         for at_s, action, names in self.world.events:
             city.at(at_s, partial(city.apply, action, names))
         scripted = self.script(city) if self.script else None
@@ -150,7 +155,11 @@ class _Run:
         tapes = {device.name: disk.tapes for device, disk in city.disks.items()}
         held = {device.name: disk.ids for device, disk in city.disks.items()}
         keys = None if shard.index else city.names
-        return _Result(city.zero_s, unsettled, city.readied, tapes, held, scripted, keys)
+        radios = [
+            (name, round(on_s - before[name][0], 3), wakings - before[name][1])
+            for name, (on_s, wakings) in city.radios().items()
+        ]
+        return _Result(city.zero_s, unsettled, city.readied, tapes, held, radios, scripted, keys)
 
     def write(self, world_dir: Path, results: list[_Result]) -> None:
         zero_s, names = results[0].zero_s, list(self.world.index_of)
@@ -171,7 +180,9 @@ class _Run:
                 extra={"simulated": True, "seed": self.seed, "unsettled": results[0].unsettled},
             )
         )
-        log.nodes(NodeRow(device.name, device.kind) for device in self.world.devices)
+        leases = zip(self.world.devices, leases_s(self.world.devices, self.deposit_s), strict=True)
+        log.nodes(NodeRow(device.name, device.kind, deposit_s=s) for device, s in leases)
+        log.radios(sorted(row for result in results for row in result.radios))
         for event in sorted(events, key=lambda event: event[0]):
             log.event(*event)
         log.disks((name, id_) for name in names for id_ in held[name])

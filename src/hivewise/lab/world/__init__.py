@@ -34,7 +34,9 @@ from hivewise.routing.interface import DEFAULT_CAPACITY, Kind
 Action: TypeAlias = Literal[
     "leave", "kill", "start", "wipe", "pause", "resume", "absent",
     "partition", "heal", "block", "unblock",
+    "erase", "revoke", "save", "restore", "set_clock",
 ]  # fmt: skip
+STARTS: Final = ("start", "wipe", "restore")
 BLOCKS: Final = ("block", "unblock")
 CUTS: Final = ("partition", "heal", *BLOCKS)
 """The actions that happen to the network between the devices."""
@@ -59,11 +61,21 @@ class Device(NamedTuple):
     kind: Kind
     capacity: int
     dialable: bool = True
+    live: bool = False
+    """Whether a phone chooses to be asked live."""
+    clock_s: float = 0.0
+    """How far its wall clock is ahead."""
 
     @property
     def role(self) -> Role:
         """What the lab puts in its certificate."""
         return "fog" if self.kind == "fog" else "relay" if self.dialable else "phone"
+
+
+def leases_s(devices: Sequence[Device], deposit_s: float) -> list[float]:
+    """How long each device's deposits last: 0 for one that is asked live."""
+    has_fog = any(device.kind == "fog" for device in devices)
+    return [deposit_s if has_fog and d.kind == "phone" and not d.live else 0 for d in devices]
 
 
 class Event(NamedTuple):
@@ -277,6 +289,8 @@ def _read_devices(path: Path) -> list[Device]:
         kind=choice({kind: kind for kind in get_args(Kind)}, object),
         capacity=Column(_capacity, np.int64, "a whole number above 0", optional=True),
         dialable=choice(truth, bool, "0 or 1")._replace(optional=True),
+        live=choice(truth | {"": 0}, bool, "0 or 1")._replace(optional=True),
+        clock_s=Column(lambda text: _finite(text or "0"), np.float64, "a number", optional=True),
     )
     if not len(table["device"]):
         raise WorldError(path, None, "there are no devices")
@@ -284,8 +298,8 @@ def _read_devices(path: Path) -> list[Device]:
     if times > 1:
         raise WorldError(path, None, f"it lists {name} more than once")
     return [
-        Device(name, kind, capacity or DEFAULT_CAPACITY[kind], dialable)
-        for name, kind, capacity, dialable in _rows(table)
+        Device(name, kind, capacity or DEFAULT_CAPACITY[kind], *more)
+        for name, kind, capacity, *more in _rows(table)
     ]
 
 
@@ -354,8 +368,8 @@ def write_world(world: World, folder: Path) -> None:
 
     tables: dict[str, tuple[str, Iterable[Iterable[object]]]] = {
         "devices": (
-            "device,kind,capacity,dialable",
-            ((d.name, d.kind, d.capacity, int(d.dialable)) for d in world.devices),
+            "device,kind,capacity,dialable,live,clock_s",
+            ((*d[:3], int(d.dialable), int(d.live), d.clock_s) for d in world.devices),
         ),
         "observations": (
             "at_s,device,segment,time,weather,seconds",

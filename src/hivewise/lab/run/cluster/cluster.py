@@ -23,7 +23,7 @@ from hivewise.lab.run.cuts import Cuts
 from hivewise.lab.run.options import Options, refuse_if_used
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
-from hivewise.lab.world import BLOCKS, CUTS, Action, World, read_world
+from hivewise.lab.world import BLOCKS, CUTS, STARTS, Action, World, read_world
 from hivewise.node.store.database import stored_ids
 
 INIT_S: Final = 1.5
@@ -125,7 +125,10 @@ class Cluster:
         while launching := {self._launching[name] for name in names if name in self._launching}:
             await asyncio.wait(launching)
         fleet, here = self.fleet, [name for name in names if name in self.nodes]
-        if action in ("start", "wipe"):
+        if action in ("erase", "revoke", "save"):
+            await self._operate(action, here)
+            return
+        if action in STARTS:
             await self._restart(
                 action, [n for n in here if action == "wipe" or n not in fleet.live]
             )
@@ -141,6 +144,25 @@ class Cluster:
         self.record(action, changed)
         for name in changed:
             act(name)
+
+    async def _operate(self, action: Action, names: list[str]) -> None:
+        """As a rider or an operator would. Only a node that runs can be told to erase."""
+        names = [name for name in names if action != "erase" or name in self.running]
+        nodes = [self.nodes[name] for name in names]
+        if action == "revoke":
+            nodes = await asyncio.to_thread(self.site.revoke, nodes)
+        self.record(action, names)
+        for node in nodes:
+            runs = node.name in self.running
+            if action == "save":
+                if runs:  # so that its files are all of one moment
+                    self.fleet.pause(node.name)
+                self.site.save(node)
+                if runs:
+                    self.fleet.resume(node.name)
+            elif runs:
+                async with Client(node.api, node.token) as client:
+                    await (client.erase(everything=True) if action == "erase" else client.reload())
 
     def change_cuts(self, action: Action, names: Sequence[str]) -> None:
         self._cuts.apply(action, names)
@@ -275,14 +297,16 @@ class Cluster:
         for name in self.fleet.live.intersection(names):
             self.fleet.kill(name)
         for name in names:
-            self._launching[name] = self._spawn(self._launch(self.nodes[name], action == "wipe"))
+            self._launching[name] = self._spawn(self._launch(self.nodes[name], action))
         await asyncio.gather(*(self._launching[name] for name in names))
         self._write_nodes()
 
-    async def _launch(self, node: Node, wipe: bool) -> None:
+    async def _launch(self, node: Node, action: Action) -> None:
         try:
             await self.fleet.gone(node.name)
-            if wipe or not node.is_enrolled:
+            if action == "restore":
+                self.site.restore(node)
+            if (wipe := action == "wipe") or not node.is_enrolled:
                 await asyncio.to_thread(self.site.wipe if wipe else self.site.enrol, node)
                 self._note_alias_key(node)
             await self.fleet.start(node)

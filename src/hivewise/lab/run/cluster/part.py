@@ -19,7 +19,7 @@ from hivewise.lab.run.cluster.site import Site
 from hivewise.lab.run.lives import PULSE_FILE, PULSE_S, Pulse
 from hivewise.lab.run.options import ClusterError, Options
 from hivewise.lab.run.plan import read_plan
-from hivewise.lab.world import CUTS
+from hivewise.lab.world import CUTS, STARTS
 from hivewise.node import folder
 from hivewise.pki.authority import Authority
 
@@ -105,7 +105,7 @@ class Part(Cluster):
                 self.change_cuts(action, names)
             elif action in ("kill", "leave"):
                 down.update(names)
-            elif action in ("start", "wipe"):
+            elif action in STARTS:
                 down.difference_update(names)
         self._spawn(self._pulse())
         up = [name for name in self.nodes if name not in down]

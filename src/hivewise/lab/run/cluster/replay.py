@@ -14,7 +14,7 @@ from hivewise.lab.run.cluster.cluster import Cluster
 from hivewise.lab.run.cluster.load import plan_apps
 from hivewise.lab.run.cluster.processes import Child, confine
 from hivewise.lab.run.options import ClusterError, Options
-from hivewise.lab.world import Event, Questions
+from hivewise.lab.world import STARTS, Event, Questions
 
 Script: TypeAlias = Callable[[Cluster], Coroutine[None, None, None]]
 
@@ -88,7 +88,7 @@ async def _direct(cluster: Cluster, from_s: float) -> None:
 
 
 def _all_ready_s(events: list[Event]) -> float:
-    return max((e.at_s + READY_S for e in events if e.action in ("start", "wipe")), default=0.0)
+    return max((e.at_s + READY_S for e in events if e.action in STARTS), default=0.0)
 
 
 async def _show(cluster: Cluster) -> None:

@@ -27,6 +27,7 @@ from hivewise.node.folder import Folder
 from hivewise.node.store.store import Store, StoreError
 from hivewise.pki.authority import Authority
 from hivewise.pki.certs import CERTIFICATE_FILE, read_identities
+from hivewise.pki.identity import REVOKED_FILE
 from hivewise.routing.interface import Kind
 
 _TOKENS: Final = ("token", "ask-token")
@@ -162,6 +163,24 @@ class Site:
             shutil.rmtree(node.credentials)
             Authority(self.authority).revoke(node.name, keep_seat=True)
         self.enrol(node)
+
+    def save(self, node: Node) -> None:
+        shutil.rmtree(node.folder / "saved", ignore_errors=True)
+        shutil.copytree(node.data, node.folder / "saved")
+
+    def restore(self, node: Node) -> None:
+        if (node.folder / "saved").exists():
+            shutil.rmtree(node.data)
+            shutil.copytree(node.folder / "saved", node.data)
+
+    def revoke(self, nodes: Sequence[Node]) -> list[Node]:
+        """Returns the seeds, which are handed the new list."""
+        authority = Authority(self.authority)
+        authority.revoke(*(node.name for node in nodes if node.is_enrolled))
+        seeds = [n for n in self.nodes.values() if n.number in self.seeds and n not in nodes]
+        for seed in seeds:
+            (seed.credentials / REVOKED_FILE).write_bytes(authority.revocations())
+        return seeds
 
     def enrol(self, node: Node) -> None:
         """A new hub is on a new list, which at first it alone holds."""

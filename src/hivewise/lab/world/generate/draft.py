@@ -38,6 +38,8 @@ class Draft:
         self.topics = self.demand.draw(len(self.asked_s), rng)
         self.askers: NDArray[np.int32] | None = None
         """Who asks each question, if a scenario decides that."""
+        self.slower = np.ones(len(roads))
+        """How many times as long each road takes today as it used to."""
         self.events: list[Event] = []
 
     def arrivals(self, rate: float, from_s: float, to_s: float) -> Floats:
@@ -111,6 +113,7 @@ class Draft:
             weather=topics.weather,
             conditions=city.conditions[0] + rng.normal(0, TRIP_SIGMA, count),
         )
+        actual_s *= self.slower[topics.road]
         segment, weather = city.roads.ids[topics.road], topics.weather.astype(np.uint8)
         return Questions(self.asked_s, asker, segment, weather, minute, actual_s)
 

@@ -10,6 +10,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from hivewise.lab.world import Floats, Ints, Observations
+from hivewise.lab.world.generate import sleep
 from hivewise.lab.world.generate.city import CLEAR, PAST_WEEKDAYS, RAIN
 from hivewise.lab.world.generate.demand import Topics
 from hivewise.lab.world.generate.draft import START_MINUTE, STARTING_S, Draft
@@ -295,7 +296,7 @@ class Scenario:
     rate: float
     """Questions a second, for 1,000 devices or more. A smaller city asks in proportion."""
     seconds: float
-    alter: Callable[[Draft], None] | None = None
+    alter: Callable[[Draft], object] | None = None
     fog: Callable[[int], int] = lambda devices: max(2, round(0.02 * devices))
     segments: Callable[[int], int] = _usual_segments
 
@@ -344,6 +345,9 @@ SCENARIOS: Final = {
     "overload": Scenario("Six times the rate for a quarter of the run", 2000, 40, _overload),
     "churn": Scenario("Half an hour of phones coming and going", 1000, 1800, _churn),
     "pockets": Scenario("Phones are awake for one minute in ten", 10, 1200, _pockets),
+    "asleep": Scenario("95% of phones are frozen; a fifth wake cold", 250, 600, sleep.asleep),
+    "asleep-routes": Scenario("The same, and riders ask in routes", 250, 600, sleep.in_routes),
+    "asleep-news": Scenario("The same, and news contradicts sleepers", 250, 600, sleep.with_news),
     "dense": Scenario(
         "Hundreds of phones know each busy context, and come and go",
         2000,
