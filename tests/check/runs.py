@@ -102,6 +102,10 @@ class Script:
         answer = answer and replace(answer, node=shown(answer.node))
         outcome = Outcome(list(map(shown, path)), answer, reason, options.get("age_ms", 0))
         outcome.consensus = options.get("consensus")
+        outcome.deposited = options.get("deposited", False)
+        if "pooled" in options:
+            pooled = [replace(one, node=shown(one.node)) for one in options["pooled"]]
+            self.node(path[-1], at_s).pooled(1000 + row, zone_at(0, 0), pooled)
         if "nearby" in options:
             slot, other, outcome.nearby_disputed = options["nearby"]
             outcome.nearby = slot, replace(other, node=shown(other.node))

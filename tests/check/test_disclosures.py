@@ -36,7 +36,9 @@ REPORTED = {
 }
 CARRIED = {
     "Answer": "node version estimate outdated",
-    "Estimate": "seconds low_s high_s confidence count variance entropy stops",
+    "Estimate": "seconds low_s high_s confidence count variance entropy stops turns jam",
+    "Turn": "exit own",
+    "Figures": "seconds low_s high_s confidence count variance entropy stops",
     "Report": "name incarnation alias_key version homes present remember_ms zones",
     "Referral": "keeper sure cut_off experts",  # `cut_off` is an offer's, as `Reply.best` is
 }
@@ -54,7 +56,7 @@ PLAIN = {
     # `consensus`, `best` and a step's `expected` are worked out from answers and offers.
     "Reply": "id load reason age_ms keeper consensus best held_ms reached silent steps interim "
     "gap_ms",
-    "Consensus": "seconds low_s high_s experts stops crowded",
+    "Consensus": "seconds low_s high_s experts stops crowded trips jam other_turn",
     "Stops": "share wait_s wait_deviation_s moving_s moving_spread",  # of an estimate or consensus
     "Step": "node chose expected why",
     "Working": "id",

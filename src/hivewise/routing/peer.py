@@ -314,6 +314,8 @@ class Peer:
 
     def entries(self) -> dict[Context, str]:
         rows = {} if self.hub is None else self.hub.keeper.table.rows
+        if self.hub is not None and self._host.observer is not None:
+            self.hub.show(self._host.observer)
         return {c: row.entries[0][2].expert.name for c, row in rows.items() if row.entries}
 
     def status(self) -> Status:

@@ -213,7 +213,8 @@ class News:
         rows = self._others(answer, reply)
         rows = rows[scores.asked.due_s[reply] <= self._told_s[rows] + NEWS_S]
         estimate = self._offers.estimate
-        return self._gives(Said(estimate(answer), pooled, False, estimate(offer)), rows)
+        road = self._run.road(self._offers.context[answer])
+        return self._gives(Said(road, estimate(answer), pooled, False, estimate(offer)), rows)
 
     def _others(self, offer: int, reply: int) -> Ints:
         """All that other devices had offered for that context by the time of that reply."""
@@ -263,7 +264,10 @@ class News:
         ).iter_rows():
             rows = self._others(offer, its[0])
             reply = Said(
-                offers.estimate(offer), None if pooled[0] is None else tuple(pooled), is_disputed
+                self._run.road(offers.context[offer]),
+                offers.estimate(offer),
+                None if pooled[0] is None else tuple(pooled),
+                is_disputed,
             )
             if self._gives(reply, rows[scores.asked.due_s[its[0]] <= self._told_s[rows] + NEWS_S]):
                 continue

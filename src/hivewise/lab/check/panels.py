@@ -6,6 +6,7 @@ from functools import lru_cache
 from itertools import combinations
 from typing import Final, NamedTuple
 
+from hivewise.model.citymap import Segment
 from hivewise.model.consensus import weigh
 from hivewise.model.estimate import Estimate
 
@@ -15,6 +16,7 @@ _TRIED: Final = 24
 
 
 class Said(NamedTuple):
+    road: Segment
     answer: Estimate
     pooled: tuple[float, ...] | None
     """The consensus's `seconds`, `low_s`, `high_s` and `experts`. A nearby answer shows none."""
@@ -38,7 +40,7 @@ def _can_give(said: Said, ranked: Sequence[Estimate]) -> bool:
     for panel in _panels(said, ranked):
         if said.heard in ranked and said.heard not in panel[1:]:
             continue
-        pooled, _, disputed = weigh(panel)
+        pooled, _, disputed = weigh(panel, None, said.road)
         figures = pooled.seconds, pooled.low_s, pooled.high_s, pooled.experts
         if disputed == said.disputed and said.pooled in (None, figures):
             return True

@@ -13,6 +13,7 @@ from hivewise.lab.check.lookup import Bools, position
 from hivewise.lab.check.timeline import Timeline
 from hivewise.lab.records import FORMAT, RunInfo, world_digest
 from hivewise.lab.world import Event, Floats, Ints, World, read_world
+from hivewise.model.citymap import Segment
 from hivewise.model.context import DAYS, SLOTS, WEATHERS, describe_slot
 
 DEADLINE_S: Final = 0.4
@@ -127,6 +128,9 @@ class Run:
                 f"{self.folder / file}, row {wrong.arg_true()[0] + 2}: no such context"
             )
         return contexts
+
+    def road(self, context: int) -> Segment:
+        return self.world.city.segments[int(self._segments[context // SLOTS])]
 
     def zones(self, contexts: Ints) -> Ints:
         zone_of = self.world.city.zone_of

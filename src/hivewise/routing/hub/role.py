@@ -1,5 +1,6 @@
 """A node while it is a hub: its parts, the messages that go to each, and the tick."""
 
+from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import partial
 from math import inf
@@ -7,6 +8,7 @@ from typing import Any, Final
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.wire import Address
+from hivewise.model.context import SLOT_BITS
 from hivewise.routing import messages as m
 from hivewise.routing.answering import Answering
 from hivewise.routing.hub.deputies import Deputies
@@ -24,9 +26,10 @@ from hivewise.routing.hub.membership.paths import Paths
 from hivewise.routing.hub.membership.volunteers import Volunteers
 from hivewise.routing.hub.new_runs import NewRuns
 from hivewise.routing.hub.relay import Serving
-from hivewise.routing.interface import MAX_DEADLINE_S, Host
+from hivewise.routing.interface import MAX_DEADLINE_S, Host, Observer
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.neighbours import Links
+from hivewise.routing.packing import unpack
 from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, REFRESH_S, SPREAD_S
 from hivewise.routing.pressure import Door
 from hivewise.routing.revisions import turnover_after
@@ -154,6 +157,19 @@ class Hub:
         moving = keeper.others or self._agenda.now < self._placed_at + SPREAD_S
         quiet = not (self._volunteers.busy or moving or (mesh.trust.steady and keeper.unsure))
         return linked and known and quiet and self.delivered
+
+    def show(self, observer: Observer) -> None:
+        """For the lab: how much it holds of others' offers, as a keeper or as a home."""
+        name, zone_of = self._host.settings.name, self._host.city.zone_of
+        rows = self.keeper.table.rows.items()
+        held = {c for c, row in rows if any(one.expert.name != name for _, _, one in row.entries)}
+        for registration in self.agent.registrations.values():
+            for offers in registration.offers.values() if registration.name != name else ():
+                held.update(unpack(offers))
+        zones = Counter([zone_of.get(context >> SLOT_BITS) for context in held])
+        for zone, contexts in zones.items():
+            if zone is not None:
+                observer.holds(zone, contexts)
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
         mesh, serving, leases, keeper = self.mesh, self.serving, self.leases, self.keeper

@@ -5,12 +5,13 @@ from typing import Final
 
 from hivewise.model.consensus import Consensus, weigh
 from hivewise.model.context import SLOT_BITS, SLOT_MASK, Context, slot_distance, slots_like
+from hivewise.model.estimate import MOST_TURNS
 from hivewise.routing.answering import Answering
 from hivewise.routing.calls import Call, refusal, thousandths
 from hivewise.routing.hub.keeper.keeper import Keeper
 from hivewise.routing.hub.keeper.leases import Fetch, Leases
 from hivewise.routing.hub.keeper.offers import EXPERTS, Expert, Holding, OfferTable, Row
-from hivewise.routing.hub.keeper.panels import challengers, is_belied, is_in_doubt
+from hivewise.routing.hub.keeper.panels import challengers, is_belied, is_in_doubt, is_old
 from hivewise.routing.hub.keeper.reaching import Reaching
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Answer, Host, Reason
@@ -104,7 +105,7 @@ class Consulting:
         self, host: Host, mesh: Mesh, keeper: Keeper, leases: Leases, reaching: Reaching,
         answering: Answering,
     ) -> None:  # fmt: skip
-        self._agenda, self._name = host.agenda, host.settings.name
+        self._host, self._agenda, self._name = host, host.agenda, host.settings.name
         self._lease_s = host.settings.lease_s
         self._mesh, self._keeper, self._rows = mesh, keeper, keeper.table.rows
         self._leases, self._reaching, self._answering = leases, reaching, answering
@@ -352,10 +353,14 @@ class Consulting:
             return None
         answers = [held]
         self._opinions(query, row, holding.expert, answers, [holding], asking=False)
-        pooled, _, disputed = weigh([one.estimate for one in answers])
+        pooled, _, disputed = self._pool(query, answers)
         return None if disputed else pooled
 
     # Second opinions
+
+    def _pool(self, query: Consultation, answers: list[Answer]) -> tuple[Consensus, int, bool]:
+        road = self._host.city.segments.get(query.context >> SLOT_BITS)
+        return weigh([one.estimate for one in answers], query.exit, road)
 
     def _weigh(
         self, query: Consultation, row: Row, answer: Answer, source: Holding | None, best: int,
@@ -372,16 +377,23 @@ class Consulting:
         if not last and self._waits(query, awaited):
             return None
         if row.verdict is None or answers != row.weighed:
-            row.weighed, row.verdict = answers, weigh([one.estimate for one in answers])
-            row.in_doubt = not row.verdict[2] and is_in_doubt(answers, row.verdict[0])
-        verdict = row.verdict
-        if row.in_doubt or self._knows_better(query, answers, verdict):
+            row.weighed, row.verdict = answers, {}
+        if (verdict := row.verdict.get(query.exit)) is None:
+            verdict = self._pool(query, answers)
+            if query.exit is None:  # with one, those who turned elsewhere seem outvoted
+                row.in_doubt = not verdict[2] and is_in_doubt(answers, verdict[0])
+            if len(row.verdict) <= MOST_TURNS:
+                row.verdict[query.exit] = verdict
+        in_doubt = row.in_doubt if query.exit is None else not verdict[2] and is_old(answers)
+        if in_doubt or verdict[0].other_turn or self._knows_better(query, answers, verdict):
             heard, whose = [answer], [source]
             awaited = self._hear_all(query, row, expert, heard, whose)
             if not last and self._waits(query, awaited):
                 return None
             places = [0, *challengers(answers, verdict[0], heard)[:OPINIONS]]
-            if (again := weigh([heard[place].estimate for place in places]))[2]:
+            if verdict[0].other_turn:
+                answers, sources, verdict = heard, whose, self._pool(query, heard)
+            elif (again := self._pool(query, [heard[place] for place in places]))[2]:
                 answers, sources = [heard[n] for n in places], [whose[n] for n in places]
                 verdict = again
         pooled, lead, _ = verdict
@@ -542,7 +554,7 @@ class Consulting:
         if query.steps is not None:
             said = f"replies: {reason or 'vouched for'}"
             query.note(self._answering.public(query.zone), "", answer.estimate.confidence, said)
-        consensus = (verdict or weigh([answer.estimate]))[0]
+        consensus = (verdict or self._pool(query, [answer]))[0]
         return Reply(0, 0, answer, reason, age_ms, keeper, consensus, best)
 
     def _renew(self, query: Consultation, holding: Holding | None) -> int:

@@ -142,8 +142,8 @@ class Row:
         self.recalled = 0
         """The best offer that has been present since the row was last opened."""
         self.weighed: list[Answer] = []
-        self.verdict: tuple[Consensus, int, bool] | None = None
-        """What `weigh` last made of those."""
+        self.verdict: dict[int | None, tuple[Consensus, int, bool]] | None = None
+        """What `weigh` last made of those, for each exit that was asked about."""
         self.in_doubt = False
         """Whether more experts than those must be heard."""
 

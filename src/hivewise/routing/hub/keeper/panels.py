@@ -18,9 +18,13 @@ def _least_idle(panel: list[Answer]) -> int:
     return min([idle_of(one.estimate) for one in panel])
 
 
+def is_old(panel: list[Answer]) -> bool:
+    return _least_idle(panel) >= _OLD
+
+
 def is_in_doubt(panel: list[Answer], pooled: Consensus) -> bool:
     """Whether one of them was outvoted, or none has driven the road lately."""
-    return pooled.experts < len(panel) or _least_idle(panel) >= _OLD
+    return pooled.experts < len(panel) or is_old(panel)
 
 
 def is_belied(panel: list[Answer], pooled: Consensus, other: Answer) -> bool:
