@@ -163,8 +163,9 @@ def test_receipts_that_run_short_or_never_come_break_the_promise(run):
     assert faults(report) == {"late_receipt": 2}
 
 
-@pytest.mark.parametrize(("at_s", "missing"), [(80, 2), (90, 0)])
+@pytest.mark.parametrize(("at_s", "missing"), [(80, 2), (90, 1)])
 def test_a_sleepers_offer_calls_for_a_label_while_its_receipt_lasts(run, at_s, missing):
+    """To the refusal the poorer offer matters too, and its receipt lasts longer."""
     sleeper(run, lease_s=100)
     poor = run.offer("c", 0.5)
     deposit(run, "c", -15)

@@ -156,7 +156,8 @@ def test_one_reply_a_stale_answer_that_is_no_last_resort_is_caught(play):
 
 def test_privacy_publishing_after_two_observations_is_caught(play, monkeypatch):
     monkeypatch.setattr(publishing, "STEP", 2)
-    monkeypatch.setattr(publishing, "is_a_step", lambda *_: True)
+    monkeypatch.setattr("hivewise.model.cells.STEP", 2)
+    monkeypatch.setattr("hivewise.model.cells.is_a_step", lambda *_: True)
     report = play()
     assert broken(report) == ["privacy"] and {"too_few", "small_step"} <= set(faults(report))
 

@@ -1,4 +1,4 @@
-"""Simulator and checker agree on blocks, on a wiped phone's aliases and on the hold-back."""
+"""Simulator and checker agree on a world's events, on radios and on the hold-back."""
 
 from dataclasses import replace
 
@@ -7,8 +7,10 @@ import polars as pl
 import pytest
 
 from hivewise.lab.check import broken, check_run
+from hivewise.lab.citylinks import Radio
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, Observations, write_world
+from hivewise.routing.peer import Peer
 from tests.check.test_planted_bugs import EXPERT, LEARNER, town
 
 
@@ -40,6 +42,49 @@ def test_a_wiped_phone_has_new_aliases_and_the_run_resolves_both(tmp_path):
     assert replies.filter(node="expert")["replied_s"].max() > 2
     shown = pl.read_csv(tmp_path / "run" / "shown.csv").filter(device="expert")
     assert shown["zone"].value_counts()["count"].max() == 2
+
+
+def test_an_erased_phone_is_heard_again_once_its_files_are_restored(tmp_path):
+    both = "expert", "learner"
+    actions = {1.3: "save", 2.5: "erase", 3.9: "kill", 4.1: "restore"}
+    _, replies = play(tmp_path, town(*(Event(*event, both) for event in actions.items())))
+    heard_s = replies.filter(node="expert")["replied_s"]
+    assert heard_s.min() < 2.5 and heard_s.max() > 5 and not heard_s.is_between(2.9, 4.1).any()
+    held = pl.read_csv(tmp_path / "run" / "disks.csv").filter(device="learner")
+    assert len(held) == 3 + 3
+
+
+def test_a_revoked_phone_is_heard_no_more(tmp_path):
+    report, replies = play(tmp_path, town(Event(1, "revoke", ("expert",))))
+    assert replies.filter(node="expert")["replied_s"].max() < 1.4
+    assert report["good_share"] > 0.9
+
+
+def test_a_wrong_clock_is_put_right(tmp_path):
+    world, readings = town(Event(1, "set_clock", ("expert",))), []
+    world = replace(world, devices=[device._replace(clock_s=7200.0) for device in world.devices])
+
+    def router(host):
+        if host.settings.name == "expert":
+            walls.append(host.wall)
+        return Peer(host)
+
+    def script(city):
+        for at_s in 0.5, 1.5:
+            city.at(at_s, lambda: readings.append(walls[0]()))
+
+    walls = []
+    play(tmp_path, world, router=router, script=script)
+    assert readings[1] - readings[0] == pytest.approx(1 - 7200, abs=0.01)
+
+
+def test_a_radio_is_on_until_ten_seconds_after_its_last_packet(tmp_path):
+    radio = Radio(0.1)
+    for at_s in 0, 5, 30:
+        radio.awake_at(at_s)
+    assert radio.used(32) == (pytest.approx(17), 2)
+    report, _ = play(tmp_path, town(), links="mobile")
+    assert 0.9 < report["radio"]["on_share"] <= 1.001
 
 
 @pytest.mark.long

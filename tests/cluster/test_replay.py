@@ -144,3 +144,24 @@ def test_a_world_that_nobody_can_join_is_refused(tmp_path):
     small_world(tmp_path / "world", fog=0, alter=hide_all)
     with pytest.raises(ClusterError, match="can be dialled"):
         replay(tmp_path / "world", tmp_path / "run")
+
+
+@pytest.mark.long
+def test_an_erase_a_restore_and_a_revocation_are_played(tmp_path):
+    actions = {0.1: "save", 1: "erase", 2: "kill", 2.5: "restore"}
+    events = [*((*event, "phone-1") for event in actions.items()), (3, "revoke", "phone-0")]
+    run = tmp_path / "run"
+    small_world(tmp_path / "world", seconds=8, events=events, alter=with_live_observations)
+    replay(tmp_path / "world", run, Options())
+    assert broken_promises(check_run(run)) == {}
+    offers = [row for row in rows(run / "offers.csv") if row["device"] == "phone-1"]
+    changes = {(float(row["at_s"]) > 2, float(row["confidence"]) > 0) for row in offers}
+    assert changes >= {(False, False), (True, True)}
+    theirs = (row for row in rows(run / "replies.csv") if not row["path"].startswith("phone-0"))
+    assert max(float(row["replied_s"]) for row in theirs if row["node"] == "phone-0") < 6
+
+
+def test_wrong_clocks_are_left_to_the_simulator(tmp_path):
+    small_world(tmp_path / "world", events=[(1, "set_clock", "phone-1")])
+    with pytest.raises(ClusterError, match="`lab simulate` plays"):
+        replay(tmp_path / "world", tmp_path / "run", Options())

@@ -14,7 +14,7 @@ from bench.rollout import roll_out
 from hivewise.cli.app import app
 from hivewise.cli.batches import plan_new_map, plan_restart
 from hivewise.lab.sim.story import grid_city
-from hivewise.model.citymap import CityMap
+from hivewise.model.revising import revise
 from hivewise.pki.authority import Authority
 from hivewise.pki.hublist import Contents, HubList
 from hivewise.routing.ring import Ring, Seating, seats_in
@@ -77,10 +77,10 @@ def test_every_batch_leaves_keepers_and_a_supermajority(boxes, side, down_share,
     assert reached(seating, staying) == staying
 
 
-def test_only_a_map_that_changes_the_zones_goes_to_all_at_once():
+def test_only_a_map_that_was_not_built_after_the_old_one_goes_to_all_at_once():
     city, hubs = CITIES[16], listed(30)
-    slower = CityMap(structs.replace(road, free_flow_s=30.0) for road in city.segments.values())
-    assert plan_new_map(city, slower, hubs) == plan_restart(city, hubs)
+    slower = [structs.replace(road, free_flow_s=30.0) for road in city.segments.values()]
+    assert plan_new_map(city, revise(city, slower, edition=1), hubs) == plan_restart(city, hubs)
     plan = plan_new_map(city, grid_city(17), hubs, ["f3"])
     assert plan.batches == [sorted(hubs.seat_of.keys() - {"f3"})] and not plan.vouches
 

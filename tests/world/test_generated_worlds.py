@@ -81,6 +81,23 @@ def test_every_scenario_fits_a_small_short_world_and_survives_the_disk(scenario,
     assert world.duration_s <= 20
 
 
+def test_in_a_city_asleep_one_phone_in_twenty_runs_and_only_those_ask():
+    world = generate("asleep-routes", 300, rate=20, segments=1000)
+    running, shares, events = np.ones(300, bool), [], iter(world.events)
+    event = next(events)
+    for at_s, asker in zip(world.questions.at_s, world.questions.device, strict=True):
+        while event and event.at_s <= at_s:
+            running[world.index_of[event.devices[0]]] = event.action in ("start", "resume")
+            event = next(events, None)
+        assert running[asker]
+        shares.append(running[~world.is_fog].mean())
+    assert np.mean(shares) == pytest.approx(0.05, abs=0.015)
+    cold, warm = len(named(world, "start")), len(named(world, "resume"))
+    assert cold / (cold + warm) == pytest.approx(0.2, abs=0.05)
+    legs = np.unique_counts(world.questions.at_s).counts
+    assert legs[legs >= 10].sum() / legs.sum() == pytest.approx(0.8, abs=0.03)
+
+
 def test_the_seed_alone_decides_the_world(tmp_path):
     one, again, other = (
         files_of(generate("storm", 12, seconds=30, seed=seed), tmp_path / str(n))

@@ -44,7 +44,7 @@ def asleep(draft: Draft) -> _Glances:
     opened: list[tuple[int, float, float]] = []
     for phone in draft.city.phones.tolist():
         draft.devices[phone] = draft.devices[phone]._replace(dialable=False)
-        spells, rows = _spells(draft), observed[phone]
+        spells, rows = _spells(draft, begins_open=not opened), observed[phone]
         if not spells or spells[0][0] > 0:  # it has been in the network before
             draft.happen(0.001, "pause", [phone])
         for from_s, to_s, glances_s in spells:
@@ -62,9 +62,7 @@ def asleep(draft: Draft) -> _Glances:
             opened += [
                 (phone, max(s, first_s, 0), min(s + OPEN_S, draft.seconds)) for s in glances_s
             ]
-    phones, starts_s, ends_s = np.array([row for row in opened if row[1] < row[2]]).reshape(-1, 3).T
-    if not len(phones):
-        raise ValueError("no rider opens the app in so small and short a world")
+    phones, starts_s, ends_s = np.array([row for row in opened if row[1] < row[2]]).T
     glances, count = _Glances(phones.astype(np.int64), starts_s, ends_s), len(draft.asked_s)
     lengths_s = ends_s - starts_s
     firsts = rng.permutation(np.flatnonzero(starts_s > 0))[:count]
@@ -75,12 +73,13 @@ def asleep(draft: Draft) -> _Glances:
     return glances
 
 
-def _spells(draft: Draft) -> list[tuple[float, float, list[float]]]:
+def _spells(draft: Draft, begins_open: bool) -> list[tuple[float, float, list[float]]]:
     """When one phone runs, and when its app is opened in each such spell."""
     rng, lasts_s = draft.rng, OPEN_S + FROZEN_AFTER_S
     count = rng.poisson((draft.seconds + lasts_s) / GLANCE_EVERY_S)
     jobs_s = np.arange(rng.uniform(0, BACKGROUND_EVERY_S), draft.seconds, BACKGROUND_EVERY_S)
-    runs = [(s, s + lasts_s, [s]) for s in rng.uniform(-lasts_s, draft.seconds, count).tolist()]
+    opens_s = rng.uniform(-lasts_s, draft.seconds, count).tolist() + [0.0] * begins_open
+    runs = [(s, s + lasts_s, [s]) for s in opens_s]
     spells: list[tuple[float, float, list[float]]] = []
     for from_s, to_s, glances_s in sorted(runs + [(s, s + BACKGROUND_S, []) for s in jobs_s]):
         if spells and from_s <= spells[-1][1] + 0.5:
