@@ -25,6 +25,7 @@ from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.world import Event, World, write_world
 from hivewise.lab.world.generate import generate
 from hivewise.model.citymap import CityMap
+from hivewise.model.revising import revise
 from hivewise.pki.hublist import Contents, HubList
 from hivewise.routing.params import UNAIDED_S
 
@@ -74,7 +75,7 @@ def with_new_roads(world: World, random: Random) -> CityMap:
     start = random.randrange(len(world.segments) - count)
     beside = enumerate(world.segments[start : start + count], first)
     new = [structs.replace(road, segment=number, x=road.x + 50) for number, road in beside]
-    return CityMap([*world.segments, *new])
+    return revise(world.city, [*world.segments, *new], edition=1)
 
 
 def roll_out(

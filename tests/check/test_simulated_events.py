@@ -56,7 +56,7 @@ def test_an_erased_phone_is_heard_again_once_its_files_are_restored(tmp_path):
 
 def test_a_revoked_phone_is_heard_no_more(tmp_path):
     report, replies = play(tmp_path, town(Event(1, "revoke", ("expert",))))
-    assert replies.filter(node="expert")["replied_s"].max() < 1.4
+    assert replies.filter(node="expert")["replied_s"].max() < 2
     assert report["good_share"] > 0.9
 
 

@@ -283,21 +283,21 @@ def outcome(reply: Reply, name: str, public: str) -> Outcome:
     steps = reply.steps and [
         Step(name, s.chose, s.expected, s.why) if s.node == public else s for s in reply.steps
     ]
+    if pooled is not None and not isfinite(pooled.seconds + pooled.low_s + pooled.high_s):
+        pooled = None
     if answer is None or not is_sound(answer):
         if reason == "disputed":  # the expert that outvotes the best was not heard in time
             reason = "timeout"
         refused = Outcome(path, None, reason or "no_route", 0, None, steps)
         if nearby is not None and is_sound(nearby[1]):
             slot, other, refused.nearby_disputed = nearby
-            own = other.node == public
+            own, refused.consensus = other.node == public, pooled
             refused.nearby = slot, Answer(name, other.version, other.estimate) if own else other
         return refused
     if answer.outdated and reason is None:
         reason = "catching_up"
     if answer.node == public:
         answer = Answer(name, answer.version, answer.estimate)
-    if pooled is not None and not isfinite(pooled.seconds + pooled.low_s + pooled.high_s):
-        pooled = None
     if reason is not None:
         best = max(reply.best / 1000, answer.estimate.confidence)
         return Outcome(path, answer, reason, reply.age_ms, None, steps, None, pooled, best)

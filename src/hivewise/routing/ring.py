@@ -122,7 +122,8 @@ class Ring:
     """The keepers of each zone, as one hub sees them."""
 
     def __init__(self, city: CityMap, seating: Seating, present: int) -> None:
-        self.city, self.seating, self.present = city, seating, present
+        self.seating, self.present = seating, present
+        self.zones, self.place_of = city.zones, city.place_of
         self._known: dict[int, tuple[list[int], int]] = {}
         """For each zone that was asked about: its keepers, and the seats that decided them."""
 
@@ -158,7 +159,7 @@ class Ring:
 
     def nearest(self, zone: int) -> Iterator[int]:
         """The list's seats, going outward from a zone."""
-        order, places, place = self.seating.order, self.seating.places, self.city.place_of[zone]
+        order, places, place = self.seating.order, self.seating.places, self.place_of[zone]
         after = bisect_left(places, place)
         before = after - 1
         for _ in range(min(len(order), FULL_MESH + ENOUGH_HUBS)):
@@ -171,8 +172,8 @@ class Ring:
                 after += 1
 
     def range_of(self, seat: int) -> Range:
-        zones = self.city.zones
-        after = bisect_left(zones, self.city.zone_from(place_of(seat)))
+        zones = self.zones
+        after = bisect_left(zones, place_of(seat), key=self.place_of.__getitem__) % len(zones)
         before, most = after, len(zones)
         while after - before < most and seat in self.keepers(zones[after % most]):
             after += 1

@@ -1,5 +1,6 @@
 """A change in what a device publishes must reach replies within 10 s of when a hub learns of it."""
 
+from functools import cached_property
 from math import inf
 from typing import Final
 
@@ -131,6 +132,12 @@ class News:
         )
         return superseded
 
+    @cached_property
+    def _pooled_devices(self) -> dict[int, list[int]]:
+        replies, offered, _ = self._pools()
+        pairs = pl.DataFrame({"reply": replies, "device": take(self._offers.device, offered, -1)})
+        return dict(pairs.group_by("reply").agg("device").iter_rows())
+
     def _pools(self) -> tuple[Ints, Ints, Bools]:
         """For all that hubs say they pooled: the reply, the offer, and if its device came twice."""
         scores, words = self._scores, pl.col("pooled").str.extract_groups(r"^(.*):(\d+)$")
@@ -208,6 +215,8 @@ class News:
         return pairs.filter(is_best & pl.Series(is_due)).drop("by")
 
     def _may_pool(self, reply: int, offer: int) -> bool:
+        if (devices := self._pooled_devices.get(reply)) is not None:
+            return self._offers.device[offer] in devices
         answer, scores = int(self._answers[reply]), self._scores
         pooled = tuple(scores.replies[column][reply] for column in _POOLED)
         rows = self._others(answer, reply)

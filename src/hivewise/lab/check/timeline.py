@@ -174,7 +174,7 @@ _COMINGS_AND_GOINGS: Final = "leave", "kill", "pause", "resume", "start", "ready
 _NEXT_STATE: Final[Mapping[str, Mapping[str, str]]] = {
     "up": {"pause": "paused"},
     "paused": {"resume": "up"},
-    "down": {"start": "starting"},
+    "down": {"start": "starting", "restore": "starting"},
     "starting": {"ready": "up", "pause": "paused starting"},
     "paused starting": {"resume": "starting", "ready": "paused"},
 }

@@ -62,6 +62,8 @@ class City:
         self.on_sent: Callable[[str, str, msgspec.Struct], None] | None = None
         """Sees each message's sender, receiver and contents."""
         self.on_start: Callable[[Device], None] | None = None
+        self.revokes_on_wipe = bool(deposit_s)
+        """Whether the old key's revocation is spread. Only what is stored outlives its sessions."""
         self.disks: dict[Device, Disk] = {}
         self._heals: defaultdict[frozenset[str], list[Callable[[], None]]] = defaultdict(list)
         self._blocks: list[tuple[Block, Callable[[], None]]] = []
@@ -179,7 +181,7 @@ class City:
             }[action]
             for device in devices:
                 if action == "wipe":  # every shard plays the authority, for every device
-                    if device.settings.deposit_s:  # only deposits outlive their key's sessions
+                    if self.revokes_on_wipe:
                         self._revoke(_mark(device), hub=False)
                     self._give_key(device)
                     network.wipe(device)

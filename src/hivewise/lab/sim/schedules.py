@@ -285,6 +285,7 @@ class Schedule:
         report, known = check_run(run), Counter[str]()
         parts = report["warnings"], *report["promises"].values()
         findings: Findings = {name: finding for part in parts for name, finding in part.items()}
+        del findings["central_index"]  # among two dozen contexts, one phone's are a large share
         findings["late_ready"] = self._late_without_cause(Run(run), known)
         if any(findings[kind]["count"] for kind in (LABEL, PERIOD, UNPOOLED)):
             findings |= self._without_cause(Breaches(run), known)

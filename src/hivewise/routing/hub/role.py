@@ -117,7 +117,8 @@ class Hub:
 
     def follow_map(self, retired_in: set[int]) -> None:
         """No zone moves, so the only work is for the roads that have come or gone."""
-        self.mesh.ring.city = self._host.city
+        ring, city = self.mesh.ring, self._host.city
+        ring.zones, ring.place_of = city.zones, city.place_of
         self.riders.zones = self.mesh.ring.range_of(self.mesh.seat)
         self.keeper.keep(self.riders.zones)
         self.keeper.drop_retired(retired_in)

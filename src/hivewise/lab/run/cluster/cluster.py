@@ -184,7 +184,7 @@ class Cluster:
         ports = self._stack.enter_context(reserve_ports(len(self.world.devices)))
         disks = self.out / "devices"
         plan = write_plan(self.world_dir, disks, [LOOPBACK], ports, self.options)
-        return Site(self.world, self.world_dir / "segments.csv", plan, 0, disks)
+        return Site(self.world, plan, 0, disks)
 
     async def _bring_up(self) -> None:
         await self._provision()

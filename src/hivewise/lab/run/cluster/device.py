@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Final
 from zlib import crc32
 
-from hivewise.files.maps import read_map
 from hivewise.lab.citylinks import Links
 from hivewise.lab.recorder import Recorder
 from hivewise.lab.rehearsal import rehearse
@@ -20,6 +19,7 @@ from hivewise.lab.run.cluster.processes import schedule_apart
 from hivewise.lab.run.cluster.samples import write_sample
 from hivewise.lab.run.cluster.shim import Shim, Station
 from hivewise.links.wire import Address
+from hivewise.maps.mapfile import MapFile
 from hivewise.model.calendar import USUAL
 from hivewise.model.context import Context
 from hivewise.model.estimate import Published
@@ -74,7 +74,7 @@ def preload(stage: Stage) -> None:
     # Done once here, these are not repeated in each forked node's own memory.
     openapi.document()
     "host".encode("idna")
-    rehearse(read_map(stage.map).indexed())
+    rehearse(MapFile(stage.map))
     for signum in (SNAPSHOT, PROBE):
         signal.signal(signum, signal.SIG_IGN)
 

@@ -65,8 +65,7 @@ class Part(Cluster):
             raise ClusterError(f"{self._disks} belongs to {self._label.read_text().strip()}")
         if not self._label.exists() and any(self._disks.iterdir()):
             raise ClusterError(f"{self._disks} is neither empty nor a machine's complete disks")
-        map = self.world_dir / "segments.csv"
-        return Site(self.world, map, self._plan, self._machine, self._disks)
+        return Site(self.world, self._plan, self._machine, self._disks)
 
     async def _bring_up(self) -> None:
         self._new_disks = not self._label.exists()

@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Final
 from urllib.parse import quote
 
-from hivewise.files.maps import read_map
 from hivewise.lab.run.cluster.processes import Forker, processors
 from hivewise.lab.run.cluster.shim import Station
 from hivewise.lab.run.options import ClusterError
@@ -20,6 +19,7 @@ from hivewise.lab.run.ports import LOOPBACK
 from hivewise.lab.world import Device, Observations, World
 from hivewise.lab.world.cast import SEEDS, Cast
 from hivewise.links.wire import Address
+from hivewise.maps.mapfile import MapFile, write_map
 from hivewise.model.citymap import CityMap
 from hivewise.model.observation import Observation
 from hivewise.node.config import Config, join_address, write_config
@@ -96,9 +96,11 @@ class Node:
 class Site:
     """The devices that a plan gives to one machine."""
 
-    def __init__(self, world: World, map: Path, plan: Plan, machine: int, disks: Path) -> None:
+    def __init__(self, world: World, plan: Plan, machine: int, disks: Path) -> None:
         self._world, self._addresses, self.plan = world, plan.sockets, plan
-        self.map, self.disks, self.authority = map, disks, disks / "authority"
+        self.map, self.disks, self.authority = disks / "city.map", disks, disks / "authority"
+        disks.mkdir(parents=True, exist_ok=True)
+        write_map(world.city, self.map)  # or each node would build its own from the CSV
         self.nodes: dict[str, Node] = {}
         for name in plan.devices_of(machine):
             number = world.index_of[name]
@@ -198,13 +200,13 @@ def _provision(
     today: date,
     share: list[tuple[Node, Observations]],
 ) -> None:
-    authority = Authority(authority_folder)
+    authority, city = Authority(authority_folder), MapFile(map)
     for node, history in share:
         if node.number not in late:
             authority.provision(node.name, node.credentials, role=node.device.role)
         for name in _TOKENS:
             Folder(node.data).token(name)
-        write_history(node.data, read_map(map), today, history.records())
+        write_history(node.data, city, today, history.records())
 
 
 def write_history(

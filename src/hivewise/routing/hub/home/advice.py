@@ -74,7 +74,7 @@ class Adviser:
         self._count()
         mesh, capacity = self._mesh, 0 if link.hello is None else link.hello.capacity
         budget = min(HOMES + capacity // _CAPACITY_A_LINK, MAX_HOMES)
-        on_map = mesh.ring.city.place_of
+        on_map = mesh.ring.place_of
         known = {zone: weight for zone, weight in advise.weights if zone in on_map}
         homes, lasting = self.choose(known, advise, budget, link.name)
         roster = self.roster(link.name)
@@ -148,7 +148,7 @@ class Adviser:
         return [mesh.directory.members[s] for s in homes], not (slighted or rationed or full)
 
     def _sample(self, count: int) -> list[int]:
-        zones = self._mesh.ring.city.zones
+        zones = self._mesh.ring.zones
         return zones[:: -(-len(zones) // count)]
 
     def _quietest(self, weights: dict[int, int], far: set[int]) -> dict[int, int]:

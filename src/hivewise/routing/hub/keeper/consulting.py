@@ -543,11 +543,15 @@ class Consulting:
             keeper, best = query.referred[0].keeper, max(best, query.referred[0].cut_off)
         if query.target != query.context:
             nearby = None if answer is None else (query.target & SLOT_MASK, answer, disputed)
+            pooled = None if verdict is None else verdict[0]
             if (refused := query.refused) is not None:
-                return Reply(0, 0, None, refused.reason, best=refused.best, nearby=nearby)
+                return Reply(
+                    0, 0, None, refused.reason, consensus=pooled, best=refused.best, nearby=nearby
+                )
             row = self._rows.get(query.context)
             best = 0 if row is None else row.remembered(self._agenda.now)
-            return Reply(0, 0, None, judge(0, best, sure, False, "catching_up"), nearby=nearby)
+            reason = judge(0, best, sure, False, "catching_up")
+            return Reply(0, 0, None, reason, consensus=pooled, nearby=nearby)
         reason = judge(thousandths(answer), best, sure, disputed, query.shortfall)
         if answer is None or reason == "busy":  # that may last, so a retry beats a poor answer
             return Reply(0, 0, None, reason, best=best)
