@@ -15,7 +15,6 @@ from hivewise.lab.sim import app
 from hivewise.lab.sim.simulate import simulate
 from hivewise.lab.sim.story import grid_city
 from hivewise.lab.world import Device, Event, Observations, Questions, World, write_world
-from hivewise.model import publishing
 from hivewise.model.aliases import alias
 from hivewise.model.history import trips_of
 from hivewise.routing import neighbour
@@ -155,7 +154,6 @@ def test_one_reply_a_stale_answer_that_is_no_last_resort_is_caught(play):
 
 
 def test_privacy_publishing_after_two_observations_is_caught(play, monkeypatch):
-    monkeypatch.setattr(publishing, "STEP", 2)
     monkeypatch.setattr("hivewise.model.cells.STEP", 2)
     monkeypatch.setattr("hivewise.model.cells.is_a_step", lambda *_: True)
     report = play()
