@@ -1,0 +1,36 @@
+# A map that is read in part
+
+With 500,000 segments, 0.6.0 took each phone 10 s and 406 MB to start, since it made an object of every row.
+Freeing those objects also held the event loop when a new map came (566).
+
+## The file
+
+Only the last option was built. [The manual](../docs/maps.md#size) has its figures.
+
+| Option | Verdict |
+| --- | --- |
+| SQLite | Its bytes differ between versions, so a file that is rebuilt from changes cannot be checked against a signature. Each look-up also gives up the interpreter's lock, on every query's path. |
+| Columns in order of id | New ids are random, so one district's roads would touch pages all over the file. |
+| Pieces by zone, each fetched by its hash | With 5% of the roads redrawn, nearly every piece changes. |
+| **Rows by zone, with chained hash indexes** | A device touches only its districts. The indexes need no sort, so a phone can rebuild them, and they need not travel. |
+
+Each row says which revision last changed it. So any node can pack the changes since any earlier map from the
+newest file alone. Details of varying size follow each zone's rows: today the successors, later the lines.
+
+## Names
+
+A register is named by the digest that 0.6.0 gave its first CSV. So publishing that CSV changes no id, and an
+old store that was on it needs no comparison. The register alone proved too little: two maps that are built
+after the same one may each give a CSV's new id to another road. So a map lists the digests of all before it,
+and the authority refuses one that lacks the last edition's. New ids are drawn by a hash of both maps, which
+lets a build be repeated.
+
+An edition's number is not in the map, or a new holiday would send every phone a new file.
+
+## What failed
+
+- **Reading a CSV on a thread stalled the others for 1.7 s,** though no call was long. Each read of 8 kB frees the
+  lock, too briefly for a waiting thread to take it, and that thread's 5 ms wait then starts again. Reading in
+  batches, with a short sleep between them, brought it to 37 ms.
+- **A C-level cache as the mapping's own `get`** ran no Python for a hit, but refused a list as the default.
+  It is now behind a one-line method.
