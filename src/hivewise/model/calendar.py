@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from datetime import date, datetime
 from hashlib import blake2s
-from typing import Annotated, Final, Self
+from typing import Final, Self
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -14,26 +14,6 @@ from hivewise.model.offsets import Offsets, clock_with, offsets_of
 DAY_NAMES: Final = ("mon", "tue", "wed", "thu", "fri", "sat", "sun")
 
 _SLOTS: Final = {w: [[slot_of(d, h, w) for h in range(24)] for d in DAYS] for w in WEATHERS}
-
-
-class Dating(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
-    """All that decides which hour and kind of day a moment is, as hubs tell each other."""
-
-    zone: Annotated[str, msgspec.Meta(max_length=255)]
-    weekend: tuple[Annotated[int, msgspec.Meta(ge=0, le=6)], ...]
-    holidays: tuple[Annotated[int, msgspec.Meta(ge=1, le=date.max.toordinal())], ...]
-    """As ordinals."""
-
-    def is_free(self, ordinal: int) -> bool:
-        return (ordinal - 1) % 7 in self.weekend or ordinal in self.holidays
-
-
-class ZoneClock(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What a time zone does, for a node that does not know its name."""
-
-    day: Annotated[int, msgspec.Meta(ge=400, le=date.max.toordinal() - 400)]
-    digest: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
-    """Of its offsets, from a year before that day to a year after."""
 
 
 class Calendar(msgspec.Struct, frozen=True):
@@ -81,14 +61,6 @@ class Calendar(msgspec.Struct, frozen=True):
     def unix_s(self, time: datetime) -> float:
         """A time with no offset is on the city's clock. Its `fold` picks in a repeated hour."""
         return time.replace(tzinfo=time.tzinfo or self.clock).timestamp()
-
-    @classmethod
-    def by(cls, dating: Dating) -> Self:
-        return cls(frozenset(dating.weekend), frozenset(map(date.fromordinal, dating.holidays)))
-
-    def dating(self, zone: str) -> Dating:
-        holidays = sorted(day.toordinal() for day in self.holidays)
-        return Dating(zone, tuple(sorted(self.weekend)), tuple(holidays))
 
     def days_of(self, day: date) -> Days:
         return DAYS[day.weekday() in self.weekend or day in self.holidays]

@@ -7,9 +7,9 @@ redraw and retire roads. It never moves a road to another zone, nor a zone to an
 """
 
 import struct
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from functools import cached_property, lru_cache
 from hashlib import blake2s
@@ -17,7 +17,6 @@ from itertools import islice
 from math import asin, asinh, cos, cosh, degrees, hypot, inf, pi, radians, remainder, tan, tanh
 from operator import attrgetter
 from typing import Final, NamedTuple, Self
-from zlib import crc32
 
 import msgspec
 
@@ -36,11 +35,8 @@ MAX_LATITUDE: Final = 85
 _TRUE_AT: Final = cos(radians(45))
 _RADIUS: Final = 6_371_009 * _TRUE_AT
 _ROAD: Final = struct.Struct("<3q4d")
-CORNERS: Final = (1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j)
-_COLUMN: Final = 512
 _X: Final = attrgetter("x")
 _Y: Final = attrgetter("y")
-_LENGTH: Final = attrgetter("length_m")
 
 
 class Segment(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -155,45 +151,6 @@ def between(zones: list[int], first: int, end: int) -> list[int]:
     """Of some sorted zones, those from `first` up to but not including `end`, round the end."""
     start, stop = bisect_left(zones, first), bisect_left(zones, end)
     return zones[start:stop] if first <= end else zones[start:] + zones[:stop]
-
-
-class RoadIndex:
-    """All that takes a pass over the whole map, of what is needed to match another map to it."""
-
-    def __init__(self, roads: Collection[Segment]) -> None:
-        self.roads = list(roads)
-        self.corners = [farthest(roads, way) for way in CORNERS if roads]
-        by_id = sorted(roads, key=attrgetter("segment"))
-        shapes = (repr((s.segment, *junctions(s), round(s.length_m, 1))) for s in by_id)
-        self.shape = crc32(f"[{', '.join(shapes)}]".encode())
-        """Equal for maps that differ only in coordinates and times."""
-        self.lengths = {round(road.length_m) for road in roads}
-        self._by_length = sorted(roads, key=_LENGTH)
-        self._west_to_east = sorted(roads, key=_X)
-        ys = [road.y for road in self._west_to_east]
-        runs = (range(len(ys))[first : first + _COLUMN] for first in range(0, len(ys), _COLUMN))
-        columns = (sorted(run, key=ys.__getitem__) for run in runs)
-        self._columns = [(ranks, [ys[rank] for rank in ranks]) for ranks in columns]
-        """Runs of `_west_to_east`, each from south to north: the places in that list, and the y."""
-        self._xs = [road.x for road in self._west_to_east]
-
-    def around(self, x: float, y: float, reach: float) -> Iterator[Segment]:
-        """Those with their midpoints in a square, from west to east."""
-        first, last = bisect_left(self._xs, x - reach), bisect_right(self._xs, x + reach)
-        for ranks, ys in self._columns[first // _COLUMN : last // _COLUMN + 1]:
-            for rank in sorted(ranks[bisect_left(ys, y - reach) : bisect_right(ys, y + reach)]):
-                if first <= rank < last:
-                    yield self._west_to_east[rank]
-
-    def of_length(self, length_m: float) -> Iterator[Segment]:
-        roads = self._by_length
-        first, last = (find(roads, length_m, key=_LENGTH) for find in (bisect_left, bisect_right))
-        return map(roads.__getitem__, range(first, last))
-
-    def nearest_in_length(self, length_m: float, most: int) -> list[Segment]:
-        middle = bisect_left(self._by_length, length_m, key=_LENGTH)
-        roads = self._by_length[max(0, middle - most) : middle + most]
-        return sorted(roads, key=lambda road: abs(road.length_m - length_m))[:most]
 
 
 class CityMap:
@@ -339,20 +296,6 @@ class CityMap:
             boxes[zone] = extent_of(xs, ys, max(s.length_m for s in roads), self.geographic)
         return BoxIndex(list(boxes), [edge for box in boxes.values() for edge in box])
 
-    @cached_property
-    def index(self) -> RoadIndex:
-        return RoadIndex(self.segments.values())
-
-    def indexed(self) -> "CityMap":
-        """A node calls this before it serves, or questions would wait when it meets another map."""
-        _ = self.meeting(), self.index
-        return self
-
-    def adjoining(self, road: Segment, junction: int) -> list[Segment]:
-        """The roads at one of its ends, but for those that are at the other too."""
-        other = road.to_node if junction == road.from_node else road.from_node
-        return [s for s in self.meeting()[junction] if other not in junctions(s)]
-
     def distance_m(self, segment: Segment, x: float, y: float) -> float:
         return distance_m(segment, x, y, self.geographic)
 
@@ -389,11 +332,6 @@ def outline_of(roads: Iterable[Segment]) -> list[Segment]:
 
 def junctions(road: Segment) -> tuple[int, int]:
     return road.from_node, road.to_node
-
-
-def farthest(roads: Iterable[Segment], way: complex) -> Segment:
-    east, north = way.real, way.imag
-    return max(roads, key=lambda road: road.x * east + road.y * north)
 
 
 def traits_of(road: Segment) -> int:
