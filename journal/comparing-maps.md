@@ -32,9 +32,9 @@ whole lines, which the comparison never sees: 60% of the shorter must lie within
 
 | Extracts | Roads | Lost by 0.6.0 | Lost now | Have successors | Successors that fail the check |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| Andorra, 18 months apart | 6,604 | 8.3% | 3.9% | 271 | 3 |
-| Porto's centre, 28 months, onto a patchy map | 4,095 | 27.3% | 17.1% | 378 | 2 |
-| Andorra, 83 months | 3,496 | 55.4% | 26.3% | 931 | 21 |
+| Andorra, 18 months apart | 6,604 | 8.3% | 4.0% | 263 | 3 |
+| Porto's centre, 28 months, onto a patchy map | 4,095 | 27.3% | 17.2% | 372 | 2 |
+| Andorra, 83 months | 3,496 | 55.4% | 27.3% | 894 | 21 |
 
 Only one kept street failed the check, in both directions, as it did under 0.6.0. It is 0.4 m long. Of the
 successors that failed it, those looked at were slivers, or neighbours that share a short stretch after a
@@ -48,7 +48,7 @@ The rest need the roads' lines.
 ## Random exports
 
 `tests/maps/towns.py` makes six exports in a row, each with one or two changes: an even grid that is numbered
-afresh, and an uneven town with service roads. These are 300 of each, on seeds that played no part in the design.
+afresh, and an uneven town with service roads. These are 300 of each, on seeds that played no part in the rule for kept roads.
 
 | | Roads sought | Wrong, 0.6.0 | Wrong now | Lost, 0.6.0 | Lost now |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -67,6 +67,8 @@ their witnesses, also gave no wrong road in 42,908.
 - **Believing a road's own id with its junctions swapped.** A one-way street that was turned kept its times.
 - **Always removing the usual shift.** A survey that moved roads 15 m each way left half of them 30 m off.
 - **A run that turns back.** A street's two directions passed for one road that was split, and swapped.
+- **Seeking successors for roads that were only in doubt.** Long runs of them matched round corners, and three
+  streets in 1,800 exports got their other direction.
 - **Judging two rings of roads round each change.** With 6% changed, that is most of a grid. Two maps of
   500,000 took 133 s and 1.1 GB, and now take 43 s and 0.55 GB, both on a busy machine.
 

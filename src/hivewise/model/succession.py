@@ -47,7 +47,7 @@ def find_successors(
     news = Counter(road for _, new, _ in matches for road in new)
     found = {}
     for old, new, shares in matches:
-        is_doubted = len(old + new) == 2 and as_long(old[0].length_m, new[0].length_m)
+        is_doubted = len(old) == len(new) and all(map(as_long, *map(_lengths, (old, new))))
         if not is_doubted and {*map(olds.get, old), *map(news.get, new)} == {1}:
             found.update(shares)
     return found
@@ -70,7 +70,7 @@ def _shares(
     old: _Run, new: _Run, city: CityMap, slack_m: float
 ) -> dict[int, tuple[Successor, ...]]:
     """Empty unless the two are nearly as long, and lie along each other."""
-    old_m, new_m = (sum(road.length_m for road in run) for run in (old, new))
+    old_m, new_m = sum(_lengths(old)), sum(_lengths(new))
     is_near = as_long(old_m, new_m) or abs(old_m - new_m) <= min(RESURVEY_M, old_m / 3)
     if not (old_m and new_m and is_near):
         return {}
@@ -88,6 +88,10 @@ def _shares(
                     Successor(heir.segment, *parts),
                 )
     return shares
+
+
+def _lengths(run: _Run) -> list[float]:
+    return [road.length_m for road in run]
 
 
 def _stretches(run: _Run, length_m: float) -> Iterator[tuple[float, float]]:
