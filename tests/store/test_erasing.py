@@ -21,6 +21,7 @@ from tests.store.trips import (
     files_of,
     full_disk,
     replace_store,
+    settled,
     sharing,
     shown,
     trip,
@@ -29,12 +30,6 @@ from tests.store.trips import (
 
 def offered(store):
     return {split(context)[0] for context in shown(store)}
-
-
-def settled(store):
-    while store.is_busy:
-        store.work()
-    return store
 
 
 @pytest.fixture

@@ -25,6 +25,7 @@ from tests.store.trips import (
     files_limited_to,
     files_of,
     replace_store,
+    settled,
     sharing,
     shown,
     trip,
@@ -228,16 +229,15 @@ def test_an_erase_with_no_room_for_one_commit_is_made_in_several(
         store.publish_to(published.append)
         assert erase(store, segments=[1]) == Erased(2000)
     else:  # a start does not wait for the pieces
-        assert store.count == 40_000 and store.delay and not store.snapshot().estimates
-        store.tend(store.today)
+        assert store.count > 38_000 and store.is_erasing and not store.snapshot().estimates
+        settled(store)
     assert not any(v for p in published for c, v in p.estimates.items() if split(c)[0] == 1)
     assert (store.count, store.delay) == (38_000, None) and add(store, 55, 60, 65, segment=3)
     stop()
     replace_store(data, before)
     store = start()
     assert not store.snapshot().estimates
-    store.tend(store.today)
-    assert store.count == 38_000
+    assert settled(store).count == 38_000
 
 
 def test_a_store_behind_a_symbolic_link_has_a_spare_and_is_erased_there(

@@ -16,7 +16,8 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap
 from hivewise.model.revising import revise
 from hivewise.node.store import controls
-from hivewise.node.store.database import FILE_NAME, KEY_TABLES, Database, stored_ids
+from hivewise.node.store.database import FILE_NAME, Database, stored_ids
+from hivewise.node.store.schema import KEY_TABLES
 from hivewise.node.store.sealed_erasures import SealedErasures
 from hivewise.node.store.store import Store, StoreUnwritable
 from hivewise.node.store.stored_model import StoredModel

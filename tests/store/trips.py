@@ -31,6 +31,12 @@ def sharing(store):
     return store
 
 
+def settled(store):
+    while store.is_busy:
+        store.work()
+    return store
+
+
 def shown(store):
     return store.snapshot().estimates
 

@@ -72,6 +72,8 @@ class ControlFiles:
             self._save()
         elif self._stamp and not (_is_noted(self._stamp) and found.stamp == Stamp.of(self.wishes)):
             self._keep_stamp()
+        if self.wishes.key is not None and not self.unsaved:
+            self._sealed.drop_unsaved(self.wishes.key)
         if store is not None and Action.ERASE_MISSED in actions:
             self._take_up_missed(store.wishes, store.changed_at)
         return store

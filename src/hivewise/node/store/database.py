@@ -1,4 +1,4 @@
-"""The SQLite file beneath the store: its schema, its durability and its failures.
+"""The SQLite file beneath the store: its durability and its failures.
 
 A commit is in the file itself by the time it returns, so nothing acknowledged rests on a file
 beside it. The journal and its spare have content only during a commit. Formats 1 to 3 used a
@@ -23,9 +23,8 @@ import msgspec
 from hivewise.node.originals import is_as_written
 from hivewise.node.store import journal
 from hivewise.node.store.locking import readers_kept_out
-from hivewise.node.store.schema import FORMAT as FORMAT
+from hivewise.node.store.schema import FORMAT, NAME, SCHEMA
 from hivewise.node.store.schema import KEY_TABLES as KEY_TABLES
-from hivewise.node.store.schema import NAME, SCHEMA
 from hivewise.node.store.scrub import scrub, written_free_pages
 from hivewise.node.store.spare_journal import SpareJournal, format_in
 from hivewise.pki.disk import sync_folder as sync  # it serves for a file as well
@@ -317,7 +316,7 @@ class Database:
                 ExitStack() as lock,
                 self.open() as connection,
             ):
-                connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
+                self._wait_for_others(wait_s)
                 _hold(connection, _ALL_PAGES)
                 connection.execute("BEGIN EXCLUSIVE")
                 if self._uses_log:
@@ -334,16 +333,23 @@ class Database:
             raise
         finally:
             self._untouched = None
+            self._wait_for_others(_READER_WAIT_S)
         with suppress(StoreError):  # the commit is safe in the log
             self._empty_log(wait_s=0)
         if not on_any_file:
             with suppress(OSError):  # the commit stands, and would only be taken for another's
                 self._as_left = self._identity()
 
+    def _wait_for_others(self, wait_s: float) -> None:
+        if self._connection is not None:
+            self._connection.execute(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
+
     def _empty_log(self, wait_s: float) -> None:
         if self._uses_log:
-            self.select(f"PRAGMA busy_timeout = {wait_s * 1000:.0f}")
-            if self.select("PRAGMA wal_checkpoint(TRUNCATE)")[0][0]:
+            self._wait_for_others(wait_s)
+            is_held_up = self.select("PRAGMA wal_checkpoint(TRUNCATE)")[0][0]
+            self._wait_for_others(_READER_WAIT_S)
+            if is_held_up:
                 raise StoreUnwritable(f"another program is reading {self.log}")
 
     def scrub(self) -> None:
@@ -352,7 +358,6 @@ class Database:
             connection = self.open()
             lock.callback(self.close)  # its cache holds the same bytes, and would write them back
             self._empty_log(_READER_WAIT_S)
-            connection.execute(f"PRAGMA busy_timeout = {_READER_WAIT_S * 1000:.0f}")
             connection.execute("BEGIN EXCLUSIVE")  # or another program could reuse a free page
             if journal.has_content(self.log):
                 raise StoreUnwritable(f"another program is writing {self.log}")

@@ -52,6 +52,8 @@ class _Job:
     """Whether its caller may have been told that the rows are erased."""
     doomed: set[RoadKey] | None = None
     """The roads that may still have some of its rows, once that has been looked up."""
+    fingerprints: set[bytes] | None = None
+    """If it is for erasures that are done again, it takes the rows that have these."""
 
 
 class Eraser:
@@ -66,6 +68,7 @@ class Eraser:
         self._database, self._controls, self._stored = database, controls, stored
         self._most = self._slice_rows = slice_rows
         self.on_erased: Callable[[list[Trip]], None] = lambda _: None
+        self._again: _Job | None = None
         bounds = dict(stored.state.erasing)
         self._jobs = [
             _Job(e, erased_roads.roads_of(e, ids, stored.roads), bounds.get(e.given_at))
@@ -137,11 +140,13 @@ class Eraser:
         if stored.state.emptied < self._controls.wishes.emptied:
             self._empty()
         if self.is_behind:
-            self._erase_again()
+            self._again = self._again or self._erasing_again()
+            if not self._delete_slice(self._again):
+                return
+        self._again = None
         self.keep_bounds()
         while self._jobs:
-            job = self._jobs[0]
-            if not self._in_the_room_left(partial(self._delete_slice, job)):
+            if not self._delete_slice(self._jobs[0]):
                 return
             self._jobs = self._jobs[1:]
             wishes = past_the_gap(self._controls.wishes)  # only now has the store saved it
@@ -190,16 +195,6 @@ class Eraser:
         job.last = last if job.last is None else min(job.last, last)
         return job.last
 
-    def _in_the_room_left(self, delete_slice: Callable[[], bool]) -> bool:
-        while True:
-            try:
-                return delete_slice()
-            except StoreUnwritable:
-                if self._most <= _SMALLEST_SLICE:
-                    self._most = self._slice_rows
-                    raise
-                self._most = max(_SMALLEST_SLICE, self._most // 4)
-
     def _find(self, job: _Job, after: int, most: int) -> tuple[list[Trip], int]:
         """Some of its rows that come after that number, and the number that the search reached."""
         erasure, table, end = job.erasure, self._stored.table, self._last_for(job)
@@ -214,18 +209,45 @@ class Eraser:
             with suppress(ZoneInfoNotFoundError, ValueError):
                 zone = ZoneInfo(erasure.zone)
         reached = max(trip.number for trip in trips) if len(trips) == most else end
+        if job.fingerprints is not None:
+            trips = [t for t in trips if not job.fingerprints.isdisjoint(self._fingerprints(t))]
         return [trip for trip in trips if _matches(job, trip, zone)], reached
+
+    def _fingerprints(self, trip: Trip) -> list[bytes]:
+        names = trip.content(), trip.numbered_content(), trip.counted_content()
+        return [self._controls.fingerprint(name) for name in names]
 
     def _delete_slice(self, job: _Job) -> bool:
         """Returns whether that was the last."""
-        erasure, stored, erased = job.erasure, self._stored, self._stored.state.erased
-        found, done = self._find(job, job.done, self._most)
-        is_last = done >= self._last_for(job)
+        while True:
+            found, done = self._find(job, job.done, self._most)
+            is_last = done >= self._last_for(job)
+            try:
+                if found or is_last:
+                    self._stored.delete(
+                        [found], self._recorder(job, found, is_last), more=not is_last
+                    )
+                break
+            except StoreUnwritable:
+                if len(found) <= _SMALLEST_SLICE:
+                    self._most = self._slice_rows
+                    raise
+                self._most = max(_SMALLEST_SLICE, len(found) // 4)
+        job.done, job.count = done, job.count + len(found)
+        if job is not self._again:
+            self.on_erased(found)
+        return is_last
+
+    def _recorder(self, job: _Job, found: list[Trip], is_last: bool) -> Callable[[list[Trip]], int]:
+        """What keeps a slice's fingerprints, and says how many the store has then obeyed."""
+        erasure, erased = job.erasure, self._stored.state.erased
+        if job is self._again:
+            return lambda _: self._controls.wishes.erased if is_last else erased
 
         def record(trips: list[Trip]) -> int:
-            """Fingerprints must spare an equal row that stays, or that the filter would spare."""
             if trips:
-                stay = stored.table.contents_like(trips)
+                # They must spare an equal row that stays, or that the filter would have spared.
+                stay = self._stored.table.contents_like(trips)
                 by_label = erasure.ids or erasure.sources or erasure.journeys
                 alone = Trip.counted_content if by_label else Trip.content
                 names = [t.numbered_content() if t.content() in stay else alone(t) for t in trips]
@@ -234,20 +256,7 @@ class Eraser:
                 self._controls.keep_fingerprints(erased, names)
             return erased + len(found)
 
-        if found or is_last:
-            self._delete(found, record, is_last)
-            self.on_erased(found)
-        job.done, job.count = done, job.count + len(found)
-        return is_last
-
-    def _delete(
-        self, trips: list[Trip], record: Callable[[list[Trip]], int], is_last: bool
-    ) -> None:
-        try:
-            self._stored.delete([trips], record, more=not is_last)
-        except StoreUnwritable:
-            self._most = min(self._most, len(trips))
-            raise
+        return record
 
     def _empty(self) -> None:
         stored, wishes = self._stored, self._controls.wishes
@@ -257,27 +266,11 @@ class Eraser:
             self._controls.drop_fingerprints()
         stored.note_emptied(wishes.emptied, wishes.erased)
 
-    def _erase_again(self) -> None:
+    def _erasing_again(self) -> _Job:
         """An old copy of the store has come back, with rows that were erased since."""
-        controls, before = self._controls, self._stored.state.erased
-        if not (erased := controls.fingerprints(before)):
-            self._wish(replace(controls.wishes, share=False, lost=True))
-
-        def was_erased(trip: Trip) -> bool:
-            names = trip.content(), trip.numbered_content(), trip.counted_content()
-            return any(controls.fingerprint(name) in erased for name in names)
-
-        def delete_slice() -> bool:
-            some, is_last = numbers[: self._most], len(numbers) <= self._most
-            count = controls.wishes.erased if is_last else before
-            self._delete(table.numbered(some), lambda _: count, is_last)
-            del numbers[: len(some)]
-            return is_last
-
-        table = self._stored.table
-        numbers = [trip.number for trips in table.scan() for trip in trips if was_erased(trip)]
-        while not self._in_the_room_left(delete_slice):
-            pass
+        if not (erased := self._controls.fingerprints(self._stored.state.erased)):
+            self._wish(replace(self._controls.wishes, share=False, lost=True))
+        return _Job(Pinned(), None, fingerprints=erased)
 
 
 def _roughly(job: _Job) -> str:

@@ -54,6 +54,11 @@ class SealedErasures:
                     earlier.unlink()
         return key.following()
 
+    def drop_unsaved(self, key: Key) -> None:
+        """A kill may come after an erasure is sealed, and before the controls have it."""
+        with suppress(OSError):
+            (self._folder / f"erasure.{max(key.step, key.seals_at)}").unlink()
+
     def missed(self, key: Key, until: Key, changed_at: int) -> Iterator[Pinned]:
         """By the store with that key. If it ran on elsewhere, it has trips that were not meant."""
         while key.step < until.step:
