@@ -123,13 +123,15 @@ def test_the_operator_s_word_settles_a_road_that_was_set_aside(store, city):
     assert times(store).keys() == {3, 7} and not store.warnings
 
 
-def test_an_erased_road_is_no_longer_named_as_another_s_exit(start, data):
+@pytest.mark.parametrize("erased", ["the exit", "the turn"])
+def test_an_erase_leaves_no_trace_of_an_exit(start, data, erased):
     far = Segment(0x1234567890AB, 500, 501, 4000.0, 300.0, 500.0, 36.0)
     city = CityMap(
         [*ROADS, *(replace(far, segment=n, from_node=9, to_node=9) for n in range(50, 90)), far]
     )
     store = start(city=city)
-    store.add([[replace(o, next_segment=far.segment) for o in log(3)], log(far.segment)])
+    turn = replace(trip(105, 3), next_segment=far.segment)
+    store.add([log(3), [turn], log(far.segment) * (erased == "the exit")])
     assert far.segment.to_bytes(6) in files_of(data)
-    erase(store, segments=[far.segment])
+    erase(store, **{"segments": [far.segment]} if erased == "the exit" else {"ids": [turn.id]})
     assert far.segment.to_bytes(6) not in files_of(data) and times(store).keys() == {3}

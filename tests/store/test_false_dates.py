@@ -74,7 +74,7 @@ def test_true_dates_count_again_after_the_clock_was_wrong_in_two_ways(start, tmp
         for days in (*errors, 0):
             store.tend(DAYS[-1].date() + timedelta(days))
         erase(store, until=DAYS[1])
-        return store.history_of(ROAD)
+        return store._stored.model.cells[ROAD].history
 
     assert after(wrong_by) == after(())
 

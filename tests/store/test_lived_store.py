@@ -1,6 +1,7 @@
 """A phone's folder that release 0.6.0 wrote opens with all of its past. See `make_lived.py`."""
 
 import json
+import time
 
 import pytest
 
@@ -21,7 +22,9 @@ def report(tmp_path):
 
 
 @pytest.fixture
-def phone(report, start):
+def phone(report, start, monkeypatch):
+    monkeypatch.setattr(time, "clock_gettime", lambda _: 1.0)  # a reboot restarts the wait
+
     def phone(city=None):
         calendar = Calendar.of(holidays=[lived.HOLIDAY], zone=str(lived.ZONE))
         city = city or street(RAISED, CLOSED)

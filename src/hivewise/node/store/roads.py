@@ -5,7 +5,7 @@ rewrites no observation, and any change of map can be undone.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager
 from itertools import count
 from typing import Final, NamedTuple, TypeAlias
@@ -222,22 +222,25 @@ class Roads:
             moves | {(s, s) for s in stay & touched}, turning, self.filed_under(changed)
         )
 
-    def drop(self, emptied: Collection[RoadKey]) -> set[RoadKey]:
-        """A row would show where erased observations were. Returns the roads that led there."""
-        exits = {exit for key in emptied if key in self._rows for exit in self._rows[key].exits}
+    def drop(self, emptied: Set[RoadKey], untaken: Set[tuple[RoadKey, int | None]]) -> set[RoadKey]:
+        """Rows and exits would show where erased observations were.
+
+        Returns the roads that have lost an exit.
+        """
+        leading, exits = set[RoadKey](), set[RoadKey | None]()
+        if not untaken:
+            return leading
         for key in emptied:
             self._put(key, None)
-        leading = set[RoadKey]()
-        for key, row in list(self._rows.items()) if emptied else ():
-            exits.difference_update(row.exits)
-            if (
-                left := tuple(None if exit in emptied else exit for exit in row.exits)
-            ) != row.exits:
+        for key, row in list(self._rows.items()):
+            numbered = enumerate(row.exits)
+            left = tuple(None if to in emptied or (key, n) in untaken else to for n, to in numbered)
+            exits.update(left)
+            if left != row.exits:
                 self._put(key, replace(row, exits=left))
                 leading.add(key)
-        for key in filter(None, exits):
-            if key in self._rows and not self._rows[key].clocks:
-                self._put(key, None)
+        for key in self._rows.keys() - self.in_use() - exits:
+            self._put(key, None)
         self._count_set_aside()
         return leading
 

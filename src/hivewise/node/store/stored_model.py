@@ -217,7 +217,8 @@ class StoredModel:
             self._cache.note_reviewed(publication)
             self._apply(publication)
         else:
-            changed = {s for s in self.roads.segments() if private(s) != model.private(s)}
+            segments = () if private is model.private else self.roads.segments()
+            changed = {s for s in segments if private(s) != model.private(s)}
             model.private = private
             self._publish(changed | self.roads.leading_to(changed))
 
@@ -356,7 +357,7 @@ class StoredModel:
         `record` is given the rows before the commit, and last none. It returns `State.erased`.
         Unless `more` are about to go, one slice of that work is done at once.
         """
-        held, count, roads = self._held(), 0, set[RoadKey]()
+        held, count, ways = self._held(), 0, set[tuple[RoadKey, int | None]]()
         unlearned, is_damaged = held.keys(), False
         numbers: defaultdict[Context, list[int]] = defaultdict(list)
         before = self.ends
@@ -367,7 +368,7 @@ class StoredModel:
                     self.table.delete(trips)
                     record(trips)
                     count += len(trips)
-                    roads.update(trip.road for trip in trips)
+                    ways.update((trip.road, trip.exit) for trip in trips)
                     is_damaged |= not all(map(Trip.content, trips))
                     held.forget({trip.number for trip in trips})
                     for n, sample in self._samples(t for t in trips if t.number not in unlearned):
@@ -375,9 +376,10 @@ class StoredModel:
                 # An upload that was undone leaves rows too, so even an empty erase is scrubbed.
                 state = replace(self.state, erased=record([]), held=held.trips, scrub_due=True)
                 if count:
-                    # A damaged row may have counted on any road.
                     state = self._without(state, count, whole)
-                    self._forget(self.roads.in_use() if is_damaged else roads, numbers)
+                    if is_damaged:  # that row may have counted on any road
+                        ways.update((key, None) for key in self.roads.in_use())
+                    self._forget(ways, numbers)
                 state = self._write(state, lesson := self._lesson(()))
             self._commit(state, lesson)
         except BaseException:
@@ -401,10 +403,13 @@ class StoredModel:
         self._take_ends(self._find_ends(state))
         return state
 
-    def _forget(self, roads: set[RoadKey], numbers: dict[Context, list[int]]) -> None:
-        segments = self.roads.filed_under(roads)
-        emptied = {key for key in roads if not self.table.has_any(key)}
-        leading = self.roads.drop(emptied)
+    def _forget(
+        self, ways: set[tuple[RoadKey, int | None]], numbers: dict[Context, list[int]]
+    ) -> None:
+        """`ways` are the roads and exits of the erased rows."""
+        segments = self.roads.filed_under(key for key, _ in ways)
+        untaken = {way for way in ways if not self.table.has_any(*way)}
+        leading = self.roads.drop({k for k, _ in untaken if not self.table.has_any(k)}, untaken)
         self._cache.erase(segments | self.roads.filed_under(leading), numbers)
 
     def purge(self) -> None:

@@ -195,18 +195,20 @@ class TripTable:
         parts = (numbers[n : n + _ROWS_A_SCAN] for n in range(0, len(numbers), _ROWS_A_SCAN))
         return map(self.numbered, parts)
 
-    def has_any(self, road: RoadKey) -> bool:
-        return bool(self._numbers_on(road, 1))
+    def has_any(self, road: RoadKey, exit: int | None = None) -> bool:
+        return bool(self._numbers_on(road, 1, exit))
 
-    def _numbers_on(self, road: RoadKey, most: int = -1) -> list[int]:
+    def _numbers_on(self, road: RoadKey, most: int = -1, exit: int | None = None) -> list[int]:
         keyed = "CROSS JOIN trips USING (number) WHERE key BETWEEN ?3 AND ?4"
         sql = " UNION ALL ".join(
             f"SELECT number {rows} AND sent_as = ?1 AND generation = ?2"
+            " AND (?6 IS NULL OR exit = ?6)"
             for rows in (_UNKEYED, *(f"FROM {table} {keyed}" for table in KEY_TABLES))
         )
         keys = _road_key(road[0]), _road_key(road[0]) + (1 << _ROAD_SHIFT) - 1
         return [
-            number for (number,) in self._database.select(f"{sql} LIMIT ?5", *road, *keys, most)
+            number
+            for (number,) in self._database.select(f"{sql} LIMIT ?5", *road, *keys, most, exit)
         ]
 
     def roads_at(self, matters: Callable[[datetime], bool]) -> set[RoadKey]:
