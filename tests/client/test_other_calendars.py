@@ -219,7 +219,9 @@ async def test_a_phone_with_old_time_zone_rules_goes_by_the_boxes_offsets(
     )
     for utc_hour, seconds in ((2, 50), (3, 110)):
         in_utc = trips(1, seconds, utc_hour)
-        await phone.observe([replace(t, time=t.time.replace(tzinfo=dt.UTC)) for t in in_utc])
+        await phone.observe(
+            [replace(t, time=t.time.replace(tzinfo=dt.UTC), mode="car") for t in in_utc]
+        )
     await box.control(suspended=False)
     reply = await reply_that(is_vouched if not stored_first else is_right, box, 1, MONDAY)
     assert is_right(reply)

@@ -134,6 +134,16 @@ def test_an_edition_with_no_signature_is_named_and_labels_nothing(net):
     )
 
 
+def test_an_edition_whose_authority_is_replaced_is_taken_again_as_the_new_one_signed_it(net):
+    again = signed(9, LATER)
+    net.give("box", BOX, PLAIN, edition=again)
+    net.give("ann", RELAY, PLAIN, edition=Signed(again.edition, b"by the old one", lapsed=True))
+    net.link("phone ann")
+    assert net.calendars("phone") == {PLAIN}
+    net.link("ann box")
+    assert net.calendars("phone") == {LATER}
+
+
 def test_a_phone_s_word_for_the_boxes_calendar_counts_for_nothing(net):
     net.link("phone box", "phone ann")
     assert (net.calendars("phone"), net.calendars("ann")) == ({HOLIDAY}, {PLAIN})

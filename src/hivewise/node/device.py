@@ -230,13 +230,15 @@ class Device:
     async def erase_trips(self, erasure: Erasure) -> Erased:
         began_with = self.ids
 
-        def erase() -> Erased:
+        def erase() -> Callable[[], Erased]:
             self.archive.ids.check_unchanged(began_with, erasure.segments or ())
-            return self._store.erase(erasure)
+            return self._store.begin_erase(erasure)
 
         async with self._trips_turn:
             await self.archive.catch_up()
-            return await self._change(erase)
+            reply = await self._change(erase)
+        await self.archive.finish_erasing()
+        return await self._change(reply)
 
     async def withheld(self) -> list[Withheld]:
         return await self.archive.call(self._withheld)
@@ -408,7 +410,7 @@ class Device:
             map_digest=self.ids.map.digest,
             map_decimal=self.config.map_decimal,
             held_back=self._store.held_back,
-            erase_pending=self._store.delay is not None,
+            erase_pending=self._store.is_erasing,
             warnings=warnings + routed.warnings + self._store.warnings,
             map_ragged=self.config.map_ragged,
             edition=self.editions.held.signed.edition.number,

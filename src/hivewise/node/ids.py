@@ -125,9 +125,10 @@ class AppIds:
         if self.road(id) is None:
             known = len((self.city if self.same else self.map).segments)
             return BadRequest(f"segment {id} is not among the {known:,} on this node's map")
+        if (road := self.permanent(id)) is None or road not in self.city.retired:
+            text = f"segment {id} is on this node's map, but the network's is older or newer"
+            return RoadNotOpen(text, None)
         heirs = [self.own(heir.segment) for heir in self.successors(id)]
-        if not heirs and ((road := self.permanent(id)) is None or road not in self.city.retired):
-            return RoadNotOpen(f"segment {id} is on this node's map, but not the network's", None)
         named = [heir for heir in heirs if heir is not None]
         text = f"segment {id} is retired"
         if named:

@@ -26,7 +26,7 @@ class Signed(msgspec.Struct, frozen=True):
     edition: Edition = UNPUBLISHED
     header: bytes = b""
     lapsed: bool = False
-    """Whether its authority has been replaced. The new one signs it again, with the same number."""
+    """Whether no trusted authority signed it. A new authority signs the same number again."""
 
     @property
     def number(self) -> int:

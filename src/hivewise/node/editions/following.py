@@ -82,12 +82,12 @@ class Following:
         last_own, held = _saved(self._file)
         held = held and self._checked(held)
         own_map, own = self._read_own(config, last_own)
+        if held is None or (city := self._find(held, own_map)) is None:  # it will fetch it again
+            held, city = own, own_map
         with suppress(FileError):  # it is among the warnings
-            own = own.under(self._given((held or own).number))
-        held = choose(own, held or own, [])
-        if (city := self._find(held, own_map)) is None:  # the shelf is damaged, so it starts anew
-            own_map, own = self._read_own(config, last_own)
-            held, city = own, self._find(own, own_map) or own_map
+            own = own.under(self._given(held))
+        held = choose(own, held, [])
+        city = self._find(held, city, own_map) or own_map
         self.ids = AppIds(own_map, city, self._shelf.table)
 
         self._notices = Notices(own, held, self._verify, self._today)
@@ -121,7 +121,9 @@ class Following:
         if last is not None:
             is_same = own.under(last.signed).name == last.name
             since = last.since if is_same else max(since, last.since + 1)
-        return own_map, replace(own, since=since).under(shipped or Signed())
+        return own_map, replace(own, since=since).under(
+            shipped if shipped and not shipped.lapsed else Signed()
+        )
 
     def _unpack(self, path: Path, signed: Signed) -> CityMap | None:
         try:
@@ -129,21 +131,23 @@ class Following:
         except OSError as error:
             raise FileError(path, None, f"cannot unpack it: {error.strerror}") from None
 
-    def _given(self, least: int) -> Signed:
-        """The edition in the credentials' folder, if its number is so high. Raises `FileError`."""
+    def _given(self, held: Held) -> Signed:
+        """The edition in the credentials' folder, if it is newer. Raises `FileError`."""
         path = self._config.credentials / EDITION_FILE
+        self._failures.pop("given", None)
         try:
-            if (
-                given := signed_edition_in(path, self.authorities()) if path.exists() else Signed()
-            ) is None:
+            given = signed_edition_in(path, self.authorities()) if path.exists() else Signed()
+            if given is None:
                 raise FileError(path, None, "it is not a file that `hivewise ca publish` wrote")
-            if given.edition.number >= least:
-                self._unpack(path, given)
+            if given.number <= held.number:
+                return Signed()
+            if given.lapsed:
+                raise FileError(path, None, "the edition is not signed by a trusted authority")
+            self._unpack(path, given)
         except FileError as error:
             self._failures["given"] = f"the edition is not loaded: {error}"
             raise
-        self._failures.pop("given", None)
-        return given if given.edition.number >= least else Signed()
+        return given
 
     async def reload(self, config: Config) -> None:
         """Takes its map and calendar. If it raises, the apps' ids are as they were."""
@@ -156,7 +160,7 @@ class Following:
         async with self._adopting:
             self._hold(self._checked(self._notices.own), self._checked(self.held))
             try:
-                given = await in_thread(self._given, self.held.number + 1)
+                given = await in_thread(self._given, self.held)
             except FileError as error:
                 raise BadRequest(f"keeping the old edition: {error}") from None
             if given.edition.number:

@@ -27,7 +27,7 @@ from hivewise.node.editions.choice import Signed
 from hivewise.node.editions.messages import PART_BYTES, Fetch, Part
 from hivewise.node.ids import Table
 from hivewise.node.runtime.kept import KeptFile
-from hivewise.pki.edition import MapName, signed_in, verify_edition
+from hivewise.pki.edition import MapName, signed_in, unpack_edition, verify_edition
 from hivewise.pki.identity import Roots
 
 _KEY_BYTES: Final = 16
@@ -43,15 +43,15 @@ def key_of(name: MapName) -> str:
 
 
 def signed_edition_in(path: Path, authorities: Roots) -> Signed | None:
-    """None unless it is a file that `ca publish` wrote. Raises `FileError` if another signed it."""
+    """None unless it is a file that `ca publish` wrote. Raises `FileError`."""
     try:
         if (signed := signed_in(path)) is None:
             return None
     except OSError as error:
         raise FileError(path, None, error.strerror or str(error)) from None
-    if (edition := verify_edition(authorities, signed)) is None:
-        raise FileError(path, None, "the edition is not signed by a trusted authority")
-    return Signed(edition, signed)
+    if (edition := unpack_edition(signed)) is None:
+        raise FileError(path, None, "the edition is damaged")
+    return Signed(edition, signed, lapsed=verify_edition(authorities, signed) is None)
 
 
 class Shelf:
@@ -135,7 +135,7 @@ class Shelf:
     def next_fetch(self, name: MapName, base: str) -> Fetch:
         key = key_of(name)
         for path in self._all(f"{key}-*.part"):
-            return Fetch(key, base, path.stem.removeprefix(f"{key}-"), path.stat().st_size)
+            return Fetch(key, base, path.stem.rpartition("-")[2], path.stat().st_size)
         return Fetch(key, base)
 
     def add_part(self, part: Part, name: MapName, base: CityMap) -> MapFile | None:

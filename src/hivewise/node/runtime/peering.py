@@ -18,6 +18,7 @@ from hivewise.links.handshake import MAX_ANSWERING
 from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets, lock, unlock
 from hivewise.links.wire import Address
+from hivewise.model.citymap import CityMap
 from hivewise.node.config import Config, ConfigError
 from hivewise.node.editions import choice
 from hivewise.node.editions.following import Following
@@ -48,6 +49,7 @@ _CHECK_PATHS_EVERY_S: Final = 600.0
 _CALL_FOR_NEWS_EVERY_S: Final = 60.0
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
+_NO_MAP: Final = CityMap([])
 
 _log = logging.getLogger(__name__)
 
@@ -275,7 +277,7 @@ class Peering:
         )
         wire.answering = self._is_callable(relay)
         model, observer = self._archive.model, self._hooks.observer
-        host = routing.Host(
+        host = self._host = routing.Host(
             settings,
             self._desk.ids.city,
             model,
@@ -360,6 +362,9 @@ class Peering:
             self._driver.detach()
             self._editions.restart(self._driver.agenda)
             self.wire = None
+            self._host.city = (
+                _NO_MAP  # a router's cycles last until a full collection, which is rare
+            )
             self._revocations.on_change = self._hubs.on_change = lambda: None
         self._names.stop()
         await self._flush()
