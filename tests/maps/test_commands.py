@@ -6,6 +6,7 @@ import shutil
 import time
 from datetime import date
 from pathlib import Path
+from random import Random
 
 import pytest
 from msgspec.structs import astuple, replace
@@ -77,6 +78,12 @@ def published(folder="ca"):
 def test_a_first_map_is_its_csv_to_the_byte_however_the_rows_are_ordered(first):
     assert write_map(read_map("1.csv"), Path("copy")).name == first.name
     assert build(1, ROADS[::-1] + ROADS[:3]).name == first.name
+
+
+def test_a_large_csv_is_sorted_in_parts_to_the_same_map():
+    ids = Random(1).sample(range(-(2**40), 2**40), 40_000)
+    built = build(1, [replace(NEW, segment=id, x=id % 9000) for id in ids])
+    assert write_map(read_map("1.csv"), Path("copy")).name == built.name
 
 
 def test_an_id_for_two_roads_is_refused_by_its_line():

@@ -3,8 +3,9 @@
 import shutil
 import time
 from array import array
-from collections.abc import Iterator
-from heapq import merge
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
+from itertools import chain, pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Final
@@ -15,12 +16,12 @@ from hivewise.files.table import FileError
 from hivewise.maps.body import install
 from hivewise.maps.layout import ROW, TRAITS_AT, WORDS, Head, RevisionName, ZonePart, write_parts
 from hivewise.maps.mapfile import MapFile, is_built
-from hivewise.model.citymap import CityMap, digest_of, first_places, spelling, zone_at
+from hivewise.model.citymap import CityMap, digest_of, first_places, spelling, zones_of
 from hivewise.pki.disk import replacing
 from hivewise.pki.edition import Edition, signed_in, unpack_edition, verify_edition
 from hivewise.pki.identity import Roots
 
-_AT_ONCE: Final = 1 << 15
+_AT_ONCE: Final = 1 << 14
 """Rows to sort in one call, for which other threads must wait."""
 
 
@@ -66,34 +67,44 @@ def import_map(
 
 def _import_table(table: SegmentTable, path: Path) -> None:
     """Writes what `write_map` would, but holds 64 bytes for each road, and no object."""
-    rows, lines, zones = bytearray(), array("I"), array("q")
+    rows, lines, zones, size = bytearray(), array("I"), array("q"), ROW.size
     for numbers, roads in table:
-        rows += b"".join([spelling(road).ljust(ROW.size, b"\0") for road in roads])
+        rows += b"".join([spelling(road).ljust(size, b"\0") for road in roads])
         lines.extend(numbers)
-        zones.extend([zone_at(road.x, road.y) for road in roads])
+        zones.extend(zones_of(roads))
         # Each read frees the interpreter's lock too briefly for a waiting thread to take it, yet
         # restarts that thread's wait. So without this the event loop may get no turn for seconds.
         if not len(lines) % 1024:
             time.sleep(1e-4)
-    id_of, everyone = memoryview(rows).cast("q")[::WORDS].__getitem__, range(len(lines))
-    runs = [array("I", sorted(everyone[n : n + _AT_ONCE], key=id_of)) for n in everyone[::_AT_ONCE]]
+    ids = array("q", memoryview(rows).cast("q")[::WORDS].tobytes())
     starts: dict[int, array[int]] = {zone: array("I") for zone in sorted(set(zones))}
 
-    def spellings() -> Iterator[bytes | bytearray]:
-        last = bytearray()
-        for index in merge(*runs, key=id_of):
-            at = index * ROW.size
-            if (row := rows[at : at + ROW.size])[:8] != last[:8]:
-                starts[zones[index]].append(at)
-                yield row[: TRAITS_AT + (row[TRAITS_AT] > 0)]
-            elif row != last:
-                raise table.repeated(lines[index], id_of(index))
-            last = row
+    def spellings() -> Iterator[bytes]:
+        for some in _in_order(ids):
+            seen: dict[int, bytearray] = {}
+            for index in some:
+                traits = (at := index * size) + TRAITS_AT
+                row = rows[at : traits + (rows[traits] > 0)]
+                if (first := seen.setdefault(ids[index], row)) is row:
+                    starts[zones[index]].append(at)
+                elif first != row:
+                    raise table.repeated(lines[index], ids[index])
+            yield b"".join(seen.values())
 
     digest = digest_of(spellings())
     parts = (
-        ZonePart(zone, place, b"".join([rows[at : at + ROW.size] for at in starts[zone]]), b"")
+        ZonePart(zone, place, b"".join([rows[at : at + size] for at in starts[zone]]), b"")
         for zone, place in first_places({z: len(some) for z, some in starts.items()}).items()
     )
     head = Head(table.geographic, digest, [RevisionName(digest, digest, True)])
     write_parts(path, head, parts, [b"", b""])
+
+
+def _in_order(ids: Sequence[int]) -> Iterator[list[int]]:
+    """Their places, by id and then by place, some at a time. Equal ids come together."""
+    id_of, places = ids.__getitem__, range(len(ids))
+    runs = [array("I", sorted(places[n : n + _AT_ONCE], key=id_of)) for n in places[::_AT_ONCE]]
+    cuts = sorted(id_of(place) for run in runs for place in run[::128])[:: _AT_ONCE // 128]
+    for span in pairwise([*cuts, 2**63]):
+        parts = (run[slice(*(bisect_left(run, id, key=id_of) for id in span))] for run in runs)
+        yield sorted(chain.from_iterable(parts), key=id_of)

@@ -122,13 +122,16 @@ def units_per_m(y: float, geographic: bool) -> float:
 
 def zone_at(x: float, y: float) -> int:
     """The zone's index along a Hilbert curve. It depends on the coordinates alone."""
-    return _hilbert(
-        (int(x // ZONE_M) + _SIDE // 2) % _SIDE, (int(y // ZONE_M) + _SIDE // 2) % _SIDE
-    )
+    return _hilbert(x // ZONE_M, y // ZONE_M)
+
+
+def zones_of(roads: Iterable[Segment]) -> list[int]:
+    return [_hilbert(road.x // ZONE_M, road.y // ZONE_M) for road in roads]
 
 
 @lru_cache(maxsize=1 << 15)
-def _hilbert(column: int, row: int) -> int:
+def _hilbert(zones_east: float, zones_north: float) -> int:
+    column, row = ((int(count) + _SIDE // 2) % _SIDE for count in (zones_east, zones_north))
     index = 0
     for level in reversed(range(_SIDE.bit_length() - 1)):
         east, north = column >> level & 1, row >> level & 1
@@ -357,6 +360,8 @@ def digest_of(spellings: Iterable[bytes | bytearray]) -> str:
 
 def spelling(s: Segment) -> bytes:
     """Stores of every format hold a map's digest, so a road with no traits has no byte for them."""
-    measures = s.x + 0.0, s.y + 0.0, s.length_m + 0.0, s.free_flow_s + 0.0  # -0.0 becomes 0.0
-    plain = _ROAD.pack(s.segment, s.from_node, s.to_node, *measures)
-    return plain + bytes([traits]) if (traits := traits_of(s)) else plain
+    plain = _ROAD.pack(  # the sums turn -0.0 into 0.0
+        s.segment, s.from_node, s.to_node, s.x + 0.0, s.y + 0.0, abs(s.length_m), abs(s.free_flow_s)
+    )
+    has_traits = s.signal or s.crossing or s.ferry or s.modes != MODES
+    return plain + bytes([traits_of(s)]) if has_traits else plain
