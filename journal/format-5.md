@@ -1,0 +1,70 @@
+# Format 5: the model as a cache
+
+## The problem
+
+0.6.0 learned every observation again if the calendar differed at all, and did so before it started. With 10 million rows, a
+holiday next month stopped a box for 464 s. Maps, zones, erases and damage each had a relearning path of their own.
+
+## Debts
+
+Any such change now leaves a debt on the roads that it touches, and one worker pays debts in slices. A set-aside road is a debt
+that cannot be paid yet, so it keeps its waiting counts with no code of its own.
+
+We considered one pass over the table with a cursor. It publishes nothing until it ends, and every erase or new map during it
+would have to patch it. Going road by road needs an index by road. [The first store](store.md) rejected that as one more page for
+each road in each commit. The key that finds repeats now begins with the road, so it is that index too.
+
+These are single runs of `bench/node/store_changes.py`, with 1 million rows on 500 roads. Times are the processor's, on a shared
+32-core machine that was busy with other work. 0.6.0 was compiled, and format 5 was not.
+
+| Change | 0.6.0 blocks | Format 5 blocks | Then, in slices |
+| --- | ---: | ---: | ---: |
+| A plain start | 0.49 s | 0.39 s | |
+| A start with a holiday next month | 62.7 s | 0.57 s | |
+| A start with a past holiday, on which every road was driven | 49.3 s | 1.3 s | 23 s; the longest took 0.49 s |
+| A CSV with one road fewer | 0.79 s | 0.26 s | |
+| An edition with one road fewer | | 0.01 s | |
+| The conversion from format 4 | | 11 s | 18 s |
+
+A new calendar still makes SQLite pass over all rows, to find its dates. An edition looks once at each road that the store has, and
+reads only the changed roads' observations. The conversion still holds up the first start.
+
+## What it costs
+
+Imports are slower. Side by side and both as source, 200,000 shuffled rows with ids took 11.7 s against 8.9 s
+(`python -m bench.node.store`). A whole node took 61 s of processor time against 41 s for 400,000 rows
+(`python -m bench.node.imports`), which includes the new model and more questions meanwhile. The file is a tenth larger.
+
+We guessed that keys by road would be the cause, since they scatter a log that is in time order. Writing them took 3.2 µs a row
+against 1.3. Most of the rest is spread over wider rows, more objects for the garbage collector, and finding exits.
+
+| The store's own time for a row, without learning | µs | 0.6.0 beside it |
+| --- | ---: | ---: |
+| As first written | 55 | 31 |
+| With each id's meaning cached, and new rows not read back | 55 | 32 |
+| Also with no search for rows later than all stored, and fewer collected objects | 45 | 28 |
+
+An erase learns whole roads again, where 0.6.0 learned only contexts. Erasing one day of those 400,000 rows took 23 s against
+8.5 s, and one road 1.2 s against 2.2 s.
+
+## A small commit
+
+One observation used to change the row's page, one or two pages of keys, the log of cells and the state. Keys are now written once in
+1,024 rows, and cells once in 16. A commit only lists its rows, and a start learns them again. That list must be replayed on the
+roads as they were: under a new map, a published step came back as waiting.
+
+## What failed
+
+- **Teaching a long road in parts.** If the last part had under three rows, they waited, and then made a step with the rows that
+  really were waiting. 0.6.0 had the same flaw at every 50,000 rows. Now all parts wait, and make one step.
+- **An exit as a road's id in each row.** Erasing that road then rewrote every row that led to it, in one commit that a nearly
+  full disk refused. A row now has an index into its road's exits, and an erase blanks one entry.
+- **Comparing only the store's roads and their neighbours.** One road is too few to show a new origin 30 m away. The store also
+  keeps up to 32 roads from all over the map.
+- **Trusting the comparison for a road that was lost several maps ago.** Its neighbours' ids were stale, and seeded chains of
+  exports gave it the other direction, or the next block. Such a road now returns only between its own junctions, or when told.
+
+## Not carried over
+
+A conversion cannot keep cells, since the model has changed. It keeps waiting counts, and works out again any cell that a past
+holiday had left as it was. It does not do the second for a road that is set aside at the time.

@@ -1,0 +1,42 @@
+# Telling a repeat from a new observation
+
+## The problem
+
+After a map gave an id to another road, 0.6.0 guessed whose ids a log had, from how many of its rows matched stored ones. Six
+fixes in a row tuned that guess (bugs 287, 406, 407, 418, 463 and 470). None could end it: an old log with some rows corrected,
+and another road's log that mostly agrees, are the same bytes.
+
+We played 175 seeded stories of `tests/store/repeated_logs.py`, with 57,584 rows and no ids. All are hard cases.
+
+| Design | Rows lost | Rows doubled | Stories that need the user |
+| --- | ---: | ---: | ---: |
+| Guess by chance (0.6.0, from its review) | 1,366 | 4,497 | 0 |
+| **Refuse, until `observe --map` says whose ids they are** | 0 | 0 | 137 |
+
+## Which rows to refuse
+
+| Rule | Verdict |
+| --- | --- |
+| Every row dated before the change of map | Rejected on paper. It refuses a new log whose times the former road never had, and it trusts the device's clock. |
+| Only rows that equal one of the former road's | Rejected on paper. An old log's corrected rows would go to the wrong road. |
+| **Rows no later than that source's last on the former road** | Built. It needs one read of that road. |
+
+An old log that was never imported, and is later than all of the former road's rows, is still taken in the present ids. So is any
+log of an id that has no rows. Nothing on the device tells otherwise.
+
+We first assumed that a row with an id is never in doubt. The seeded stories showed otherwise: a corrected row has a new id, and
+went to the road that has its segment's id now. Such rows are now refused if the same call repeats rows of the former road.
+
+A road that was split, or rebuilt between the same junctions, counts as the same road here. Otherwise a log that is imported
+every night would be refused for good after one edit, and neither map would be the right one to name.
+
+## Sources and clocks
+
+The source used to be written before the id, so any slash might end it (bug 408). It is now a column. Old ids stay whole, and
+are marked as perhaps having a source in them. The cost is that an app's own ids `van/1` and `1` are now two observations.
+
+0.6.0 sought a row under every zone that the store had had, and numbered autumn's repeated hour again for each. A time with an
+offset is now keyed by its moment, which removed both steps and bug 416.
+
+Three things for old stores could not move into the conversion. Format 1 kept only a hash of a file's ids. Release 0.5.0 rounded a
+seventh decimal. And a road that 0.5.0 matched wrongly can be seen only with a map at hand.
