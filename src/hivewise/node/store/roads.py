@@ -188,12 +188,12 @@ class Roads:
         if any(row.described and not row.heirs and not row.clocks for row in drafts.values()):
             self._count_set_aside()
 
-    def note_exit(self, key: RoadKey, exit: Meaning) -> int:
-        if exit.key not in self._rows:
-            self._put(exit.key, exit.row)
-        if exit.key not in (row := self._rows[key]).exits:
-            self._put(key, row := replace(row, exits=(*row.exits, exit.key)))
-        return row.exits.index(exit.key)
+    def note_exit(self, key: RoadKey, exit: RoadKey, draft: Road | None = None) -> int:
+        if draft and exit not in self._rows:
+            self._put(exit, draft)
+        if exit not in (row := self._rows[key]).exits:
+            self._put(key, row := replace(row, exits=(*row.exits, exit)))
+        return row.exits.index(exit)
 
     def is_on(self, city: CityMap, ids: AppIds | None) -> bool:
         is_same = self.last.lineage[-1:] == (city.digest,) and not self.is_damaged

@@ -43,6 +43,8 @@ from hivewise.node.store.trip_table import Receipt, Trip, TripTable
 
 _COPY_WAIT_S: Final = 5.0
 """New observations wait this long for a reader, such as a backup. What is retried waits less."""
+_LEGS_JOINED: Final = 16
+"""So many of the last held legs may get their exit from a new one."""
 _MOST_UNLOGGED: Final = 16
 """So many observations are learned before their cells are logged. Their list fits one page."""
 
@@ -158,6 +160,8 @@ class StoredModel:
                     told = [(one.trip.number, _as_mapped(one)) for one in arrivals]
                     old = dict(self._freshness.hold(told, held, self.city, ends))
                     self._freshness.end_journeys((o for some in batches for o in some), held)
+                    if self.state.held:  # its legs may come one call at a time
+                        self.table.join(sorted(held.keys())[-len(new) - _LEGS_JOINED :], self.city)
                     free, ended = held.release(uptime_s())
                     legs = self.table.numbered([*old, *ended])
                     self._follow_ends(ends.plus([legs]), new[0].number if new else inf)

@@ -13,6 +13,8 @@ from zlib import crc32
 
 from msgspec.structs import astuple, replace
 
+from hivewise.model.citymap import CityMap
+from hivewise.model.journeys import with_exits
 from hivewise.model.observation import Observation
 from hivewise.node.store.database import Database, Row
 from hivewise.node.store.identity import Admission, Arrival, hashed_id
@@ -77,7 +79,7 @@ class TripTable:
         self.roads.note(new, meant.values())
         for one in admission.new:
             if (exit := one.observation.next_segment) is not None:
-                one.trip.exit = self.roads.note_exit(one.trip.road, meant[exit])
+                one.trip.exit = self.roads.note_exit(one.trip.road, *meant[exit][:2])
         self._drop_keys(before)
         keys = keys_of(changed)
         if last // _KEYED_EVERY < (last + len(new)) // _KEYED_EVERY:
@@ -148,6 +150,17 @@ class TripTable:
                     last[trip.source] = max(last.get(trip.source, 0), time)
             self._last_times[road] = last
         return self._last_times[road]
+
+    def join(self, numbers: Sequence[int], city: CityMap) -> None:
+        """Gives exits to legs that came in separate calls. None of them may have been learned."""
+        trips = [
+            t for t in self.numbered(numbers) if t.content() and self.roads.now(t.road) is not None
+        ]
+        keys = {trip.segment: trip.road for trip in trips}
+        for trip, o in zip(trips, with_exits([t.observation() for t in trips], city), strict=True):
+            if trip.exit is None and o.next_segment is not None:
+                trip.exit = self.roads.note_exit(trip.road, keys[o.next_segment])
+                put_trips(self._database, [trip])
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
