@@ -3,7 +3,7 @@
 `secure.SecureWire` is the real one. The simulator has another, without the cryptography.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Final, Protocol, TypeAlias
 
 from hivewise.pki.roles import Role
@@ -74,6 +74,9 @@ class Revocations(Protocol):
 
     def missing(self, their_digest: bytes, hub: bool) -> list[bytes]:
         """Signed items that a peer lacks, to be delivered in order. A phone needs only hubs'."""
+
+    def marks(self) -> Collection[int]:
+        """All that is revoked, `key_mark`s included. It may be long, so watch `digest` first."""
 
     def accept(self, item: bytes) -> bool:
         """Whether it is authentic and new. If so, the sessions that it revokes have ended."""

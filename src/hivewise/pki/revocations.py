@@ -144,6 +144,9 @@ class KnownRevocations:
             for item in series.beyond(*theirs.get(series.id, (0, 0)))
         ]
 
+    def marks(self) -> set[int]:
+        return {mark for series in self._series.values() for mark in series.lists}
+
     def accept(self, item: bytes) -> bool:
         signed = self._verified(item, closing_counts=False)
         if signed is None:

@@ -1,0 +1,1 @@
+"""A node while it is a hub. `role.py` lists its parts."""

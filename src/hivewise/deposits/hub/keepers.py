@@ -1,0 +1,91 @@
+"""Which hubs keep each zone: the nearest listed ones on the ring, present or not.
+
+So a death moves nothing. Only while too few of those are present do the next hubs *stand in*.
+"""
+
+from bisect import bisect_left
+from typing import Final
+
+from hivewise.pki.hublist import HubList
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.interface import Host
+from hivewise.routing.params import FULL_MESH, LIVE_KEEPERS
+from hivewise.routing.ring import FIRST_LISTED, VOLUNTEERS, Ring, Seating, place_of, seats_in
+
+_SHORT_LIST: Final = 19
+"""With six keepers, a hub of so few could hold half of the city's offers."""
+
+
+def keepers_among(hubs: int) -> int:
+    return min(hubs, 4 if hubs <= _SHORT_LIST else 6 if hubs <= FULL_MESH else 8)
+
+
+class Keepers:
+    def __init__(self, host: Host, mesh: Mesh) -> None:
+        self._host, self._mesh = host, mesh
+        self._listed: dict[int, list[int]] = {}
+        self._seating = mesh.ring.seating
+
+    def listed(self, zone: int) -> list[int]:
+        """The nearest first."""
+        ring = self._mesh.ring
+        if ring.seating is not self._seating:
+            self._listed, self._seating = {}, ring.seating
+        found = self._listed.get(zone)
+        if found is None:
+            found = self._listed[zone] = _nearest(ring, zone, keepers_among(ring.seating.count))
+        return found
+
+    def of(self, zone: int) -> list[int]:
+        """With the stand-ins. Volunteers, which serve where no listed hub is left, come last."""
+        ring, listed = self._mesh.ring, self.listed(zone)
+        present = ring.present
+        lacking = LIVE_KEEPERS - len([seat for seat in listed if present >> seat & 1])
+        if lacking <= 0:
+            return listed
+        stand_ins = [s for s in ring.nearest(zone) if present >> s & 1 and s not in listed]
+        if not present >> FIRST_LISTED:
+            volunteers = list(seats_in(present & VOLUNTEERS))
+            first = zone % len(volunteers)
+            stand_ins = [*volunteers[first:], *volunteers[:first]]
+        return [*listed, *stand_ins[:lacking]]
+
+    def own_zones(self) -> list[int]:
+        """A listed hub's lie together, around its own place on the ring. They are in its order."""
+        city, own = self._host.city, self._mesh.seat
+        zones, found = city.zones, list[int]()
+        if own < FIRST_LISTED:
+            return [zone for zone in zones if own in self.of(zone)]
+        start = bisect_left(zones, city.zone_from(place_of(own)))
+        for index, step in (start, 1), (start - 1, -1):
+            while len(found) < len(zones) and own in self.of(zone := zones[index % len(zones)]):
+                found.append(zone)
+                index += step
+            found.reverse()
+        return found
+
+    def kept_since(self, zones: list[int], number: int) -> list[int]:
+        """Those of these zones that this hub has kept by every list since that one.
+
+        It may not have seen them all. So it asks whether it would keep the zone even if every hub
+        that has been on any of them were listed at once.
+        """
+        contents, own = self._host.hubs.current.contents, self._mesh.seat
+        entry = contents.seats[own - FIRST_LISTED] if own >= FIRST_LISTED else None
+        if entry is None or max([entry.added, *entry.gaps]) > number or number < contents.oldest:
+            return []
+        gone = [one.name for one in contents.seats if one and one.removed > number]
+        stayed = [one for one in contents.seats if one and one.added <= number and not one.removed]
+        union = Seating(HubList(contents.adding(gone, contents.number)))
+        ring, count = Ring(self._host.city, union, 0), keepers_among(max(len(stayed), 4))
+        return [zone for zone in zones if own in _nearest(ring, zone, count)]
+
+
+def _nearest(ring: Ring, zone: int, count: int) -> list[int]:
+    names, found = ring.seating.names, list[int]()
+    for seat in ring.nearest(zone):
+        if len(found) == count:
+            break
+        if seat in names:
+            found.append(seat)
+    return found

@@ -1,0 +1,335 @@
+"""A node while it is a hub: its parts, the messages that go to each, and the tick.
+
+serving.py, consulting.py, live.py    a question: to a keeper, at the keeper, to a live expert
+riders.py, intake.py                  phones' check-ins, and their deposits
+tables.py, merging.py                 what it keeps, and how it catches up
+"""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from typing import Any, Final
+
+from hivewise.deposits import messages as m
+from hivewise.deposits.hub import messages as h
+from hivewise.deposits.hub.consulting import Consulting
+from hivewise.deposits.hub.intake import Intake
+from hivewise.deposits.hub.keepers import Keepers
+from hivewise.deposits.hub.live import Live
+from hivewise.deposits.hub.merging import Merging
+from hivewise.deposits.hub.riders import Riders
+from hivewise.deposits.hub.serving import Serving
+from hivewise.deposits.hub.tables import Tables
+from hivewise.deposits.hub.ways import Ways
+from hivewise.deposits.parts import Parts
+from hivewise.deposits.rule import Hearing, has_a_third, has_two_thirds
+from hivewise.deposits.saved import Memory
+from hivewise.links.agenda import Timer, cancel
+from hivewise.links.wire import Address
+from hivewise.routing.hub.membership.directory import Directory
+from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
+from hivewise.routing.hub.membership.presence import marks_of
+from hivewise.routing.messages import Heartbeat, Member, Members, Sync, encode
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.pressure import Door
+from hivewise.routing.ring import FIRST_LISTED, seats_in
+from hivewise.routing.rosters import better_roster
+
+_SWEEP_S: Final = 5.0
+_REPORT_S: Final = 60.0
+
+
+class Hub:
+    def __init__(
+        self, parts: Parts, own: Member, memory: Memory, shelved: dict[bytes, bytes],
+        strangers: list[Address], step_down: Callable[[], None],
+    ) -> None:  # fmt: skip
+        host, links, now = parts.host, parts.links, parts.host.agenda.now
+        self._parts, self._agenda, self._step_down = parts, host.agenda, step_down
+        links.member = own
+        directory = Directory(host, links, own, memory.members)
+        self.mesh = mesh = Mesh(host, links, directory, strangers, memory.initialised)
+        self.hearing = hearing = Hearing(now)
+        keepers = Keepers(host, mesh)
+        self.tables = tables = Tables(host, mesh, keepers, hearing, shelved)
+        self._ways = ways = Ways(host, links, mesh, keepers, hearing)
+        self._merging = Merging(host, mesh, keepers, hearing, tables, ways)
+        self._intake = intake = Intake(host, mesh, keepers, hearing, tables, ways)
+        calls, visits, expert = parts.calls, parts.visits, parts.expert
+        self._live = live = Live(host, mesh, ways, calls, visits, expert)
+        consulting = Consulting(host, hearing, tables, live, expert)
+        self._serving = Serving(host, mesh, tables, ways, calls, visits, consulting, expert)
+        self._riders = Riders(host, links, mesh, keepers, hearing, tables, ways, intake, live)
+        self._door, self._marks = Door(host.agenda, host.wire), marks_of(1 << own.seat)
+        ways.deliver = self._deliver
+        self._speaks: dict[Neighbour, h.Speaks] = {}
+        self._direct: set[Neighbour] = set()
+        self._memory, self._saved = memory, (-1, False)
+        self._placed_for = -1
+        self._seen_at = self._review_at = self._sweep_at = self._report_at = -inf
+        self._alone_at, self._retire_at = now, inf
+        self._timer: Timer = host.agenda.at(now, self._tick)
+
+    def start(self) -> None:
+        """Once it is the links' role."""
+        self._parts.depositing.on_change = self._deposit
+        self._parts.links.greet_all()
+        self._announce_list()
+
+    def _announce_list(self) -> None:
+        if (observer := self._parts.host.observer) is not None:
+            observer.keeps(None, list(self.mesh.directory.seating.seat_of))
+
+    def handlers(self) -> dict[type, Callable[[Neighbour, Any], None]]:
+        directory, from_hub = self.mesh.directory, self._from_hub
+        return {
+            m.Question: partial(self._timely, self._serving.on_question),
+            m.CheckIn: partial(self._timely, self._riders.on_check_in),
+            m.Deposit: self._riders.on_deposit,
+            h.Speaks: self._on_speaks,
+            h.Passed: partial(from_hub, self._serving.on_passed),
+            h.Carried: partial(from_hub, self._live.on_carried),
+            h.Post: partial(from_hub, self._ways.on_post),
+            Heartbeat: partial(from_hub, self.mesh.on_heartbeat),
+            Sync: partial(self._put_off, directory.on_sync),
+            Members: directory.on_members,
+        }
+
+    def ask(self, question: m.Question, deadline: float, done: Callable[[m.Reply], None]) -> None:
+        self._catch_up_with_clock()
+        self._serving.ask(question, deadline, done)
+
+    def adopt_list(self) -> None:
+        self.mesh.adopt_list()
+        self._announce_list()
+        if not self.mesh.directory.unseated:
+            self.tables.place()
+
+    def follow_map(self) -> None:
+        """No receipt can have been given for a zone without some disk that has it."""
+        ring, city = self.mesh.ring, self._parts.host.city
+        new = [zone for zone in city.zones if zone not in ring.place_of]
+        ring.zones, ring.place_of = city.zones, city.place_of
+        self.tables.place()
+        for zone in new:
+            if (table := self.tables.kept(zone)) is not None:
+                table.standing.sound = True
+
+    def retire(self) -> None:
+        self._retire_at = self._agenda.now
+
+    def stop(self) -> None:
+        cancel(self._timer)
+        self._parts.depositing.on_change = lambda: None
+
+    def memory(self) -> Memory:
+        """Its neighbours will tell it where the other hubs are."""
+        mesh, directory = self.mesh, self.mesh.directory
+        retired = directory.seating.counted & ~directory.seating.listed
+        near = (mesh.linking.wanted | retired | 1 << mesh.seat) & directory.known
+        members = [directory.members[seat] for seat in seats_in(near) if seat >= FIRST_LISTED]
+        kept = self._memory.roster
+        roster = better_roster(self._riders.roster(""), kept) if members else kept
+        homes = [(one.seat, one.address) for one in members if mesh.link_to(one.seat)][:2]
+        # It has not watched its side as an asker must, in case it next runs as a mere phone.
+        return Memory(True, False, mesh.age.initialised, homes, roster, members)
+
+    @property
+    def joined(self) -> bool:
+        settings = self._parts.host.settings
+        first = settings.founder or settings.address in settings.seeds
+        return first or len(self.mesh.directory.members) > 1
+
+    @property
+    def settled(self) -> bool:
+        mesh, now = self.mesh, self._agenda.now
+        known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
+        caught_up = not (self.hearing.is_steady(now) and self.tables.unsure)
+        return mesh.linking.complete and mesh.present == mesh.ring.present and known and caught_up
+
+    def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
+        mesh, tables = self.mesh, self.tables.all.values()
+        gauges["list_number"] = mesh.directory.seating.number
+        gauges["hubs"] = (mesh.present & mesh.directory.known | mesh.missing).bit_count()
+        gauges["hubs_missing"] = mesh.missing.bit_count()
+        gauges["steady"] = int(self.hearing.is_steady(self._agenda.now))
+        gauges["zones_kept"], gauges["zones_catching_up"] = len(tables), len(self.tables.unsure)
+        gauges["contexts_kept"] = sum([len(table.rows) for table in tables])
+        gauges["records_kept"] = sum([len(table.held) for table in tables])
+        gauges["direct_links"] = len(self._ways.direct)
+        gauges["other_protocols"] = len(self._of_other_protocols())
+        counters["forwards"] = self._serving.forwards
+
+    # What the links report
+
+    def linked(self, link: Neighbour) -> None:
+        if self._ways.dialled_direct(link):
+            self._direct.add(link)
+        if link.session.role != "phone":
+            link.send(h.Speaks(self._parts.protocol, link in self._direct))
+
+    def _on_speaks(self, link: Neighbour, speaks: h.Speaks) -> None:
+        self._speaks[link] = speaks
+        if speaks.direct:
+            self._direct.add(link)
+        self.greeted(link)
+
+    def _is_fellow_hub(self, link: Neighbour) -> bool:
+        speaks = self._speaks.get(link)
+        agrees = speaks is not None and speaks.protocol == self._parts.protocol
+        return agrees and link.member is not None
+
+    def _of_other_protocols(self) -> list[Neighbour]:
+        listed, own = self.mesh.directory.seating.seat_of, self._parts.protocol
+        others = [link for link, speaks in self._speaks.items() if speaks.protocol != own]
+        return [link for link in others if link.name in listed]
+
+    def greeted(self, link: Neighbour) -> None:
+        member = link.member
+        if member is None or (self._is_fellow_hub(link) and link not in self._direct):
+            self.mesh.greeted(link)
+        elif self._is_fellow_hub(link) and link.name in self.mesh.directory.seating.seat_of:
+            self._ways.direct[self.mesh.directory.seating.seat_of[link.name]] = link
+
+    def parted(self, link: Neighbour) -> None:
+        self._speaks.pop(link, None)
+        if link in self._direct:
+            self._direct.remove(link)
+            direct = self._ways.direct
+            for seat in [seat for seat, one in direct.items() if one is link]:
+                del direct[seat]
+        self._riders.parted(link)
+        self.mesh.parted(link)
+
+    def doubted(self, link: Neighbour) -> None:
+        self.mesh.changes += link.member is not None
+
+    def answered(self, address: Address) -> None:
+        self.mesh.linking.answered(address)
+
+    # Messages
+
+    def _timely(self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any) -> None:
+        self._catch_up_with_clock()
+        handler(link, one)
+
+    def _from_hub(
+        self, handler: Callable[[Neighbour, Any], None], link: Neighbour, message: Any
+    ) -> None:
+        if self._is_fellow_hub(link):
+            self._timely(handler, link, message)
+
+    def _put_off(
+        self, handler: Callable[[Neighbour, Any], None], link: Neighbour, one: Any
+    ) -> None:
+        self._agenda.chore(partial(handler, link, one), True)
+
+    def _deliver(self, origin: int, letter: h.Letter) -> None:
+        """Acknowledgements are handled on arrival, and repair in its turn."""
+        if isinstance(letter, h.Stored):
+            self._intake.on_stored(origin, letter)
+        else:
+            self._agenda.chore(partial(self._repair, origin, letter), True)
+
+    def _repair(self, origin: int, letter: h.Letter) -> None:
+        if self._parts.links.role is not self:
+            return
+        if isinstance(letter, h.Store):
+            self._intake.on_store(origin, letter)
+        elif isinstance(letter, h.Pull):
+            self._merging.on_pull(origin, letter)
+        elif isinstance(letter, h.Changes):
+            self._merging.on_changes(origin, letter)
+        elif isinstance(letter, h.Fetch):
+            self._merging.on_fetch(origin, letter)
+        elif isinstance(letter, h.Fetched):
+            self._merging.on_fetched(origin, letter)
+
+    # The tick
+
+    def _catch_up_with_clock(self) -> None:
+        """After a pause, messages may be read before the tick is run."""
+        if self._agenda.now > self._seen_at + HEARTBEAT_S:
+            self.mesh.catch_up_with_clock()
+            self._see()
+
+    def _see(self) -> None:
+        """Tells the rule whom this hub hears."""
+        now, mesh, hearing = self._agenda.now, self.mesh, self.hearing
+        seating, presence = mesh.directory.seating, mesh.presence
+        self._seen_at, hearing.born_at = now, mesh.trust.born_at
+        third_at = presence.heard_at(lambda hubs: has_a_third(hubs, seating.lists))
+        most_at = presence.heard_at(lambda hubs: has_two_thirds(hubs, seating.lists))
+        epochs = presence.since(now - PRESENT_S)
+        if any(epoch.newest_list > seating.number for epoch in epochs):
+            third_at = most_at = -inf
+        if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
+            most_at = -inf
+        owed = any(epoch.owed & self._marks == self._marks for epoch in epochs)
+        were, shut = hearing.present, owed or self._door.is_shut() or mesh.other_maps
+        hearing.see(now, mesh.present, third_at, most_at, shut)
+        if were != mesh.present:
+            self._ways.lost(were & ~mesh.present)
+            depositing = self._parts.depositing
+            depositing.hubs_changed(self._riders.needy(list(depositing.zones)))
+
+    def _tick(self) -> None:
+        now, mesh = self._agenda.now, self.mesh
+        self._timer = self._agenda.at(now + TICK_S, self._tick)
+        if mesh.seat >= FIRST_LISTED or not mesh.present >> FIRST_LISTED:
+            self._alone_at = now  # a volunteer serves only while no listed hub is in reach
+        if now >= min(self._retire_at, self._alone_at + PRESENT_S) or mesh.directory.unseated:
+            self._step_down()
+            return
+        load = self._parts.visits.load
+        load.advance()
+        mesh.load, mesh.phones = load.percent, len(self._riders.zones)
+        mesh.owed = self._intake.overdue()
+        mesh.tick()
+        self._see()
+        if mesh.ring.present != self._placed_for:
+            self._placed_for = mesh.ring.present
+            self.tables.place()
+        self._deposit()
+        self._intake.tick()
+        if now >= self._review_at:
+            self._review_at = now + EPOCH_S / 2
+            self.tables.review()
+            self._intake.confirm_unsaved()
+            self._merging.tick()
+            # It spreads to every hub, and they label, as they do while any has another map.
+            mesh.presence.epochs[0].other_maps |= bool(self._of_other_protocols())
+            self._remember()
+        if now >= self._sweep_at:
+            self._sweep()
+
+    def _deposit(self) -> None:
+        """A hub is asked live, and is its own home."""
+        records = self._parts.depositing.due(0.0, [self.mesh.seat], self.tables.clock.ahead_s)
+        if records:
+            self._intake.take(records, self._on_receipts)
+
+    def _on_receipts(self, receipts: list[m.Receipt]) -> None:
+        with_most = self._agenda.now <= self.hearing.most_at + PRESENT_S
+        self._parts.depositing.on_receipts(receipts, with_most)
+
+    def _remember(self) -> None:
+        state = self.mesh.directory.digest, self.mesh.age.initialised
+        due = self._agenda.now >= self._sweep_at or len(self._memory.members) < 2
+        if state != self._saved and (due or state[1] != self._saved[1]):
+            self._saved, self._memory = state, self.memory()
+            self._parts.host.remember(encode(self._memory))
+
+    def _sweep(self) -> None:
+        now = self._agenda.now
+        self._remember()
+        self._sweep_at = now + _SWEEP_S
+        self._ways.sweep()
+        self._riders.sweep()
+        self._riders.name_standbys()
+        for link in self._of_other_protocols():
+            link.probe()  # so that labels end when it is switched off
+        if now >= self._report_at:
+            self._report_at = now + _REPORT_S
+            self.tables.report_holdings()

@@ -1,0 +1,123 @@
+"""A question at a hub. It is answered here if the hub keeps its zone, or else passed on."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+from hivewise.deposits.asking import Expert
+from hivewise.deposits.calls import Calls, Visits, refusal
+from hivewise.deposits.hub.consulting import Consulting
+from hivewise.deposits.hub.messages import Passed
+from hivewise.deposits.hub.query import Query
+from hivewise.deposits.hub.tables import Tables
+from hivewise.deposits.hub.ways import Ways
+from hivewise.deposits.messages import Question, Reply
+from hivewise.deposits.records import confidence_of, is_near, register_of
+from hivewise.model.context import SLOTS
+from hivewise.routing.calls import is_sound
+from hivewise.routing.hub.membership.mesh import Mesh
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.pressure import NEW, PASSED_ON
+
+LEAST_TO_ASK: Final = 1
+"""The oldest level of phone whose questions are still served."""
+
+
+class Serving:
+    def __init__(
+        self, host: Host, mesh: Mesh, tables: Tables, ways: Ways, calls: Calls, visits: Visits,
+        consulting: Consulting, expert: Expert,
+    ) -> None:  # fmt: skip
+        self._host, self._agenda, self._mesh, self._tables = host, host.agenda, mesh, tables
+        self._ways, self._calls, self._visits = ways, calls, visits
+        self._consulting, self._expert = consulting, expert
+        self._register = register_of(host.city)
+        self.forwards = 0
+
+    def ask(self, question: Question, deadline: float, done: Callable[[Reply], None]) -> None:
+        """This hub's own."""
+        self._begin(Passed(question.id, 0, self._mesh.seat, question, [], []), deadline, done)
+
+    def on_question(self, link: Neighbour, question: Question) -> None:
+        visit = self._visits.admit(link, question, question.id ^ question.salt, NEW)
+        if visit is None:
+            return
+        zone = self._host.city.zone_of.get(question.segment)
+        if question.level < LEAST_TO_ASK:
+            visit.reply(refusal("upgrade_required"))
+        elif zone is None or link.foreign:
+            visit.reply(refusal("no_route"))
+        else:
+            own, question.own = question.own, None
+            passed = Passed(question.id, 0, self._mesh.seat, question, [link.public(zone)], [])
+            if own is not None and own.node == passed.path[0]:
+                passed.known = [own]
+            self._begin(passed, visit.deadline, visit.reply)
+
+    def on_passed(self, link: Neighbour, passed: Passed) -> None:
+        question = passed.question
+        visit = self._visits.admit(link, passed, question.id ^ question.salt, PASSED_ON)
+        if visit is not None:
+            self._begin(passed, visit.deadline, visit.reply)
+
+    def _begin(self, passed: Passed, deadline: float, done: Callable[[Reply], None]) -> None:
+        question, own = passed.question, self._mesh.seat
+        zone = self._host.city.zone_of.get(question.segment)
+        if zone is None or question.register != self._register or question.slot >= SLOTS:
+            done(refusal("no_route"))
+            return
+        passed.known = [answer for answer in passed.known if is_sound(answer)]
+        query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done)
+        table = self._tables.kept(zone)
+        chosen = bool(passed.seats) and passed.to == own
+        if table is not None and (chosen or table.standing.is_whole(self._agenda.now)):
+            self._consulting.consult(query)
+        else:
+            self._pass_on(query, passed.to, "no_route")
+
+    def _pass_on(self, query: Query, to: int, otherwise: str) -> None:
+        ways, zone = self._ways, query.zone
+        if to in query.seats:
+            to = ways.keeper_for(zone, query.seats)
+        link = None if to < 0 else ways.step(to, query.seats)
+        if link is None or link.foreign or query.hops_left < 1:
+            if self._tables.kept(zone) is not None:
+                self._consulting.consult(query)
+            else:
+                query.finish(refusal(otherwise if query.hops_left > 0 else "hop_limit"))
+            return
+        ways.want_direct(to)
+        self.forwards += 1
+        direct = link is ways.link_to(to)
+        query.note(link.public(zone), 1.0, "keeps the zone" if direct else "leads to a keeper")
+        question, own = query.question, self._expert.answer(query.context)
+        known = query.known if own is None else [*query.known, own]
+        passed = Passed(question.id, 0, to, question, query.path, query.seats, known)
+        self._calls.make(link, passed, query.deadline, partial(self._replied, query, link, to))
+
+    def _replied(self, query: Query, link: Neighbour, to: int, reply: Reply | None) -> None:
+        if reply is None:
+            query.finish(refusal("timeout"))
+            return
+        name = link.public(query.zone)
+        query.reached.append(name)
+        if reply.reason == "catching_up" or not (reply.keeper or reply.best):
+            self._ways.was_unsure(to, query.zone)
+        went_nowhere = reply.reason in ("busy", "no_route") and not (reply.reached or reply.best)
+        if went_nowhere and link.member is not None:
+            query.path, query.seats = [*query.path, name], [*query.seats, link.member.seat]
+            query.hops_left -= 1
+            self._pass_on(query, self._mesh.seat, reply.reason)
+        elif reply.reason == "catching_up" and self._holds_better(query, reply):
+            query.reached, query.hops_left = [*query.reached, *reply.reached], 0
+            self._consulting.consult(query)
+        else:
+            query.finish(reply)
+
+    def _holds_better(self, query: Query, reply: Reply) -> bool:
+        """Where no table is whole, this hub's may have more than the one that it turned to."""
+        table = self._tables.kept(query.zone)
+        ranking = [] if table is None else table.ranking(query.context, self._agenda.now)
+        best = max([offer.confidence for offer in ranking if offer.deposited], default=0)
+        return not is_near(confidence_of(reply.answer), best)

@@ -1,0 +1,347 @@
+"""What a phone and a hub say to each other. Riders update when they like, so this only grows.
+
+- A field is never removed, moved or given another type. A new one goes last, with a default that
+  means the old behaviour. That holds for the parts too, the model's `Estimate` among them.
+- A reader skips further fields and unknown tags. Reasons are plain text, and no list has a cap.
+- A field that an older reader must not ignore raises `LEVEL`. Hubs are upgraded first. A phone says
+  its level in each request, and a hub that no longer serves it replies `upgrade_required`.
+
+tests/deposits/test_wire.py keeps sample bytes. Confidences are whole thousandths. Times are
+durations, since no two clocks agree. No message can carry an observation.
+"""
+
+from collections.abc import Iterator
+from typing import Annotated, Final, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from hivewise.model.context import Context, context_of
+from hivewise.model.estimate import Consensus, Estimate
+from hivewise.routing.interface import Answer, Step
+from hivewise.routing.messages import Count, Dialable, Milliseconds, Range, Salt, Thousandths, Zone
+
+LEVEL: Final = 1
+
+Seat: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 20)]
+Reading: TypeAlias = Annotated[int, Meta(ge=-(1 << 50), le=1 << 50)]
+"""Of a clock, in milliseconds."""
+
+
+class Part(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    pass
+
+
+class Message(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        """For the lab: the answers that it carries, and the sender's own confidences."""
+        return iter(())
+
+
+# Keeping in touch. These go on the link's stream.
+
+
+class CheckIn(Message, tag=64):
+    """Asks for a `View`."""
+
+    level: Count
+    stamp: Reading
+    zones: list[Zone] | None = None
+    """Where the phone has records, the best known first. None if the hub has been told."""
+    live: bool = False
+    """Whether the hub is to carry asks to it."""
+    advise: bool = False
+    """Whether it wants to be told which homes to have."""
+    roster: Count = 0
+    """The checksum of its roster."""
+    former: list[Seat] = []
+    """Its recent homes. It wants to know whether they are absent, though not on its roster."""
+
+
+class View(Message, tag=65):
+    """How a hub stands in the network."""
+
+    level: Count
+    stamp: Reading
+    """Of the check-in."""
+    seat: Seat
+    lease_ms: Milliseconds
+    """The longest that a deposit may last. With 0, every phone is asked live."""
+    clock_ms: Reading
+    """The hubs' common clock."""
+    list_number: Count
+    kept: Range
+    """The zones that it keeps."""
+    most_ms: Milliseconds | None = None
+    """How long ago it heard two thirds of the list, if that was lately."""
+    steady: bool = False
+    """Whether it can relay a question without causing a label."""
+    born_ms: Milliseconds | None = None
+    """How long ago `init` was called, while that matters."""
+    absent: list[Seat] = []
+    """Of the hubs that the phone knows, those that this one cannot reach."""
+    needy: list[Zone] = []
+    """Of the phone's zones, those whose deposits may not be served on this side."""
+    homes: list[tuple[Seat, Dialable]] = []
+    """The best first."""
+    roster: bytes = b""
+    """An encoded `Roster`, unless the phone has this one."""
+
+
+# Deposits. These go on the stream, and never in a first packet.
+
+
+class Item(Part, frozen=True):
+    """One published answer."""
+
+    segment: int
+    slot: Count
+    version: int
+    estimate: Estimate
+
+
+class Record(Part, frozen=True):
+    """All that one device publishes in one zone. With no items or offers it is a withdrawal."""
+
+    zone: Zone
+    node: str
+    """A phone's alias in this zone, or a box's name."""
+    seal: bytes
+    """A hash of the zone and of what a revocation of this device's key would list."""
+    number: Count
+    """The higher wins."""
+    items: list[Item] = []
+    offers: list[tuple[int, Count, Thousandths]] = []
+    """Segment, slot and confidence of answers that are not deposited, and must be asked for."""
+    homes: list[Seat] = []
+    """The hubs that can ask for those."""
+    digest: Count = 0
+    """It changes whenever any of those answers does."""
+    coming: list[tuple[Milliseconds, list[Item]]] = []
+    """Items that take over at coming midnights, each when so much of the lease is left."""
+    edition: Count = 0
+    """Whose calendar dated the device's trips."""
+
+
+Leased: TypeAlias = tuple[Record, Milliseconds]
+"""With how long it has left."""
+
+
+class Deposit(Message, tag=66):
+    level: Count
+    records: list[Leased]
+
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        for record, _ in self.records:
+            for one in record.items:
+                answer = Answer(record.node, one.version, one.estimate)
+                yield context_of(one.segment, one.slot), answer
+            for segment, slot, confidence in record.offers:
+                yield context_of(segment, slot), confidence / 1000
+
+
+class Receipt(Part, frozen=True):
+    """Unless it has a `reason`, every keeper in the hub's reach has that record."""
+
+    zone: Zone
+    number: Count
+    safe: bool = False
+    """Whether it is a receipt in the promise's sense. If not, one may follow."""
+    whole: bool = False
+    """Whether some keeper will serve it for more than three minutes."""
+    reason: str = ""
+    """Why it was not taken: `outbid`, or `upgrade_required`."""
+    highest: Count = 0
+    """The number that outbid it, from before the device lost its disk."""
+
+
+class Receipts(Message, tag=67):
+    receipts: list[Receipt]
+
+
+# Questions. These are cast, and the caller resends on the same link until it has the reply.
+
+
+class Request(Message):
+    id: int
+    """Drawn by the caller's node, since apps may choose the same ids as each other."""
+    left_ms: Milliseconds
+
+
+class Response(Message):
+    id: int
+    load: Count = 0
+    """The sender's demand, in percent of its capacity."""
+    held_ms: Milliseconds = 0
+
+
+Witnesses: TypeAlias = list[tuple[Seat, Milliseconds]]
+"""Hubs that the asker has had to rely on, each with how long ago that ended."""
+
+
+class Attempt(Part, frozen=True):
+    """What lets a question be tried twice, and yet visit no node twice. Not in use yet.
+
+    The first try may reach no hub but its entry and one *reserved* keeper. The second keeps off
+    both, and starts no live ask.
+    """
+
+    list_number: Count
+    reserved: Count
+    """That keeper's place among the zone's by that list, counting round. A phone holds no list."""
+    first_entry: Seat | None = None
+    """Set in the second try."""
+
+
+class Question(Request, tag=68):
+    level: Count
+    register: Count
+    """A checksum of the register that the ids belong to."""
+    segment: int
+    slot: Count
+    """Mode, kind of day, hour and weather."""
+    hops_left: Count
+    salt: Salt
+    """The bits in which `id` differs from the app's, under which visits are recorded."""
+    edition: Count = 0
+    day: Count = 0
+    """The date as an ordinal, or 0. A hub with a later edition can tell the kind of day by it."""
+    exit: int | None = None
+    witnesses: Witnesses = []
+    own: Answer | None = None
+    """From an asker that is asked live, since nobody may ask it again."""
+    explain: bool = False
+    attempt: Attempt | None = None
+
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        if self.own is not None:
+            yield -1, self.own
+
+
+class Reply(Response, tag=69):
+    answer: Answer | None = None
+    reason: str = ""
+    """Empty where `keeper` vouches."""
+    keeper: str = ""
+    reached: list[str] = []
+    """Who received the question after the sender."""
+    age_ms: Milliseconds = 0
+    deposited: bool = False
+    consensus: Consensus | None = None
+    best: Thousandths = 0
+    """The highest offer that the keeper knows of."""
+    edition: Count = 0
+    """The keeper's."""
+    nearby: tuple[Count, Answer, bool] | None = None
+    """Another slot, its answer, and whether that is disputed."""
+    steps: list[Step] | None = None
+    gap_ms: Milliseconds = 0
+    """The time that the sender wants between this phone's questions."""
+
+    def disclosures(self) -> Iterator[tuple[Context, Answer | float]]:
+        if self.answer is not None:
+            yield -1, self.answer
+        if self.nearby is not None:
+            yield -1, self.nearby[1]
+
+
+class Ask(Request, tag=70):
+    """A keeper wants one answer from a device that is asked live. That sends a `Reply`."""
+
+    segment: int
+    slot: Count
+    query: int | None = None
+    """The app's id of the question that waits for it, of which it is then a hop."""
+
+
+# The rest have their form settled, but no node sends or takes them yet.
+
+
+class Ping(Message, tag=71):
+    """It names no road, so it is no hop. A second try goes to the first hub that answers."""
+
+    id: int
+
+
+class Pong(Response, tag=72):
+    pass
+
+
+class KeeperSilent(Message, tag=73):
+    """From an entry: the reserved keeper has not answered, so the second try need not wait."""
+
+    id: int
+
+
+class Route(Request, tag=74):
+    """Many questions at once. Each leg is a query of its own, with `id` plus its place."""
+
+    level: Count
+    register: Count
+    legs: list[tuple[int, Count, int | None]]
+    """Segment, slot and exit."""
+    hops_left: Count
+    query: int
+    """The app's id of the first leg. The others' follow it."""
+    edition: Count = 0
+    day: Count = 0
+    witnesses: Witnesses = []
+    own: list[tuple[Count, Answer]] = []
+    """Each after its leg's place."""
+    attempt: Attempt | None = None
+
+
+class Replies(Message, tag=75):
+    """To some of a route's legs. They come as their keepers answer."""
+
+    replies: list[Reply]
+
+
+class Early(Message, tag=76):
+    """What a woken phone seals into its resumption. The hub takes it only if the ticket's age is
+    fresh and the nonce new, and replies with at most three times the packet's size.
+    """
+
+    ticket_age_ms: Milliseconds
+    request: Question | Route
+    padding: bytes = b""
+
+
+class Copy(Message, tag=77):
+    """A hot zone's records, for an entry or a volunteer that has sent `WantCopy`."""
+
+    stamp: Reading
+    zone: Zone
+    base: Count
+    generation: Count
+    """It has the changes from the first generation to the second. From 0, it has everything."""
+    records: list[Leased]
+    watermark_ms: Milliseconds | None = None
+    """The watermark's age at the time of `stamp`."""
+    vouches: bool = False
+
+
+class WantCopy(Message, tag=78):
+    stamp: Reading
+    zones: list[tuple[Zone, Count]]
+    """Each with the generation that the sender has."""
+
+
+class Appoint(Message, tag=79):
+    """Asks a willing phone to serve copies of these zones. With none, it ends that."""
+
+    zones: list[Zone]
+
+
+class Refer(Message, tag=80):
+    """Questions in these zones may go to a volunteer for so long."""
+
+    zones: list[Zone]
+    address: Dialable
+    for_ms: Milliseconds
+
+
+FROZEN: Final[tuple[type[Message], ...]] = (
+    CheckIn, View, Deposit, Receipts, Question, Reply, Ask, Ping, Pong, KeeperSilent, Route,
+    Replies, Early, Copy, WantCopy, Appoint, Refer,
+)  # fmt: skip

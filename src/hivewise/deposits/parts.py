@@ -1,0 +1,16 @@
+"""What a node has whether it is a phone or a hub."""
+
+from hivewise.deposits.asking import Expert
+from hivewise.deposits.calls import Calls, Visits
+from hivewise.deposits.depositing import Depositing
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbours import Links
+
+
+class Parts:
+    def __init__(self, host: Host, shelved: dict[bytes, bytes], protocol: int) -> None:
+        self.host, self.protocol = host, protocol
+        self.links = Links(host)
+        self.calls, self.visits = Calls(host.agenda), Visits(host)
+        self.expert = Expert(host, self.visits)
+        self.depositing = Depositing(host, self.expert, shelved)

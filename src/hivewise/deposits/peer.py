@@ -1,0 +1,242 @@
+"""One node's routing. It is either a phone or a hub, and may change between the two.
+
+asking.py       its own questions, and its model's answers
+depositing.py   its own records, and their receipts
+phone/          finding hubs, and staying silent otherwise
+hub/            keeping zones, and serving others' questions
+rule.py         when a receipt may be given, and when an answer needs a label
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Any, Final
+
+from msgspec.structs import replace
+
+from hivewise.deposits import messages as m
+from hivewise.deposits import saved
+from hivewise.deposits.asking import Asking
+from hivewise.deposits.calls import refusal
+from hivewise.deposits.hub.messages import ON_LINKS, PROTOCOL
+from hivewise.deposits.hub.role import Hub
+from hivewise.deposits.parts import Parts
+from hivewise.deposits.phone.role import Phone
+from hivewise.links.wire import Address
+from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context
+from hivewise.routing.interface import AlreadyInitialised, Event, Host, Outcome, Status
+from hivewise.routing.messages import (
+    Goodbye,
+    Heartbeat,
+    Hello,
+    Member,
+    Members,
+    Revoked,
+    Sync,
+    encode,
+)
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import ENOUGH_HUBS
+from hivewise.routing.ring import FIRST_LISTED, seating_of
+
+_READY_S: Final = 2.6
+"""A node that knows the network is ready after this long, whatever it could not finish."""
+
+
+def _ignore(link: Neighbour, message: object) -> None:
+    """It was meant for the node's other role."""
+
+
+def _recall(host: Host) -> saved.Memory:
+    memory = saved.read(host.memory, saved.Memory)
+    if memory is None:  # what another release wrote still shows that the network has a past
+        return saved.Memory(not host.settings.newcomer, initialised=bool(host.memory))
+    return replace(memory, doubtful=True) if host.settings.restored else memory
+
+
+class Peer:
+    role: Phone | Hub
+
+    def __init__(self, host: Host, protocol: int = PROTOCOL) -> None:
+        self._host, self._started_at = host, host.agenda.now - host.running_s
+        self._shelved = host.shelf.read()
+        self.parts = Parts(host, self._shelved, protocol)
+        self._asking = Asking(host, self.parts.expert)
+        self._ready = False
+        self._last_memory: bytes | None = None
+        self._be_phone(_recall(host))
+        host.hubs.on_change = self._list_changed
+        self._take_listed_seat()
+
+    # Roles
+
+    def _become(self, role: Phone | Hub) -> None:
+        parts, links = self.parts, self.parts.links
+        links.role = self.role = role
+        common: dict[type, Callable[[Neighbour, Any], None]] = {
+            Hello: links.on_hello,
+            Goodbye: links.on_goodbye,
+            Revoked: links.on_revoked,
+            Members: self._on_members,
+            m.Reply: parts.calls.on_reply,
+            m.Ask: parts.expert.on_ask,
+        }
+        kinds: list[type] = [*m.FROZEN, *ON_LINKS, Heartbeat, Sync]
+        links.endpoint.handle({**dict.fromkeys(kinds, _ignore), **common, **role.handlers()})
+
+    def _be_phone(self, memory: saved.Memory) -> None:
+        self.parts.links.member = None
+        self._become(Phone(self.parts, memory, self._step_up))
+
+    def _be_hub(self, seat: int, strangers: list[Address]) -> None:
+        settings, links = self._host.settings, self.parts.links
+        if settings.address is None or not links.willing or self._last_memory is not None:
+            return
+        memory = self.role.memory()
+        self.role.stop()
+        for link in [link for link in links.all.values() if link.session.role != "phone"]:
+            links.close(link)  # hubs greet each other in their own way
+        key = b"" if settings.kind == "fog" else settings.alias_key
+        term = 0 if seat >= FIRST_LISTED else 1
+        own = Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)
+        shelved, self._shelved = self._shelved, {}
+        hub = Hub(self.parts, own, memory, shelved, strangers, self._step_down)
+        self._become(hub)
+        self._note_role(True)
+        hub.start()
+
+    def _note_role(self, is_hub: bool) -> None:
+        if self._host.observer is not None and self._host.settings.kind != "fog":
+            self._host.observer.volunteered(is_hub)
+
+    def _take_listed_seat(self) -> None:
+        seat = seating_of(self._host.hubs.current).seat_of.get(self._host.settings.name)
+        if seat is not None and isinstance(self.role, Phone):
+            self._be_hub(seat, [])
+
+    def _list_changed(self) -> None:
+        if isinstance(self.role, Hub):
+            self.role.adopt_list()
+        self._take_listed_seat()
+
+    def _step_up(self) -> None:
+        """No hub is in reach. Should another take the same seat, one of them will give way."""
+        if isinstance(self.role, Phone):
+            strangers = self.role.homes.search.everyone()
+            self._be_hub(self._host.random.randrange(ENOUGH_HUBS), strangers)
+
+    def _step_down(self) -> None:
+        hub = self.role
+        if isinstance(hub, Hub):
+            memory = hub.memory()
+            hub.stop()
+            hub.tables.clear()
+            self.parts.links.close_all()
+            self._note_role(False)
+            self._be_phone(memory)
+            self._take_listed_seat()
+
+    def _on_members(self, link: Neighbour, message: Members) -> None:
+        self._host.hubs.accept(message.signed_list)
+
+    # What the driver calls
+
+    def ask(
+        self,
+        query_id: int,
+        context: Context,
+        deadline_s: float,
+        hop_limit: int,
+        done: Callable[[Outcome], None],
+        explain: bool = False,
+        exit: int | None = None,
+    ) -> None:
+        question = self._asking.question(query_id, context, hop_limit, explain, exit)
+        end = self._asking.ending(context, done)
+        if self._last_memory is not None:
+            end(refusal("unavailable"))
+        elif not hop_limit:
+            end(refusal("hop_limit"))
+        else:
+            self.role.ask(question, self._host.agenda.now + deadline_s, end)
+
+    def set_city(self, city: CityMap) -> None:
+        self._host.city = city
+        if isinstance(self.role, Hub):
+            self.role.follow_map()
+        self.parts.depositing.follow_map()
+        self.parts.links.greet_all()
+
+    def published(self, contexts: Iterable[Context]) -> None:
+        self.parts.depositing.published(contexts)
+
+    def cork(self) -> None:
+        self.parts.links.endpoint.cork()
+
+    def uncork(self) -> None:
+        self.parts.links.endpoint.uncork()
+
+    def allow_relay(self, allowed: bool) -> None:
+        settings, links = self._host.settings, self.parts.links
+        links.willing = settings.address is not None and (allowed or settings.kind == "fog")
+        links.greet_all()
+        if isinstance(self.role, Hub) and not links.willing:
+            self.role.retire()
+        self._take_listed_seat()
+
+    def notify(self, event: Event) -> None:
+        """Sleeping and waking need no warning: a phone owes the network nothing meanwhile."""
+        if event == "network_changed" and isinstance(self.role, Phone):
+            self.role.network_changed()
+
+    def init(self) -> None:
+        if isinstance(self.role, Hub):
+            self.role.mesh.age.init()
+        elif self.role.memory().initialised:
+            raise AlreadyInitialised
+
+    def leave(self) -> None:
+        self._last_memory = self.memory()
+        self.role.stop()
+        self.parts.calls.end_all()
+        self.parts.links.shut()
+
+    def memory(self) -> bytes:
+        return self._last_memory or encode(self.role.memory())
+
+    def entries(self) -> dict[Context, str]:
+        """A keeper knows phones only by their aliases."""
+        if not isinstance(self.role, Hub):
+            return {}
+        self.role.tables.report_holdings()
+        return self.role.tables.leaders()
+
+    def status(self) -> Status:
+        host, parts, role = self._host, self.parts, self.role
+        depositing, links = parts.depositing, parts.links.all.values()
+        knows = role.joined or (isinstance(role, Phone) and role.knows_the_hubs)
+        alone = isinstance(role, Phone) and host.settings.founder and not role.homes.search.roster
+        overdue = host.agenda.now > self._started_at + _READY_S
+        self._ready |= alone or (role.joined and depositing.spread) or (knows and overdue)
+        ready = self._ready and self._last_memory is None
+        gauges: dict[str, float] = {
+            "links": len(links),
+            "hub_links": sum([link.member is not None for link in links]),
+            "suspect_links": sum([not link.usable for link in links]),
+            "other_maps": sum([link.foreign for link in links]),
+            "pending_queries": len(parts.calls.pending),
+            "timers": len(host.agenda),
+            "zones_without_receipt": len(depositing.unsettled),
+        }
+        counters = {"served": parts.visits.served, "busy": parts.visits.busy}
+        counters["malformed"] = parts.links.endpoint.malformed
+        if isinstance(role, Hub):
+            role.report(gauges, counters)
+            name = "fog" if host.settings.kind == "fog" else "volunteer"
+        else:
+            gauges["labelling"], name = int(role.labelling), "leaf"
+        settled = ready and (alone or (role.settled and not depositing.unsettled))
+        status = Status(ready, settled, name, sorted(parts.links.all), gauges, counters)
+        status.shared_s = depositing.shared_s()
+        if depositing.refused:
+            status.warnings.append(f"the hubs refuse this device's answers: {depositing.refused}")
+        return status

@@ -1,0 +1,1 @@
+"""A node while it is no hub."""

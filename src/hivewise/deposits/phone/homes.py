@@ -1,0 +1,203 @@
+"""A phone's links to hubs, and what it learns from them of which side it is on.
+
+A depositing phone has one home, its *entry*, and only while it has something to say. A live one
+keeps three. Either also keeps a home on each other side that it can reach.
+"""
+
+from math import inf
+from typing import Final
+from zlib import crc32
+
+from hivewise.deposits.messages import LEVEL, CheckIn, View
+from hivewise.deposits.parts import Parts
+from hivewise.deposits.phone.search import ROUND_S, Search
+from hivewise.deposits.records import MOST_HOMES
+from hivewise.deposits.rule import Whereabouts
+from hivewise.deposits.saved import Memory
+from hivewise.links.wire import Address
+from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.next_hop import FULL, load_of
+from hivewise.routing.params import PRESENT_S
+from hivewise.routing.ring import FIRST_LISTED, holds
+from hivewise.routing.rosters import better_roster, roster_of
+
+_ADVICE_S: Final = 5.0
+"""Between requests for better homes, while those that it has are lacking."""
+_MOVE_S: Final = 0.8
+_FORMER: Final = 8
+
+
+class Home:
+    def __init__(self, link: Neighbour) -> None:
+        self.link = link
+        self.view: View | None = None
+        self.checked_at = self.viewed_at = -inf
+        """When it was last sent a check-in, and when the one was sent that it last answered."""
+        self.told: tuple[list[int], bool] | None = None
+        """The phone's zones, and whether it is live, as this home has them."""
+        self.ahead_s = 0.0
+        """How far the hubs' common clock is ahead of this phone's."""
+
+    def misses(self, other: "Home") -> bool:
+        view, theirs = self.view, other.view
+        return view is not None and theirs is not None and theirs.seat in view.absent
+
+
+class Homes:
+    def __init__(self, parts: Parts, memory: Memory, where: Whereabouts) -> None:
+        self._parts, self._agenda, self._links = parts, parts.host.agenda, parts.links
+        self._where = where
+        self.search = Search(parts.host, parts.links, memory.roster)
+        self.all: dict[Neighbour, Home] = {}
+        self.advised: list[tuple[int, Address]] = list(memory.homes)
+        self._moved_at = -inf
+        self._former: dict[int, Address] = dict(memory.homes)
+        self._advised_at = self._agenda.now if memory.homes else -inf
+
+    # Which to use
+
+    def usable(self) -> list[Home]:
+        """The best first."""
+        homes = [home for home in self.all.values() if home.link.usable]
+        return sorted(homes, key=self._rank) if len(homes) > 1 else homes
+
+    def _rank(self, home: Home) -> tuple[int, bool, bool, int]:
+        view, link = home.view, home.link
+        addresses = [address for _, address in self.advised]
+        place = [*addresses, link.session.address].index(link.session.address)
+        poor = load_of(link, self._agenda.now) >= FULL or link.fault > 0.15
+        if view is None:
+            return 2, True, poor, place
+        side = 0 if view.most_ms is not None else 1 if view.seat >= FIRST_LISTED else 3
+        return side, not view.steady, poor, place
+
+    def sides(self) -> list[Home]:
+        """The best home on each side that it can reach."""
+        found: list[Home] = []
+        for home in self.usable():
+            if home.view is not None and all(one.misses(home) for one in found):
+                found.append(home)
+        return found
+
+    def kept(self, live: bool) -> list[Home]:
+        viewed = [home for home in self.usable() if home.view is not None]
+        return list(dict.fromkeys([*viewed[: len(self._wanted(live))], *self.sides()]))
+
+    def _wanted(self, live: bool) -> list[Address]:
+        return [address for _, address in self.advised[: MOST_HOMES if live else 1]]
+
+    def entry_for(self, zone: int) -> Home | None:
+        """The best home, or one that is as good and keeps the zone."""
+        homes = self.usable()
+        for home in homes if len(homes) > 1 else ():
+            keeps = home.view is not None and holds(home.view.kept, zone)
+            if keeps and self._rank(home)[:3] == self._rank(homes[0])[:3]:
+                return home
+        return homes[0] if homes else None
+
+    def is_moving(self) -> bool:
+        """Whether it is about to have other homes. Deposits wait, or they would be sent twice."""
+        unviewed = any(home.view is None for home in self.all.values())
+        coming = unviewed or bool(self._links.endpoint.dialling)
+        return coming and self._agenda.now < self._moved_at + _MOVE_S
+
+    # Upkeep
+
+    def tend(self, live: bool, period_s: float) -> float:
+        """Finds the homes that it should have, and checks in with each so often. Returns when to
+        go on.
+        """
+        now, usable = self._agenda.now, self.usable()
+        if not usable:
+            silent = [home.link.session.address for home in self.all.values()]
+            addresses = [address for _, address in self.advised]
+            return self.search.for_a_home(sorted(addresses, key=lambda one: one in silent))
+        self.search.end()
+        kept = self.kept(live)
+        for home in list(self.all.values()):
+            link = home.link
+            spare = home.view is not None and home not in kept and link.usable
+            if kept and not link.calls and (spare or link.silent_s > PRESENT_S):
+                self._links.close(link)
+            elif link.usable and now >= home.checked_at + period_s:
+                self.check_in(home, live)
+        return min([home.checked_at for home in self.usable()], default=now) + period_s
+
+    def check_in(self, home: Home, live: bool) -> None:
+        now = home.checked_at = self._agenda.now
+        check_in = CheckIn(LEVEL, int(now * 1000), None, live, False, crc32(self.search.roster))
+        zones = self._parts.depositing.zones
+        if home.told != (sorted(zones), live):
+            home.told, check_in.zones = (sorted(zones), live), self._parts.depositing.best_known()
+        if now >= self._advised_at + _ADVICE_S and self._wants_advice(home, live):
+            self._advised_at, check_in.advise = now, True
+        known = {seat for seat, _ in roster_of(self.search.roster).hubs}
+        check_in.former = [seat for seat in self._former if seat not in known]
+        home.link.send(check_in)
+
+    def _wants_advice(self, home: Home, live: bool) -> bool:
+        kept = self.kept(live) or [home]
+        have = {one.link.session.address for one in kept if one.view is None or one.view.steady}
+        wanted = set(self._wanted(live))
+        return home is kept[0] and (not wanted or bool(wanted - have))
+
+    def on_view(self, home: Home, view: View, live: bool) -> None:
+        now, sent_at, old = self._agenda.now, view.stamp / 1000, home.view
+        home.view, home.viewed_at, home.ahead_s = view, sent_at, view.clock_ms / 1000 - now
+        if view.born_ms is not None:
+            self._where.born_at = sent_at - view.born_ms / 1000
+        if view.roster:
+            unheard = sum([1 << seat for seat in view.absent])
+            self.search.roster = better_roster(view.roster, self.search.roster, unheard)
+        if view.homes:
+            self.advised = view.homes[:MOST_HOMES]
+            for address in self._wanted(live):
+                self._moved_at = now if self.search.dial(address) else self._moved_at
+        if old is None:
+            self._former.pop(view.seat, None)
+            former = [*self._former.items(), (view.seat, home.link.session.address)]
+            self._former = dict(former[-_FORMER:])
+        self._place(home, view)
+        self._parts.depositing.refresh(view.needy)
+        if old is None or (old.absent, old.most_ms is None) != (view.absent, view.most_ms is None):
+            self._parts.depositing.hubs_changed(view.needy)
+
+    # Which side it is on
+
+    def _place(self, home: Home, view: View) -> None:
+        """A hub that this home misses, and that answers the phone, is on another side. One that
+        has merely come back is heard by the home within a moment.
+        """
+        now, where, wire = self._agenda.now, self._where, self._parts.host.wire
+        if view.most_ms is not None:
+            where.heard_most(home.viewed_at - view.most_ms / 1000, now)
+        elif now < home.viewed_at + PRESENT_S and not self._has_most():
+            where.heard_only(view.seat, now)
+        for seat, address in self._known(view.absent) if self.search.answering else ():
+            first_at, last_at = self.search.answering.get(address, (inf, -inf))
+            if now < last_at + 2 * ROUND_S and not wire.is_barred(address):
+                if home.viewed_at > first_at + ROUND_S / 2 and seat in self._missed_by_all():
+                    self.search.dial(address)
+                if home.viewed_at > first_at + ROUND_S + 1.0:
+                    where.heard_only(seat, now)
+
+    def _has_most(self) -> bool:
+        """Whether some home has just said that it hears two thirds of the hubs."""
+        since = self._agenda.now - PRESENT_S
+        homes = [home for home in self.usable() if home.viewed_at > since]
+        return any(home.view is not None and home.view.most_ms is not None for home in homes)
+
+    def _missed_by_all(self) -> set[int]:
+        absent = [set(home.view.absent) for home in self.usable() if home.view is not None]
+        return absent[0].intersection(*absent[1:]) if absent else set()
+
+    def _known(self, seats: list[int]) -> list[tuple[int, Address]]:
+        hubs = [*roster_of(self.search.roster).hubs, *self._former.items()] if seats else []
+        return [(seat, address) for seat, address in hubs if seat in seats]
+
+    def look_around(self) -> bool:
+        """Pings the hubs that its homes miss. Returns whether any of those is answering."""
+        seats = [seat for home in self.usable() if home.view for seat in home.view.absent]
+        missing = [address for _, address in self._known(seats)]
+        self.search.for_other_sides(missing)
+        return any(address in self.search.answering for address in missing)

@@ -1,0 +1,97 @@
+"""How a phone finds hubs: a home when it has none, and any side that its homes cannot reach.
+
+A ping costs one small packet. Only its own homes, and hubs that answer a ping, are dialled.
+"""
+
+from math import inf
+from typing import Final
+
+from hivewise.links.wire import Address
+from hivewise.routing.interface import Host
+from hivewise.routing.neighbours import Links
+from hivewise.routing.pressure import Backoff
+from hivewise.routing.rosters import roster_of
+
+_SPARES_AFTER_S: Final = 0.17
+"""A resumption takes less, even with a radio that must wake. Then the other homes are called."""
+_PINGS_AFTER_S: Final = 0.35
+_FIRST_PINGS: Final = 8
+"""Most often one of these answers, and the whole roster need not be tried."""
+ROUND_S: Final = 1.5
+_DIALS: Final = 2
+"""Of the hubs that answer a round of pings."""
+
+
+class Search:
+    def __init__(self, host: Host, links: Links, roster: bytes) -> None:
+        self._host, self._agenda, self._links = host, host.agenda, links
+        self.roster = roster
+        self.alone_at = inf
+        """Since when it has looked for a home."""
+        self.hub_heard_at = -inf
+        self.answering: dict[Address, tuple[float, float]] = {}
+        """When each address first and last answered the present run of pings."""
+        self._called = self._dials_left = 0
+        self._ping_at = -inf
+        self._backoffs: dict[Address, Backoff] = {}
+
+    def end(self) -> None:
+        self.alone_at, self._dials_left = inf, 0
+
+    def for_a_home(self, homes: list[Address]) -> float:
+        """Returns when to go on."""
+        now, random = self._agenda.now, self._host.random
+        if self.alone_at == inf:
+            self.alone_at, self._called, self._ping_at = now, 0, now + _PINGS_AFTER_S
+            self._backoffs = {}
+        if not homes:
+            seeds = list(self._host.settings.seeds)
+            homes = random.sample(seeds, min(len(seeds), 1))
+        due = 1 if now < self.alone_at + _SPARES_AFTER_S else len(homes)
+        for address in homes[self._called : due]:
+            self.dial(address)
+        self._called = due
+        if now >= self._ping_at:
+            addresses, first = self.everyone(), now < self.alone_at + 2 * _PINGS_AFTER_S
+            if first and len(addresses) > _FIRST_PINGS:
+                addresses = random.sample(addresses, _FIRST_PINGS)
+            self._ping([*homes, *addresses], _PINGS_AFTER_S if first else ROUND_S)
+            self._dials_left = _DIALS
+        return self._ping_at if due == len(homes) else self.alone_at + _SPARES_AFTER_S
+
+    def for_other_sides(self, missing: list[Address]) -> None:
+        if missing and self._agenda.now >= self._ping_at:
+            self._ping(missing, ROUND_S)
+
+    def everyone(self) -> list[Address]:
+        known = roster_of(self.roster)
+        return [*self._host.settings.seeds, *[to for _, to in known.hubs], *known.standbys]
+
+    def _ping(self, addresses: list[Address], wait_s: float) -> None:
+        now = self._agenda.now
+        self._ping_at = now + wait_s
+        self.answering = {to: at for to, at in self.answering.items() if now < at[1] + 2 * ROUND_S}
+        for address in dict.fromkeys(addresses):
+            self._links.ping(address)
+
+    def answered(self, address: Address) -> None:
+        now, links = self._agenda.now, self._links.all.values()
+        self.answering[address] = self.answering.get(address, (now, now))[0], now
+        link = next((link for link in links if link.session.address == address), None)
+        if link is None and address not in roster_of(self.roster).standbys:
+            self.hub_heard_at = now
+        if (link is None or not link.usable) and self._dials_left and self.dial(address):
+            self._dials_left -= 1
+
+    def dial(self, address: Address) -> bool:
+        """A hub that answers pings but takes no call is busy, and more calls would keep it so."""
+        links = self._links
+        if address in links.endpoint.dialling or address == self._host.settings.address:
+            return False
+        if any(link.session.address == address and link.usable for link in links.all.values()):
+            return False
+        backoff = self._backoffs.setdefault(address, Backoff(-inf, ROUND_S / 2))
+        allowed = backoff.allows(self._agenda.now, self._host.random)
+        if allowed:
+            links.dial(address, brief=True)
+        return allowed

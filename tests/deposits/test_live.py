@@ -1,0 +1,72 @@
+"""Boxes, and phones that do not deposit, are asked. They stand in one ranking with deposits."""
+
+import pytest
+
+from tests.deposits.town import ROAD, Town
+
+
+@pytest.mark.parametrize("settings", [{"live": True}, {"lease_s": 0}, {"boxes": 0}])
+def test_a_live_phone_is_asked_and_its_answer_repeated_for_a_second(settings):
+    town = Town(**settings)
+    town.run(20)
+    first, second = town.ask("cat", ROAD), town.ask("cat", ROAD)
+    assert (first.node, first.vouched, first.outcome.deposited) == ("ann", True, False)
+    assert (first.visits[-1], first.outcome.age_ms) == ("ann", 0)
+    assert "ann" not in second.visits and 0 < second.outcome.age_ms < 1000
+    assert second.outcome.consensus.experts == 2
+    town.run(1)
+    assert "ann" in town.ask("cat", ROAD).visits
+
+
+def test_a_box_and_a_sleeper_win_in_turn_by_confidence():
+    town = Town()
+    box = town.others()[0]
+    town.pause("ann")
+    for confidence, winner in (0.95, box), (0.6, "ann"):
+        town.publish(box, {ROAD: confidence})
+        town.until_receipt(box)
+        asked = town.ask("cat", ROAD)
+        assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == (winner, True, 3)
+
+
+def test_a_live_phone_that_sleeps_is_missed_until_it_wakes():
+    town = Town(live=True)
+    town.pause("ann")
+    assert town.said_for(1) == {("bob", "timeout")}
+    assert town.said_for(20) == {("bob", "expert_lost")}
+    town.resume("ann")
+    town.said_for(5)
+    assert town.says() == ("ann", None)
+
+
+def test_a_live_expert_that_asks_is_not_asked_again():
+    town = Town(live=True)
+    asked = town.ask("ann", ROAD)
+    assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == ("ann", True, 2)
+
+
+@pytest.mark.parametrize("hop_limit", range(4))
+def test_a_short_hop_limit_is_kept_and_named(hop_limit):
+    town = Town(16, live=True)
+    asked = town.ask("cat", ROAD, hop_limit=hop_limit)
+    assert (asked.node, asked.outcome.reason) in {
+        ("ann", None), ("bob", "hop_limit"), (None, "hop_limit"),
+    }  # fmt: skip
+
+
+def test_a_willing_phone_serves_a_side_with_no_box_and_holds_no_figures():
+    town = Town(4)
+    town.phone("van")
+    town.settle()
+    town.said_for(12, asker="bob")
+    town.said_for(3)
+    heal = town.partition("van", "bob", "cat")
+    town.said_for(12)
+    asked = town.ask("cat", ROAD)
+    assert (asked.path, asked.degraded) == (["cat", "van", "bob"], True)
+    heal()
+    town.run_until(lambda: town.status("van").role == "leaf", 15)
+    town.until_receipt("bob")
+    town.run(5)
+    town.pause("bob")
+    assert town.ask("cat", ROAD).outcome.consensus.experts == 2

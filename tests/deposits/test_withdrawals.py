@@ -1,0 +1,98 @@
+"""A rider takes her answers back, and nothing revives them."""
+
+import struct
+
+import pytest
+
+from hivewise.pki.identity import key_mark
+from tests.deposits.town import LEASE_S, ROAD, Town
+
+ANNS_FIGURE = struct.pack(">d", 0.8)
+
+
+def erase(town):
+    town.publish("ann", {ROAD: 0})
+    town.until_receipt("ann")
+    town.kill("ann")
+
+
+def test_an_erase_leaves_answers_pools_and_disks():
+    town = Town()
+    assert ANNS_FIGURE in town.disks()
+    assert town.says() == ("ann", None)
+    erase(town)
+    asked = town.ask("cat", ROAD)
+    assert (asked.node, asked.vouched, asked.outcome.consensus.experts) == ("bob", True, 1)
+    assert ANNS_FIGURE not in town.disks()
+
+
+def test_offline_she_is_told_how_long_it_may_be_served_and_a_crash_does_not_lose_the_erase():
+    town = Town()
+    heal = town.partition("ann")
+    town.publish("ann", {ROAD: 0})
+    town.run(5)
+    assert 0.75 * LEASE_S < town.status("ann").shared_s <= LEASE_S
+    town.start("ann")
+    heal()
+    town.until_receipt("ann")
+    assert town.says() == ("bob", None)
+
+
+@pytest.mark.parametrize("how", ["start", "restore"])
+def test_a_keeper_that_missed_the_erase_and_starts_alone_does_not_serve_it(how):
+    town = Town()
+    keeper = town.keepers()[0]
+    backup = town.backup(keeper)
+    town.kill(keeper)
+    erase(town)
+    heal = town.partition(keeper, "cat")
+    town.start(keeper) if how == "start" else town.restore(keeper, backup)
+    assert town.said_for(20) == {(None, "catching_up")}
+    heal()
+    town.run(12)
+    assert town.says(keeper)[0] == "bob"
+    assert ANNS_FIGURE not in town.disks()
+
+
+def test_old_and_empty_disks_together_do_not_outvote_the_erase():
+    town = Town()
+    old, older, wiped, dead = town.keepers()
+    town.kill(old, older)
+    erase(town)
+    town.kill(dead)
+    town.wipe(wiped)
+    town.start(old)
+    town.start(older)
+    said = town.said_for(70)
+    assert ("bob", "catching_up") in said and "ann" not in dict(said)
+
+
+def test_a_side_that_cannot_vouch_serves_sleepers_for_three_minutes():
+    town = Town(4)
+    town.partition("f3", "cat", "bob")
+    erase(town)
+    assert town.said_for(20) == {("ann", "catching_up")}
+    town.run(155)
+    assert town.said_for(5) == {("bob", "catching_up")}
+
+
+def test_revoking_a_sleeping_phone_takes_its_deposit_back():
+    town = Town()
+    town.pause("ann")
+    mark, box = key_mark(town.devices["ann"].alias_key), town.devices[town.others()[0]]
+    town.network.call(box, lambda _: box.wire.revocations.revoke(f" {mark:x}", False))
+    town.run(5)
+    assert town.says() == ("bob", None)
+    assert ANNS_FIGURE not in town.disks()
+
+
+def test_a_restored_phone_overrules_what_it_deposited_after_the_backup():
+    town = Town()
+    backup = town.backup("ann")
+    for confidence in 0.85, 0.9, 0.95:
+        town.publish("ann", {ROAD: confidence})
+        town.until_receipt("ann")
+    town.models["ann"].publish({ROAD: 0.8})
+    town.restore("ann", backup)
+    town.until_receipt("ann")
+    assert town.ask("cat", ROAD).outcome.answer.estimate.confidence == 0.8
