@@ -1,6 +1,6 @@
 # 190. While a map that moves a road rolls out, its old experts can hide a new one
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the fix of bug 165
 
@@ -11,8 +11,7 @@ road, and no label was missing: all 300 questions were refused, as `hop_limit` o
 **Cause.** Such a map goes to the boxes in batches, like one with new lengths. An offer names its road's length
 but not its place, so old offers that come by an old agent fill the row. The cause ends with the last batch.
 
-**Fix.** None. Every offer and cut-off would have to carry a place too. Sending such a map to all boxes at once
-would label the whole city for five minutes, which is more than the fault costs.
+**Fix.** A rebuilt road has a [new permanent id](../editions-in-routing.md), and so a row of its own.
 
 **Cost.** None.
 
@@ -22,5 +21,4 @@ phone's answer. On the other four the answers stopped again after 20 to 100 s, p
 cut-off anew. Good answers also stayed labelled for longer after a rollout, so that
 `test_hubs_with_different_maps_label_until_all_have_had_one_for_long_enough` failed. It was not kept.
 
-**Test.** `tests/sim/test_other_maps.py::test_experts_on_a_road_s_old_place_hide_none_on_its_new_one` is expected
-to fail.
+**Test.** `tests/sim/test_other_maps.py::test_experts_on_a_road_as_it_was_hide_none_on_the_road_as_it_is`.

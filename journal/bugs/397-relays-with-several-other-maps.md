@@ -1,6 +1,6 @@
 # 397. Relays with other maps still made all answers labelled after a cut
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the routing fixes
 
@@ -10,11 +10,11 @@ with the second fix of [bug 370](370-relay-with-another-map-steps-up.md). A rela
 **Cause.** Such a relay still joined any volunteer whose map it did not know for the boxes'. And relays whose map has the boxes' zones join
 them and retire within seconds, which can look like hubs that come and go.
 
-**Fix.** A relay without the boxes' map again waits 30 s longer to step up. Longer cuts, and a relay that takes its old map for the boxes', still cost labels.
+**Fix.** Hubs on [different editions](../editions-in-routing.md) agree about every zone, and a volunteer with an unrelated map counts as no hub.
 
-**Cost.** If every box dies while no standby has their map, a phone takes over 30 s later than in 0.5.0.
+**Cost.** None.
 
 **What failed.** Joining no hub with other zones mended the rest, but [lost labels](377-a-relay-stayed-a-hub-by-itself.md), and was undone.
 
 **Test.** In `tests/sim/test_standbys.py`, `test_a_standby_that_takes_its_old_map_for_the_boxes_joins_no_volunteer` and
-`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`. The first, and the second's long cuts, are expected to fail.
+`test_standbys_with_two_other_maps_cost_no_labels_after_cuts`.

@@ -1,6 +1,6 @@
 # 586. The checker stops at a road that only another map has
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the random schedules, with seed 942057
 
@@ -13,12 +13,10 @@ lies within 10 m. So f9 files the offer under both and marks it as in doubt, as 
 The recorder writes what f9 and f5 pass on under their map's ids, without the mark. The checker reads every id as the world's, whose last road is 143.
 With those two rows taken out of a copy of the run, the schedule passes.
 
-**Fix.** None. To pass over unknown roads, or over offers in doubt, would weaken the check that nothing unpublished is sent.
-The lab would have to record each node's whole map, and work out by itself which published offer such a row can stand for.
+**Fix.** No hub files an offer under another id than the one that it came with: the wire has [permanent ids](../editions-in-routing.md).
 
 **Cost.** None.
 
 **What failed.** Nothing was tried.
 
-**Test.** `tests/known/test_lab_limits.py`, expected to fail. It passes with no new road beside a driven one.
-`python -m bench.schedules 942057` still fails.
+**Test.** `tests/sim/test_schedules.py::test_a_run_is_judged_though_its_editions_have_roads_that_the_world_lacks`.
