@@ -107,10 +107,11 @@ def test_a_phone_that_rested_through_an_edition_is_answered_on_its_first_questio
 
 
 @any_new_road
-@pytest.mark.parametrize("lagging", ["agent", "keeper"])
+@pytest.mark.parametrize(("lagging", "lag_s"), [("agent", 20), ("keeper", 20), ("keeper", 5)])
 def test_an_offer_that_an_old_hub_dropped_has_answers_labelled_and_is_then_found(
-    seed, lagging, road
+    seed, lagging, lag_s, road
 ):
+    """A keeper lags for two lengths of time, so that one of them ends far from any refresh."""
     story, boxes = town(seed, 4, van=NEW), [f"f{n}" for n in range(4)]
     agent = agent_of(story, "van")
     keeper = next(name for name in boxes if name != agent)
@@ -120,7 +121,7 @@ def test_an_offer_that_an_old_hub_dropped_has_answers_labelled_and_is_then_found
     story.publish("van", {road: 0.9, KEPT: 0})
     story.publish(updated[0], {road: 0.2})
     story.run(GRACE_S)
-    assert not any(reason is None for _, reason in replies(story, updated, road, 2 * GRACE_S))
+    assert not any(reason is None for _, reason in replies(story, updated, road, lag_s))
     story.remap(last, NEW)
     assert not any(reason is None for _, reason in replies(story, boxes, road, GRACE_S))
     assert replies(story, boxes, road) == {("van", "catching_up")}
@@ -131,14 +132,14 @@ def test_a_keeper_that_restarts_after_an_edition_inherits_the_doubt_about_new_ro
     story = town(seed, 5)
     story.run(GRACE_S)
     remap(story, story.devices)
-    story.run(GRACE_S)
+    story.run(60)
     story.start(keeper := keepers(story, RETIRED)[0])
-    story.publish("van", {REBUILT: 0.5, (beside := Story.context(6)): 0.5})
+    story.publish(keeper, {REBUILT: 0.5, (beside := Story.context(6)): 0.5})
     story.run(TRUST_S + 2 * GRACE_S)
-    assert replies(story, [keeper], beside) == {("van", None)}
-    assert replies(story, [keeper], REBUILT) == {("van", "catching_up")}
-    story.run(UNAIDED_S - TRUST_S - 2 * GRACE_S)
-    assert replies(story, [keeper], REBUILT) == {("van", None)}
+    assert replies(story, [keeper], beside) == {(keeper, None)}
+    assert replies(story, [keeper], REBUILT) == {(keeper, "catching_up")}
+    story.run(UNAIDED_S - TRUST_S - GRACE_S - 60)
+    assert replies(story, [keeper], REBUILT) == {(keeper, None)}
 
 
 def test_an_offer_for_a_retired_road_reaches_the_keepers_that_still_have_it(seed):
