@@ -64,8 +64,17 @@ class News:
         return told_s
 
     def _told_by(self, devices: Ints, from_s: Floats) -> Floats:
-        runs = self._run.timeline.running_since(devices, from_s, from_s + _TELLING_S) < inf
-        return np.where(runs, from_s + _TELLING_S, inf)
+        timeline, to_s = self._run.timeline, from_s + _TELLING_S
+        tells = timeline.running_since(devices, from_s, to_s) < inf
+        # No phone stands in as a hub for one that deposits, so that needs a box.
+        alone = np.flatnonzero(tells & (self._run.deposit_s[devices] > 0))
+        for box in np.flatnonzero(self._run.is_fog):
+            if len(alone):
+                its = np.full(len(alone), box), from_s[alone], to_s[alone]
+                near = timeline.reach.throughout(devices[alone], *its)
+                alone = alone[~near | (timeline.running_since(*its) == inf)]
+        tells[alone] = False
+        return np.where(tells, to_s, inf)
 
     def _calm(self, from_s: Floats) -> Floats:
         """The first moments from these at which no fog box and no cut has had an event for 15 s."""

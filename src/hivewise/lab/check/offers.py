@@ -104,11 +104,16 @@ class Offers:
         return same
 
     @cached_property
-    def reloaded(self) -> Bools:
-        """The rows that a restart wrote again, with nothing in them changed."""
+    def unchanged(self) -> Bools:
+        """The rows that say just what the one before did."""
         said = *self.figures.values(), *self.spreads.values(), self.count, self.version
+        return self._repeats(said)
+
+    @cached_property
+    def reloaded(self) -> Bools:
+        """Those of them that a restart wrote."""
         _, restarted_s = self._run.timeline.end_of_life(self.device, np.roll(self.at_s, 1))
-        return self._repeats(said) & (restarted_s <= self.at_s + CLOCK_ERROR_S)
+        return self.unchanged & (restarted_s <= self.at_s + CLOCK_ERROR_S)
 
     @cached_property
     def changed_s(self) -> Floats:

@@ -60,7 +60,7 @@ class Receipts:
         if not (self.in_use and self._run.needs("keepers.csv", "receipts")):
             return Finding(count=0, examples=[]), 0
         run, offers = self._run, self._offers
-        changes = np.flatnonzero(~offers.reloaded)
+        changes = np.flatnonzero(~offers.unchanged)
         changes = changes[np.argsort(offers.at_s[changes], kind="stable")]
         left_s = np.where(run.deposit_s > 0, run.deposit_s / 3, _LEFT_S)
         shelves, at_s = self._moments(changes, left_s)
