@@ -1,6 +1,6 @@
 # 435. A phone with another map answers under an alias that it does not list
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** the independent test under load
 
@@ -9,7 +9,7 @@
 
 **Cause.** A hub names a phone by the road's zone on the hub's map. The phone lists its aliases by the zones of its own.
 
-**Fix.** A road keeps its zone in [every edition](../editions-in-routing.md), and a phone with an unrelated map is not asked.
+**Fix.** None. It ends when the phone has the boxes' map.
 
 **Cost.** None.
 
@@ -17,4 +17,5 @@
 either would have to be sent for each road. A reply that mixed aliases of the two kinds of zone would let a reader join
 a rider's aliases across borders.
 
-**Test.** `tests/sim/test_other_maps.py::test_nodes_on_different_editions_ask_and_answer_about_a_shared_road`.
+**Test.** `tests/sim/test_other_maps.py::test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists` is
+expected to fail.
