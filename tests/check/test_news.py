@@ -50,6 +50,17 @@ def test_an_opinion_from_far_down_is_not_taken_for_an_old_one(run, monkeypatch, 
     assert faults(run.check()) == ({} if has_twin else {"outdated_consensus": 1})
 
 
+def test_sleepers_do_not_hide_the_opinion_that_was_pooled(run, monkeypatch):
+    monkeypatch.setattr("hivewise.lab.check.panels._TRIED", 2)
+    best, _ = run.offer("b", 0.8), run.offer("c", 0.7, seconds=64)
+    run.offer("d", 0.75, seconds=50)
+    run.offer("f", 0.699, seconds=52)
+    run.event(1, "pause", "d f")
+    change(run, "c", confidence=0)
+    run.ask(100, best, consensus=pooled(best, run.offer("e", 0.698, seconds=64)))
+    assert faults(run.check()) == {}
+
+
 def test_a_dispute_must_end_with_the_opinion_behind_it(run):
     best, old = run.offer("b", 0.8), run.offer("c", 0.7, seconds=600)
     change(run, "c")

@@ -20,6 +20,7 @@ from hivewise.lab.world import CUTS, Floats, Ints
 NO_OFFERS: Final = "no recorded offers give them"
 _TELLING_S: Final = 1.0
 """What an online device may take to tell a hub "at once", with its radio's waking and a resend."""
+_AWAKE_S: Final = 60.0
 _CHANCES: Final = 3
 """In so many different seconds a hub must have replied without an opinion, and never with it."""
 _POOLED: Final = ("consensus_seconds", "consensus_low_s", "consensus_high_s", "consensus_experts")
@@ -67,7 +68,7 @@ class News:
         timeline, to_s = self._run.timeline, from_s + _TELLING_S
         tells = timeline.running_since(devices, from_s, to_s) < inf
         # No phone stands in as a hub for one that deposits, so that needs a box.
-        alone = np.flatnonzero(tells & (self._run.deposit_s[devices] > 0))
+        alone = np.flatnonzero(tells & (from_s < inf) & (self._run.deposit_s[devices] > 0))
         for box in np.flatnonzero(self._run.is_fog):
             if len(alone):
                 its = np.full(len(alone), box), from_s[alone], to_s[alone]
@@ -287,7 +288,12 @@ class News:
                 None if pooled[0] is None else tuple(pooled),
                 is_disputed,
             )
-            if self._gives(reply, rows[scores.asked.due_s[its[0]] <= self._told_s[rows] + NEWS_S]):
+            due_s = scores.asked.due_s[its[0]]
+            lawful = rows[due_s <= self._told_s[rows] + NEWS_S]
+            # Where most phones sleep, those that were heard may be far from the most confident.
+            lately = (np.full(len(lawful), at_s) for at_s in (due_s - _AWAKE_S, due_s + DEADLINE_S))
+            awake = lawful[self._run.timeline.running.meets(offers.device[lawful], *lately)]
+            if self._gives(reply, awake) or self._gives(reply, lawful):
                 continue
             if not self._gives(reply, rows):
                 unknown += len(its)
