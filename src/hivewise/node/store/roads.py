@@ -200,7 +200,7 @@ class Roads:
         return is_same and self.last.apps_map == (ids.map if ids else city).digest
 
     def follow(self, city: CityMap, ids: AppIds | None) -> Followed:
-        self._meanings.clear()
+        self._meant_by, self._meanings = None, {}  # they would keep the last map open
         if self.is_on(city, ids):
             self._city = city
             return Followed(set(), set(), set())
