@@ -102,3 +102,10 @@ on seeds 1 to 3 and the Aarhus data, and `docs/api.md` reports other seeds.
 | **0.2** | 79 to 82% | 84% |
 | 0.3 | 87 to 88% | 88% |
 | 1: add the legs' bounds | 98 to 99% | 95% |
+
+## A signal's error was lost while the loop was woken
+
+The test of an interrupted blocking call hung once on a busy machine. asyncio wakes a loop by writing to a socket, and ignores any `OSError` from
+that. But a signal's handler may run just then, and `TimeoutError` and `InterruptedError` are both kinds of `OSError`. On one core, 64 of 300 such
+errors were lost, all in that function, and none of 300 of another class. Raising another class in the test would have hidden it, but apps do raise
+`TimeoutError` on an alarm. So the client's loop ignores only errors that have the system's number, and none of 300 is lost.

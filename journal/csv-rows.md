@@ -44,7 +44,8 @@ Processor seconds to read a million rows into observations, as the least of thre
 | A fifth, left out of two rows in three (now `--ragged`) | 34.6 | 11.6 |
 | With mode, source and journey, which 0.6.0 skips | 12.0 | 12.1 |
 
-Runs of one release differed by up to 45%, so only the second line shows a difference.
+Runs of one release differed by up to 45%, so only the second line shows a difference. Through `hivewise observe` into a real fog box, one run of the
+first log cost the command 14.8 s of processor before, and 13.8 s now.
 
 ## What it costs
 

@@ -37,6 +37,15 @@ class _Loop(asyncio.SelectorEventLoop):
             return in_thread(func, *args)
         return super().run_in_executor(executor, func, *args)
 
+    def _write_to_self(self) -> None:
+        """Wakes the loop. asyncio's own would swallow the `TimeoutError` of a signal's handler."""
+        try:
+            if (waker := self._csock) is not None:  # type: ignore[attr-defined]
+                waker.send(b"\0")
+        except OSError as error:
+            if error.errno is None:  # otherwise the socket is full, or has been closed
+                raise
+
 
 class _Call(Generic[Result]):
     """Not a `Future`, whose lock a signal's handler can leave held, so that the loop would hang."""
