@@ -1,6 +1,6 @@
 # 272. Offers from a map with no id or origin in common were dropped, and poorer answers had no label
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a reading of the map code
 
@@ -10,7 +10,7 @@ road, and the hub vouched for an answer of 0.3 (R8). The van's status had no war
 **Cause.** Landmarks were paired with roads only by ids. With none in common, an offer lay nowhere on the hub's
 map, like one for a road that is gone.
 
-**Fix.** The hub lays the landmarks over its own map by lengths and distances alone (`model/overlay.py`), and files
+**First fix.** The hub lays the landmarks over its own map by lengths and distances alone (`model/overlay.py`), and files
 each offer as in doubt under the like roads there. That is a guess, so it only has poorer answers labelled. A node
 that can find none of its hub's landmarks warns in its status. A map that fits in no upright way is tried turned and
 mirrored.
@@ -20,9 +20,10 @@ mirrored.
 **What failed.** Keeping only the best way to lay the map chose the next street on a grid that had lost an edge.
 So up to four that fit equally well are all kept.
 
-**What is left.** A map that fits in many places, such as a small part of an even grid, cannot be laid.
+**What that left.** A map that fits in many places, such as a small part of an even grid, cannot be laid.
 Its offers are dropped, and only the phone's warning tells. Filing them under every
 like road would let one phone have the whole city's answers labelled.
 
-**Test.** `tests/sim/test_other_maps.py`: `test_an_expert_whose_map_shares_no_id_or_origin_has_poorer_answers_labelled`
-and `test_a_phone_warns_while_it_can_tell_no_road_of_its_hubs_map`. The first has an expected failure for what is left.
+**Fix.** A phone now fetches its boxes' map, and compares its own with it. Trips on a road that cannot be placed are stored and set aside, with a warning, so the phone makes no offer that a hub could miss. The hub's guess is gone.
+
+**Test.** `tests/editions/test_app_ids.py::test_a_map_with_nothing_in_common_offers_nothing_and_loses_nothing`.

@@ -1,6 +1,6 @@
 # 395. A box that was rolled back to 0.5.0 kept its vote on the calendar
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a tester's lead, and then the independent test of the network
 
@@ -9,11 +9,10 @@ weekend's 41 s for a Monday of 120 s, with no label after five minutes. It warne
 
 **Cause.** The two releases do not link. So such a box counts as away, and votes as it was last heard, whatever its settings have become.
 
-**Fix.** None. A box's vote ends when it is retired, or is heard again on this release.
+**Fix.** The vote is gone. A box goes by the signed calendar, or else its own, so one that is away has no say.
 
 **Cost.** None.
 
 **What failed.** Ending a box's vote on a greeting with no calendar. No real 0.5.0 can deliver that greeting.
 
-**Test.** `tests/known/test_rolled_back_votes.py`, expected to fail. It stops the two boxes, which is all that the third sees of their rollback. A fix must tell
-the two cases apart, and so would need a real 0.5.0 in that test.
+**Test.** `tests/client/test_other_calendars.py::test_boxes_that_are_away_have_no_say`.

@@ -1,6 +1,6 @@
 # 435. A phone with another map answers under an alias that it does not list
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test under load
 
@@ -9,7 +9,7 @@
 
 **Cause.** A hub names a phone by the road's zone on the hub's map. The phone lists its aliases by the zones of its own.
 
-**Fix.** None. It ends when the phone has the boxes' map.
+**Fix.** A phone fetches its boxes' map and goes by its zones, whatever map its apps use.
 
 **Cost.** None.
 
@@ -17,5 +17,4 @@
 either would have to be sent for each road. A reply that mixed aliases of the two kinds of zone would let a reader join
 a rider's aliases across borders.
 
-**Test.** `tests/sim/test_other_maps.py::test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists` is
-expected to fail.
+**Test.** `tests/editions/test_app_ids.py::test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists`.

@@ -1,6 +1,6 @@
 # 493. A listed relay that had stopped relaying kept its old calendar vote
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the calendar and routing fixes
 
@@ -8,11 +8,12 @@
 
 **Cause.** A listed relay that was linked as a leaf counted as away, with the vote that it had as a hub.
 
-**Fix.** A hub drops the vote of a relay that greets it as a leaf. By the code, a hub that it never so greets keeps the vote until the relay is retired.
+**Fix.** The vote is gone. A relay's own calendar counts only while it relays.
+
+**First fix.** A hub drops the vote of a relay that greets it as a leaf. By the code, a hub that it never so greets keeps the vote until the relay is retired.
 
 **Cost.** Such a relay no longer outvotes a hub with wrong settings.
 
 **What failed.** Nothing.
 
-**Test.** `tests/routing/test_volunteers_calendars.py::test_listed_relays_that_come_back_as_leaves_have_no_vote`.
-Its case with no greeting is expected to fail.
+**Test.** `tests/editions/test_carrying.py::test_relays_that_have_stopped_relaying_have_no_say_and_keep_what_they_learn`.

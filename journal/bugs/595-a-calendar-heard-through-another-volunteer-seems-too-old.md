@@ -1,6 +1,6 @@
 # 595. A calendar heard through another volunteer seems older than it is
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the calendar and routing fixes
 
@@ -9,10 +9,10 @@ the fourth died 40 s later. On waking, the fifth said 140 s for 50 s, labelled `
 
 **Cause.** A word that comes by way of another hub is dated by that hub's greeting, which is not renewed. So the two words seem under 10 s apart, and both stand.
 
-**Fix.** None. A volunteer that hears a box would have to renew its greeting, which was not tried.
+**Fix.** A box stamps its calendar once, when it loads it, and the stamp travels unchanged. A signed calendar has a number.
 
 **Cost.** None.
 
 **What failed.** Dating the word by the link's heartbeats gets this case right, but that was the cause of 491, which is worse.
 
-**Test.** `tests/routing/test_volunteers_calendars.py::test_a_word_that_stood_by_way_of_another_volunteer_replaces_an_older_one`, expected to fail.
+**Test.** `tests/editions/test_carrying.py::test_the_later_word_wins_however_many_missed_it_and_however_it_came`.

@@ -1,6 +1,6 @@
 # 596. A listed relay that relays again drops the calendar that it followed as a leaf
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the independent test of the calendar and routing fixes
 
@@ -9,11 +9,11 @@ again. A phone that had the holiday got 140 s for 50 s, labelled `catching_up`. 
 
 **Cause.** By the code, only a hub renews the saved votes of listed relays.
 
-**Fix.** None.
+**Fix.** The vote is gone. A relay keeps the calendar that it followed until its own files are newer.
 
 **Cost.** None.
 
 **What failed.** Letting each hub's greeting renew its saved vote at a leaf too. The test below passed, but real processes still said 140 s (one run), so
 it was undone. The reason was not found. Perhaps the leaf heard only one of the two relays, and the other's old vote and its own outvoted that one.
 
-**Test.** `tests/routing/test_volunteers_calendars.py::test_a_relay_counts_the_votes_that_it_heard_as_a_leaf`, expected to fail.
+**Test.** `tests/editions/test_carrying.py::test_relays_that_have_stopped_relaying_have_no_say_and_keep_what_they_learn`.

@@ -154,6 +154,11 @@ class Machines:
     def neighbours(self, name):
         return set(json.loads(self.get(name, "/v1/status"))["neighbours"])
 
+    def edition(self):
+        """0 unless all have the same."""
+        numbers = {json.loads(self.get(name, "/v1/status"))["edition"] for name in NODES}
+        return numbers.pop() if len(numbers) == 1 else 0
+
     def warned(self, name, text):
         return any(text in each for each in json.loads(self.get(name, "/v1/status"))["warnings"])
 
@@ -228,9 +233,12 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     eventually(lambda: machines.ask("fog-a").get("reason") == "catching_up")
 
     machines.follow("Update the map")
-    assert (machines.root / "admin/batches").read_text() == "fog-a fog-b\n"
+    first = eventually(machines.edition)
     machines.run("van-1", "sed s/^8812/8814/ trips.csv > new.csv; hivewise observe new.csv")
     machines.hear_from_the_van(8814)
+
+    machines.follow("Change the calendar")
+    eventually(lambda: machines.edition() > first)
 
     served = json.loads(machines.follow("Serve apps that run no node"))
     assert served["seconds"] == pytest.approx(62, abs=2)
@@ -256,5 +264,5 @@ def test_the_guide_leads_from_nothing_to_an_answer_and_through_routine_work(mach
     of_a_box, of_a_phone = (machines.get(name, "/metrics") for name in ("fog-a", "van-1"))
     for name in re.findall(r"hivewise_\w+", machines.unread["Watch it"]):
         assert name in (of_a_phone if name == "hivewise_routing_labelling" else of_a_box)
-    assert list(machines.unread) == ["Watch it", "What it costs"]  # which have no commands
+    assert list(machines.unread) == ["Watch it", "Without editions", "What it costs"]  # no commands
     assert not any("Traceback" in machines.log(name) for name in NODES)

@@ -38,6 +38,7 @@ _READY_S: Final = 2.6
 """A node that knows the network is ready after this long, whatever it could not finish."""
 _GREETING_S: Final = 0.005
 """A reply that has overtaken its hub's greeting looks for it this often."""
+_TURN_S: Final = 0.001
 _DETOURS: Final = 3
 """So many asks by way of a home, in one zone, are worth asking for another link."""
 
@@ -84,6 +85,17 @@ class Peer:
         self._be_phone(_recall(host))
         host.hubs.on_change = self._list_changed
         self._take_listed_seat()
+        self._offer_more()
+
+    def _offer_more(self) -> None:
+        """A node that joins again is serving its apps, whose questions must get their turns."""
+        if self.summary.unoffered is None or self._last_memory is not None:
+            return
+        if (part := next(self.summary.unoffered, None)) is None:
+            self.summary.unoffered = None
+        else:
+            self.published(part)
+            self._host.agenda.at(self._host.agenda.now + _TURN_S, self._offer_more)
 
     # Roles
 
@@ -328,7 +340,8 @@ class Peer:
         knows = joined or homes.search.known().quorate
         overdue = host.agenda.now > self._started_at + _READY_S
         alone = hub is None and settings.founder and not homes.search.roster
-        self._ready |= alone or (joined and role.delivered) or (knows and overdue)
+        if self.summary.unoffered is None:
+            self._ready |= alone or (joined and role.delivered) or (knows and overdue)
         ready = self._ready and self._last_memory is None
         links = self.links.all.values()
         gauges: dict[str, float] = {

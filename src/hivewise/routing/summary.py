@@ -1,6 +1,6 @@
 """This node's own offers, zone by zone, and how far its agents have got with them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from hashlib import blake2b
 from math import inf
 from typing import Final
@@ -17,6 +17,7 @@ from hivewise.routing.messages import (
     unpack,
 )
 
+CONTEXTS_A_TURN: Final = 4000
 _MESSAGE_BYTES: Final = 1 << 16
 _DETOUR_WEIGHT: Final = 5000
 """An ask that came by way of a home weighs as much as a few contexts do."""
@@ -43,7 +44,7 @@ class OwnSummary:
         "rest_until",
         "stamp",
         "stamps",
-        "version",
+        "unoffered", "version",
     )  # fmt: skip
 
     def __init__(self, host: Host) -> None:
@@ -65,7 +66,28 @@ class OwnSummary:
         """Until when it needs no agent."""
         self.detours: dict[int, int] = {}
         """For each zone, how many asks have lately come by way of a home."""
-        self.published(host.model.estimates)
+        self.unoffered: Iterator[list[Context]] | None = None
+        """A large model's contexts, in parts that are to be published a turn apart."""
+        if len(host.model.estimates) > CONTEXTS_A_TURN:
+            self.unoffered = self._by_zone(list(host.model.estimates))
+        else:
+            self.published(host.model.estimates)
+
+    def _by_zone(self, contexts: list[Context]) -> Iterator[list[Context]]:
+        """Each publication packs its zones whole. Sorting takes turns too, with empty parts."""
+        zones: dict[int, list[Context]] = {}
+        for start in range(0, len(contexts), CONTEXTS_A_TURN):
+            for context in contexts[start : start + CONTEXTS_A_TURN]:
+                zone = self._host.city.zone_of.get(context >> SLOT_BITS) or 0
+                zones.setdefault(zone, []).append(context)
+            yield []
+        part: list[Context] = []
+        for some in zones.values():
+            part += some
+            if len(part) >= CONTEXTS_A_TURN:
+                yield part
+                part = []
+        yield part
 
     def published(self, contexts: Iterable[Context]) -> list[int]:
         """Returns the zones that changed."""

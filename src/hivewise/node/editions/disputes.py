@@ -4,9 +4,13 @@ from datetime import date, datetime, time
 from functools import lru_cache
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.model.calendar import DAY_NAMES, Calendar
 
 EVERY_DAY: Final = 0
+LATER_DAYS: Final = 1
+"""These stand among ordinals. The second is every day after today."""
 _YEAR: Final = 366
 _NAMED_DATES: Final = 5
 
@@ -16,6 +20,13 @@ def disputed_days(one: Calendar, other: Calendar, today: date) -> frozenset[int]
     days = {day.toordinal() for day in _odd_holidays(one, other) + _odd_clocks(one, other, today)}
     in_the_past = any(day < today.toordinal() for day in days)
     return frozenset({EVERY_DAY} if in_the_past or one.weekend != other.weekend else days)
+
+
+@lru_cache(maxsize=4)
+def digest_so_far(calendar: Calendar, today: date) -> str:
+    """It names the day, since two clocks may differ on which day it is."""
+    holidays = frozenset(day for day in calendar.holidays if day <= today)
+    return f"{replace(calendar, holidays=holidays).digest}{today.toordinal():x}"
 
 
 def differences(own: Calendar, other: Calendar, where: str, today: date) -> dict[str, str]:

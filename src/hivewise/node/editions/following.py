@@ -71,6 +71,8 @@ class Following:
         self.authorities: Callable[[], Roots] = lambda: authorities
         self.turn: AbstractContextManager[object] = nullcontext()
         self.on_doubt: Callable[[frozenset[int]], None] = lambda days: None
+        self.on_long_fetch: Callable[[], None] = lambda: None
+        """Called for each part but a parcel's last."""
         self.fetched_bytes = 0
         self._config = config
         self._shelf = Shelf(config.data)
@@ -279,6 +281,7 @@ class Following:
                 self.fetched_bytes += len(came[0].data)
                 if await in_thread(self._shelf.add_part, came.pop(), name, base):
                     return
+                self.on_long_fetch()
         finally:
             self._fetcher.give_up()
 

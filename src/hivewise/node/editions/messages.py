@@ -31,6 +31,8 @@ class Notice(Message, frozen=True, tag=100):
     standing: Count
     since: Count
     first_hand: bool
+    so_far: Digest = ""
+    """Of the calendar up to today. It shows at once that a new holiday is yet to come."""
     disputed: Disputed = frozenset()
     """The days on which boxes differ, as ordinals."""
     header: Annotated[bytes, Meta(max_length=1 << 16)] = b""

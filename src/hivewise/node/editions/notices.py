@@ -15,7 +15,7 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.model.calendar import Calendar
 from hivewise.node.editions.choice import BOX, UNPUBLISHED, Held, Signed, choose
-from hivewise.node.editions.disputes import EVERY_DAY, disputed_days
+from hivewise.node.editions.disputes import EVERY_DAY, LATER_DAYS, digest_so_far, disputed_days
 from hivewise.node.editions.messages import MAX_DISPUTED, Notice
 from hivewise.pki.edition import Edition, MapName
 
@@ -91,7 +91,7 @@ class Notices:
 
     def linked(self, link: Link) -> None:
         self._all[link] = Neighbour(link)
-        link.send(self._notice)
+        self._tell(self._all[link])
 
     def unlinked(self, link: Link) -> None:
         self._all.pop(link, None)
@@ -114,7 +114,7 @@ class Notices:
 
     def _read(self, link: Link, notice: Notice, before: Held | None) -> Held | None:
         known = next(
-            (h for h in (self.held, before, self.own) if h and h.name == notice.name), None
+            (h for h in (self.held, before, self.chosen) if h and h.name == notice.name), None
         )
         if (known := known or self._in_header(notice.header)) is None:
             return None
@@ -148,7 +148,8 @@ class Notices:
         follows = not self.held.first_hand
         for neighbour in self._heeded.values():
             if (notice := neighbour.notice) and self._awaits_calendar(neighbour, notice):
-                doubted.add(EVERY_DAY)
+                agrees_so_far = notice.so_far == digest_so_far(calendar, today)
+                doubted.add(LATER_DAYS if agrees_so_far else EVERY_DAY)
             if notice and follows:  # only a box's own word is passed on, so none can circle
                 (disputed if notice.first_hand else doubted).update(notice.disputed)
         self._disputed = frozenset(disputed if len(disputed) <= MAX_DISPUTED else {EVERY_DAY})
@@ -173,7 +174,7 @@ class Notices:
     def _describe(self) -> Notice:
         held = self.held
         word = *held.rank, held.first_hand
-        return Notice(held.name, held.calendar.digest, *word, self._disputed)
+        return Notice(held.name, held.calendar.digest, *word, disputed=self._disputed)
 
     def _tell_some(self) -> None:
         some, self._untold = self._untold[:LINKS_A_TURN], self._untold[LINKS_A_TURN:]
@@ -183,9 +184,9 @@ class Notices:
             self._agenda.at(self._agenda.now + TURN_S, self._tell_some)
 
     def _tell(self, neighbour: Neighbour) -> None:
-        notice = self._notice
-        if self._lacks_header(neighbour):
-            notice = msgspec.structs.replace(notice, header=_header_of(self.held))
+        header = _header_of(self.held) if self._lacks_header(neighbour) else b""
+        so_far = digest_so_far(self.held.calendar, self._today())
+        notice = msgspec.structs.replace(self._notice, so_far=so_far, header=header)
         neighbour.shown = notice.name if notice.header or neighbour.shown == notice.name else ""
         neighbour.link.send(notice)
 

@@ -28,7 +28,7 @@ from hivewise.model.context import (
     split,
 )
 from hivewise.node.config import Config
-from hivewise.node.editions.disputes import EVERY_DAY
+from hivewise.node.editions.disputes import EVERY_DAY, LATER_DAYS
 from hivewise.node.http.deadline import Deadline, question_margin_s
 from hivewise.node.ids import AppIds, RoadNotOpen
 from hivewise.node.runtime.driver import Driver
@@ -181,8 +181,11 @@ class Desk:
         self.doubted = days
 
     def doubts(self, date: dt.date | None = None) -> bool:
-        days = self.doubted
-        return bool(days) and (EVERY_DAY in days or (date or self.today).toordinal() in days)
+        if not (days := self.doubted):
+            return False
+        today = self.today
+        day = date or today
+        return EVERY_DAY in days or day.toordinal() in days or (LATER_DAYS in days and day > today)
 
     def for_its_date(self, outcome: Outcome, date: dt.date | None, asked_by: Calendar) -> Outcome:
         """Where calendars differ, the network may have answered another question."""

@@ -46,7 +46,8 @@ ANSWERING: Final = {"fog": MAX_ANSWERING, "phone": MAX_ANSWERING // 4}
 """Incoming handshakes at once. A phone that volunteers meets the same crowd with less memory."""
 _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
-_CALL_FOR_NEWS_EVERY_S: Final = 60.0
+_WAKE_EVERY_S: Final = 20.0
+"""Less than a woken phone keeps its links."""
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
 _NO_MAP: Final = CityMap([])
@@ -77,8 +78,9 @@ class Peering:
         self._reloading = asyncio.Lock()
         self._reload_failure = ""
         self._newcomer, self._first_joined_at = False, inf
-        self._check_paths_at = self._call_for_news_at = 0.0
+        self._check_paths_at = self._wake_again_at = 0.0
         desk.on_strange_road = self._call_for_news
+        editions.on_long_fetch = self._stay_linked
 
         self._memory_file = MemoryFile(config.data / "router-memory")
         self._memory = self._memory_file.load()
@@ -345,11 +347,15 @@ class Peering:
 
     def _call_for_news(self) -> None:
         """A phone at rest has no link, so its app may have heard of a new road before it has."""
-        if (router := self._desk.router) is not None and clock() > self._call_for_news_at:
-            self._call_for_news_at = clock() + _CALL_FOR_NEWS_EVERY_S
+        endpoint = self.wire and self.wire.listener
+        if isinstance(endpoint, Endpoint) and not endpoint.links:
+            self._stay_linked()
+
+    def _stay_linked(self) -> None:
+        if (router := self._desk.router) is not None and clock() > self._wake_again_at:
+            self._wake_again_at = clock() + _WAKE_EVERY_S
             with self._driver:
-                if not router.status().neighbours:
-                    router.notify("woke")
+                router.notify("woke")
 
     async def leave(self) -> None:
         router, self._desk.router = self._desk.router, None
