@@ -1,4 +1,4 @@
-"""What does pooling up to four experts gain, and whom does it dispute?
+"""What does pooling up to 16 experts gain, and whom does it dispute?
 
     python -m bench.model.consensus [--seed N] [--observations CSV] [--world WORLD] [--options]
     python -m bench.model.consensus --seed N --seeds COUNT [--city] [--options]
@@ -39,7 +39,7 @@ def scaled(estimate: Estimate, factor: float) -> Estimate:
 
 
 def judge(study: Study, known: dict[Context, list[Estimate]]) -> dict[str, float]:
-    known = {context: known[context][:4] for context in known.keys() & study.truth.keys()}
+    known = {context: known[context] for context in known.keys() & study.truth.keys()}
     pooled = {context: weigh(estimates) for context, estimates in known.items()}
     several = [context for context, estimates in known.items() if len(estimates) > 1]
     alone = sum(abs(log(known[c][0].seconds / study.truth[c])) for c in several)

@@ -69,7 +69,7 @@ def _study(
     """Of 300 devices. Each makes one held-out trip, on a day that none has seen."""
     devices: list[list[Sample]] = [[] for _ in range(300)]
     held_out = {}
-    for context in range(min(3000, 75_000 // knowers)):
+    for context in [context_of(n, 0) for n in range(min(3000, 75_000 // knowers))]:
         trip = road()
         held_out[context] = [trip(n, -1 - n) for n in range(DRAWS)]
         for device in random.sample(range(300), knowers):

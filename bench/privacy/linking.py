@@ -13,7 +13,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import timedelta
-from itertools import product
+from itertools import pairwise, product
 from math import dist, log
 from random import Random
 from statistics import fmean, mode
@@ -27,7 +27,7 @@ from scipy.special import expit
 from bench.model.studies import TODAY
 from hivewise.model.citymap import zone_at
 from hivewise.model.confidence import entropy_of
-from hivewise.model.context import Context, context_of, slot_of
+from hivewise.model.context import Context, context_of, slot_of, split
 from hivewise.model.estimate import Estimate
 from hivewise.model.publishing import Model
 
@@ -105,8 +105,18 @@ def commuters(count: int, random: Random, alike: bool) -> list[Rider]:
         if not alike:
             pace, spread = random.gauss(0, 0.05), 0.2 * random.lognormvariate(0, 0.15)
             away = int(random.expovariate(1 / 5))
+        exits = {
+            context_for(a): split(context_for(b))[0] for a, b in pairwise(legs) if a[2] == b[2]
+        }
         samples = [
-            (context, day, LEG_S * random.lognormvariate(pace, spread))
+            (
+                context,
+                day,
+                LEG_S * random.lognormvariate(pace, spread),
+                False,
+                False,
+                exits.get(context),
+            )
             for day in WEEKDAYS[away : away + trips]
             for context in map(context_for, legs)
         ]
@@ -177,6 +187,24 @@ def pairs_of(pieces: list[Piece], clues: Clues, *more: np.ndarray) -> Pairs:
     return Pairs(pieces, np.stack([*columns, *more], axis=2), possible)
 
 
+def by_exits(pieces: list[Piece], pooled: bool) -> list[np.ndarray]:
+    """For each pair: whether a road of one is said to lead into the other, and whether only there.
+
+    The exits are each answer's own, or if `pooled`, those that any rider of the road takes.
+    """
+    riders = {id(piece.rider): piece.rider for piece in pieces}.values()
+    holder = {context_for(leg): n for n, piece in enumerate(pieces) for leg in piece.said}
+    leads, only = np.zeros((2, len(pieces), len(pieces)))
+    for n, piece in enumerate(pieces):
+        for leg, own in piece.said.items():
+            said = [rider.said[leg] for rider in riders if leg in rider.said] if pooled else [own]
+            exits, slot = {t.exit for one in said for t in one.turns}, split(context_for(leg))[1]
+            for other in {holder[context_of(exit, slot)] for exit in exits}:
+                leads[n, other] = leads[other, n] = 1
+                only[n, other] = only[other, n] = max(only[n, other], len(exits) == 1)
+    return [leads, only]
+
+
 def train(cities: list[Pairs]) -> np.ndarray:
     """Logistic regression."""
     rows, labels = [], []
@@ -234,6 +262,12 @@ def shares(riders: int, cities: int, seed: int, alike: bool) -> dict[str, list[f
         taught = [pairs_of(city, clues) for city in known]
         counts = most_linked(taught, (pairs_of(city, clues) for city in unknown))
         found[name] = [count / riders for count in counts]
+    for name, pooled in ("every field, and the turns taken", True), ("each answer's exits", False):
+        taught, tried = (
+            (pairs_of(city, every_field, *by_exits(city, pooled)) for city in cities)
+            for cities in (known, unknown)
+        )
+        found[name] = [count / riders for count in most_linked(list(taught), tried)]
     return found
 
 

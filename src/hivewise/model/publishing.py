@@ -134,6 +134,9 @@ class Model(Snapshot):
 
     def learn(self, samples: Iterable[Timed], version: int) -> Publication:
         cells = self._with(samples)
+        for context in self._jammed(cells, self.private):
+            if not cells[context].waiting:
+                cells[context] = msgspec.structs.replace(cells[context], jam=True)
         estimates: dict[Context, Estimate | None] = {}
         for context, cell in cells.items():
             before = self.estimates.get(context)
@@ -237,11 +240,7 @@ class Model(Snapshot):
             # A wrong date far ahead must not make every real trip look old.
             day = day if day < today + 1 else today + day % 1
             arrived[sample[0]].append((day, log(sample[2]), marks, exit))
-        cells = {context: self._cell_with(context, trips) for context, trips in arrived.items()}
-        for context in self._jammed(cells, self.private):
-            if not cells[context].waiting:
-                cells[context] = msgspec.structs.replace(cells[context], jam=True)
-        return cells
+        return {context: self._cell_with(context, trips) for context, trips in arrived.items()}
 
     @staticmethod
     def _jammed(
