@@ -25,6 +25,7 @@ from bench.model import confidence
 from bench.model.confidence import TODAY, Study
 from hivewise.files.observations import read_observations
 from hivewise.model import cells, publishing
+from hivewise.model.context import context_of
 from hivewise.model.observation import Sample
 from hivewise.model.posterior import PRIOR_WEIGHT, STEP, Evidence
 from hivewise.model.rounding import TIME_GRID, rounded
@@ -62,10 +63,10 @@ class Rule:
 
     def publish(self, contexts: list[Trips]) -> np.ndarray:
         """The log time and log variance of each. All trips are fresh, which suits the reader."""
-        samples = [(c, TODAY.toordinal(), s) for c, trips in enumerate(contexts) for s in trips]
+        samples = [(context_of(c, 0), TODAY.toordinal(), s) for c, trips in enumerate(contexts) for s in trips]
         with patch.object(cells, "rounded", self.rounding):
             said = publishing.Model.from_history(self.used(samples), TODAY).estimates
-        answers = [said.get(context) for context in range(len(contexts))]
+        answers = [said.get(context_of(c, 0)) for c in range(len(contexts))]
         return np.log([(e.seconds, e.variance) if e else (np.nan, np.nan) for e in answers])
 
     def judge(self, study: Study) -> dict[str, float]:

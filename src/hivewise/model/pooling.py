@@ -21,8 +21,7 @@ _LEAST_ERROR: Final = 0.02  # a claimed standard error is held between these two
 _MOST_ERROR: Final = 0.3
 FEW_POOLED: Final = 6
 """A router that brings no more experts may have picked the most confident, who are steadiest."""
-# Than one expert's interval, which allows for the error of its own time: with few, and with more.
-_NARROWER: Final[tuple[float, ...]] = (0.98, 0.92)
+_NARROWER: Final = 0.98  # than one expert's interval, which allows for the error of its own time
 _OWN_ERROR: Final = 0.16  # the further part of a moving spread that pooling removes
 _HELD: Final = log(1.6)
 _TO_JUDGE_TRIPS: Final = 24  # the others need this many to hold one expert's stops down,
@@ -140,13 +139,15 @@ def _middle(
     weights = [o.fade / max(o.doubt, least + DRIFT**2 * o.idle) for o in opinions]
     time = _mean(weights, [one[0] for one in times], -inf, inf)
     below, above = [one[1] for one in times], [one[2] for one in times]
-    return time, _reach(weights, below), _reach(weights, above)
+    narrower = _NARROWER
+    if len(opinions) > FEW_POOLED:  # each has also allowed for how few its own trips are
+        narrower /= sqrt(1 + len(opinions) / sum([o.count for o in opinions]))
+    return time, narrower * _reach(weights, below), narrower * _reach(weights, above)
 
 
 def _reach(weights: list[float], reaches: list[float]) -> float:
     """One expert cannot make the interval useless."""
-    narrower = _NARROWER[len(reaches) > FEW_POOLED]
-    return narrower * _mean(weights, reaches, 0.0, 2 * sorted(reaches)[-2])
+    return _mean(weights, reaches, 0.0, 2 * sorted(reaches)[-2])
 
 
 def _mean(weights: list[float], values: list[float], least: float, most: float) -> float:
