@@ -63,7 +63,11 @@ class Rule:
 
     def publish(self, contexts: list[Trips]) -> np.ndarray:
         """The log time and log variance of each. All trips are fresh, which suits the reader."""
-        samples = [(context_of(c, 0), TODAY.toordinal(), s) for c, trips in enumerate(contexts) for s in trips]
+        samples = [
+            (context_of(c, 0), TODAY.toordinal(), s)
+            for c, trips in enumerate(contexts)
+            for s in trips
+        ]
         with patch.object(cells, "rounded", self.rounding):
             said = publishing.Model.from_history(self.used(samples), TODAY).estimates
         answers = [said.get(context_of(c, 0)) for c in range(len(contexts))]

@@ -87,7 +87,8 @@ def pooled(opinions: list[Opinion], road: Segment | None) -> Consensus:
     usual = sorted([o.moving for o in moving])[len(moving) // 2] if moving[2:] else moving[0].moving
     times = [(min(max(o.moving, usual - _HELD), usual + _HELD), *_reaches(o, seen)) for o in moving]
     time, below, above = _middle(moving, times)
-    narrower = 1 - _OWN_ERROR * (1 - 1 / len(moving))
+    showing = sum([o.stops is not None for o in moving]) / len(moving)
+    narrower = 1 - _OWN_ERROR * (1 - 1 / len(moving)) * min(2 * showing, 1.0)
     spread = min(narrower * (below + above) / (2 * NORMAL_90), 1.0)
     if (stops := _stops(opinions, seen, prior, exp(time), spread)) is None:
         return _plain(opinions)
@@ -141,7 +142,7 @@ def _middle(
     below, above = [one[1] for one in times], [one[2] for one in times]
     narrower = _NARROWER
     if len(opinions) > FEW_POOLED:  # each has also allowed for how few its own trips are
-        narrower /= sqrt(1 + len(opinions) / sum([o.count for o in opinions]))
+        narrower /= sqrt(1 + len(opinions) / sum([2 * o.count for o in opinions]))
     return time, narrower * _reach(weights, below), narrower * _reach(weights, above)
 
 
