@@ -21,6 +21,37 @@ system whose inode numbers do not last. To spare the commonest case, a stamp tha
 vouches for a data folder that is not. A restored node does not suspend itself, since it would then not
 answer its own rider either.
 
+## A change that alters no byte
+
+The change time also moves with `chown`, `chmod`, an extended attribute, a new security label or a hard link. A container that sets
+its volume's owner at each start stopped sharing every time, and its router labelled answers for two minutes.
+
+We first looked for another field of `stat`. There is none. After `cp -a` over the same files, each has its old inode, a new change
+time and content that agrees with its note, just as after `chown`. The last row was built; the others fail on paper.
+
+| Option | Why not, or why |
+| --- | --- |
+| Ignore the change time on fog boxes | A restored box shares erased trips, and phones get relabelled too. |
+| Note the owner, mode and attributes as well | `chown` to the same owner changes none of them. |
+| The inode alone | A file system may give a removed folder's inodes to its copy. |
+| The inode and birth time | Misses a copy over the same files. |
+| A new file for each write | Needs room, and controls must work on a full disk. |
+| **A note that holds its own inode and birth time, and is renamed at each write** | A tool can write over a file only if it has the backup's name. So any restore makes a new file of the note. A rename needs no room. |
+
+The note has its folder's identity too, since a backup made of hard links has the very same note. A copy over the same files, with no
+control given since the backup, now goes on sharing, as it undid none. Python's `stat` has no birth time on Linux, so `statx` is called through
+`ctypes`. Where the file system has none, the change time is used as before. The tests have six harmless changes and five ways of restoring.
+
+`acknowledged` gets such a note too, which ends bug 582. Renaming it at each commit would make a plain copy of a busy node's folder fail on a
+vanished file, so it is renamed at most every 10 s, and at each upkeep and stop.
+
+## A disk image that is rolled back
+
+This is a limit. An image brings back every byte, name, inode and time, so the node is in exactly a state in which it was once right to share.
+Only something off that disk can tell. The clock cannot, as a phone that was switched off for a week looks the same. A hardware counter is not
+open to apps on most phones, and a virtual machine's goes back with its image. A counter at the hubs would cover a phone only while it reaches one
+that remembers it. Credentials on another disk do tell, through the stamp.
+
 ## Areas
 
 We could have kept the ids of an area's roads, but a wide area has thousands, and a new road beside the

@@ -14,12 +14,13 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from bench.node.store import BATCH, TODAY
+from bench.node.store import TODAY
 from hivewise.api.device import Erasure, Switches
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.observation import Observation
 from hivewise.node.store.store import Store
 
+BATCH = 250_000
 DAYS = 100
 FIRST = datetime.fromordinal(TODAY.toordinal() - DAYS)
 

@@ -1,6 +1,6 @@
 # 293. On a full disk, controls outgrew the room kept for them
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the clients and the store, as a lead
 
@@ -18,6 +18,8 @@ controls hold until a restart.
 
 **What failed.** No reserve covers every list of ids, so a larger one was not chosen. A reserve of one bit for each
 stored trip would cover the store that is in place, but no copy that takes its place. It was not tried.
+
+**Why it is a limit.** No fixed reserve holds a list of any length. The call fails with the cause, and a restart shares nothing.
 
 **Test.** `tests/store/test_rider_control.py::test_many_areas_leave_room_for_an_erase_on_a_full_disk`. The test after it
 is expected to fail.

@@ -1,6 +1,6 @@
 # 361. A missed erase was dropped if the map changed before it and after
 
-**Status:** partly fixed
+**Status:** limit
 
 **Found by:** the independent test of the store's and the clients' fixes
 
@@ -14,7 +14,7 @@ describes up to 10 segments and the five roads nearest its area, by which it is 
 
 **Cost.** Each sealed erase takes 4 KB, not 540 bytes, so that its size shows none of that.
 
-**What is left.** It is still dropped if the present map lacks one of its segments, has moved its area, or has changed
+**What that left.** It is still dropped if the present map lacks one of its segments, has moved its area, or has changed
 the roads of a longer list. A segment may be lacking if the store has all the listed roads just as the erase's map had
 them (421). Nothing is shared until the rider says so. Also, the promise is that an erase leaves only a
 40-bit hash, but a device whose store was ever lost or restored keeps the sealed filter. Both that and the promise to
@@ -23,6 +23,9 @@ later.
 
 **What failed.** Nothing.
 
-**Test.** `tests/store/test_restores.py::test_a_missed_erase_outlasts_new_maps_before_and_after_it` and the test after
-it. The area of `test_a_missed_erase_outlasts_a_new_origin` and `test_an_erase_on_a_restored_device_leaves_no_filter`
-are expected to fail, and so is `tests/store/test_known_limits.py::test_a_missed_erase_of_many_roads_outlasts_new_ids`.
+**The rest.** A missed erase is now a list of any number of permanent ids, with a checksum of each road's shape. It holds through
+every edition, and through a plain CSV's new ids, new origin and closed roads. Two limits stay: the sealed filter, and a road that
+only an unpublished CSV redrew while the store was away. Nothing is shared then. See [erases](../erases.md).
+
+**Test.** `tests/store/test_erasing.py::test_a_missed_erase_of_many_roads_outlasts_new_ids` and the tests after it.
+`tests/store/test_restores.py::test_an_erase_on_a_restored_device_leaves_no_filter` is expected to fail.

@@ -1,6 +1,6 @@
 # 515. Erasing a closed road by its old id also erased the road that has the id now
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the operator's tools
 
@@ -17,5 +17,7 @@ can be checked, and it takes both roads' trips later.
 
 **What failed.** Nothing.
 
-**Test.** `tests/store/test_map_changes.py::test_an_erase_by_an_id_that_names_two_roads_must_say_which`. The test after
-it, for a store that is away, is expected to fail.
+**The rest.** An erase now waits as a list of permanent ids. A set-aside road goes with it only if the store showed that it
+was meant. See [erases](../erases.md).
+
+**Test.** `tests/store/test_map_changes.py::test_an_erase_by_an_id_that_names_two_roads_must_say_which`, and the test after it.

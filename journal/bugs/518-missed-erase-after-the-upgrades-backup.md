@@ -1,6 +1,6 @@
 # 518. After a backup of 0.5.0 is restored, a newer store cannot read an erase that it missed
 
-**Status:** open
+**Status:** limit
 
 **Found by:** the independent test of the operator's tools
 
@@ -15,6 +15,9 @@ upgrade was put back, and offered that road after `control --share`. 0.5.0 does 
 
 **What failed.** A first key that is derived from the backup was considered, and not built. The folder's secret stays on
 the device, and its serial is a time that can be guessed. So whoever had the device could read every sealed filter.
+
+**Why it is a limit.** The two stores have nothing in common but the backup, and a key that follows from the backup hides nothing
+on a device that was restored from it.
 
 **Test.** `tests/store/test_restores.py::test_an_erase_after_restoring_an_earlier_releases_backup_reaches_a_newer_store`
 is expected to fail.

@@ -1,6 +1,6 @@
 # 546. The erase that a refusal advised took both roads, if they meet
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the last fixes to the store and to routes
 
@@ -16,11 +16,13 @@ If it holds none of them, it is refused.
 0.5.0 carried it out. If the store is away then, that road is spared. So are the set-aside trips of a road that was rebuilt with
 new junction ids at both ends, unless the area holds its former middle.
 
-**What is left.** A fork that shares a junction with the closed road, and lies close beside it, is taken for that road rebuilt. Both lose their trips, as in 0.5.0.
+**What that left.** A fork that shares a junction with the closed road, and lies close beside it, is taken for that road rebuilt. Both lose their trips, as in 0.5.0.
 
 **What failed.** Sparing the neighbour only while the other road had trips. The next test repeated the erase, or killed the node just after it, and lost them.
 The second rule took a parallel street for the closed road rebuilt, and judged a road's trips under its old and new ids apart. A further test found both.
 The third told a rebuilt road by whether any trips had moved to its id, which an erase or a rollback changes. It is now told by its junctions.
 
-**Test.** `tests/store/test_map_changes.py::test_an_area_round_a_closed_road_does_not_take_the_next_that_has_its_id`, and the nine after it.
-The one for a fork is expected to fail.
+**The rest.** The guess at which road was rebuilt is gone. Only a road between the same two junctions counts as the same, and the
+reply names a set-aside road that was spared but shares one. In a register no id names two roads. See [erases](../erases.md).
+
+**Test.** `tests/store/test_map_changes.py::test_such_an_erase_spares_a_fork_of_the_closed_road`, and the tests before it.

@@ -1,6 +1,6 @@
 # 582. A restore that skips equal files and keeps no times goes unseen
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the work on 580
 
@@ -8,10 +8,11 @@
 
 **Cause.** The controls stay original, and `acknowledged` looks as if the node had written it.
 
-**Fix.** None. Restore with `rsync -a`, or remove the folder first.
+**Fix.** `acknowledged` has a note whose name counts its writes. A crash leaves the note behind the file, and a restore leaves it ahead,
+or makes a new file of it. See [restores](../restores.md).
 
 **Cost.** None.
 
-**What failed.** Nothing was tried. A note of the change time of `acknowledged` would take a crash between the file and its note for a restore.
+**What failed.** A note of the change time of `acknowledged` would take a crash between the file and its note for a restore.
 
-**Test.** `tests/store/test_known_limits.py::test_an_erase_outlasts_a_restore_by_checksum`.
+**Test.** `tests/store/test_originals.py::test_a_restore_that_undid_only_trips_is_seen_too`.

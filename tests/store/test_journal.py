@@ -262,3 +262,13 @@ def test_a_commit_leaves_the_schemas_version_to_sqlite(store):
     before = store._database.select("PRAGMA schema_version")
     add(store, 55, segment=2)
     assert store._database.select("PRAGMA schema_version") == before
+
+
+def test_one_observation_usually_writes_one_block_beside_the_store_and_two_in_it(store, data):
+    def blocks(seconds):
+        before, files, after = killed_in(lambda: add(store, seconds), store, data)
+        starts = range(0, len(after), 4096)
+        changed = sum(before[at : at + 4096] != after[at : at + 4096] for at in starts)
+        return -(-len(files[SPARE]) // 4096), changed
+
+    assert sorted(blocks(50.5 + n) for n in range(20))[10] == (1, 2)
