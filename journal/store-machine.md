@@ -17,11 +17,12 @@ and join roads, renumbered CSV maps, holidays, `chown`, copies, and restores of 
 forked process that is killed before a random call to the disk. After each step the rows must equal a plain list, no file may have an erased id, and every
 published time must fit its own road's rows. Slices have 7 rows, so most erases take several.
 
-It found two faults, both in erases that a store had missed:
+It found three faults, all in erases:
 
 | Fault | Mend |
 | --- | --- |
-| An area was read on the map under which the store came back. If its road had been joined to another by then, the other's trips went too. | An erase lists its area's roads when it is given. |
+| A missed erase's area was read on the map under which the store came back. If its road had been joined to another by then, the other's trips went too. | An erase lists its area's roads when it is given. |
+| A road was split and joined again, and so had a twin of its shape. An erase of the first took both. | Shapes count only where there are no permanent ids. |
 | An erase was sealed, and a kill came before the controls had it. A later restore carried it out. | A start removes such a file. |
 
 Most of its alarms were the list's own errors. A restore over the same files keeps sealed erases, so it may rightly erase more than the backup knew of.

@@ -184,3 +184,25 @@ def test_an_erase_that_release_0_6_sealed_is_carried_out(
     monkeypatch.setattr(erased_roads, "for_any_store", lambda *_: sealed)
     renumbered = CityMap(replace(road, segment=road.segment + raised) for road in roads)
     assert offered(returns(city, renumbered, ids=[])) == {2 + raised}
+
+
+def test_an_erase_spares_a_later_road_of_the_same_shape(store, city):
+    first, *others = city.segments.values()
+    store.set_map(rebuilt := revise(city, [replace(first, segment=100), *others]))
+    add(store, 55, 60, 65, segment=100)
+    store.set_map(revise(rebuilt, others))
+    assert erase(store, segments=[1]) == Erased(35)
+
+
+def test_an_erase_that_a_kill_kept_from_the_controls_is_not_kept_sealed(
+    store, start, stop, data, monkeypatch
+):
+    stop()
+    replace_store(data)
+    store = start()
+    with monkeypatch.context() as killed, pytest.raises(ZeroDivisionError):
+        killed.setattr(store._controls, "change", lambda _: 1 / 0)
+        erase(store, segments=[1])
+    [sealed] = data.glob("erasure.*")
+    start()
+    assert not sealed.exists()

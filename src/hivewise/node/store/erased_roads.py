@@ -130,7 +130,7 @@ def roads_of(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey] | None:
         if key in listed and (not row or listed[key] in (0, crc32(msgpack.encode(row.road)))):
             keys.add(key)
         has_shape = row and not marks.isdisjoint(map(_mark, (row.road, row.seen.road)))
-        if has_shape and not (told and roads.counts_for(key) == (roads.now(key),)):
+        if has_shape and (not told or roads.now(key) is None):
             keys.add(key)
     return keys
 

@@ -242,11 +242,6 @@ class Store:
             for segment, contexts in sorted(known.items())
         ]
 
-    def history_of(self, context: Context) -> bytes:
-        """The trips behind a context's published figures. Any thread may call this."""
-        cell = self._stored.model.cells.get(context)
-        return b"" if cell is None else cell.history
-
     def withheld_model(self, context: Context) -> Snapshot | None:
         """Of a withheld road, that one context or the nearest known. Any thread may call this."""
         model, (segment, slot) = self._stored.model, split(context)
