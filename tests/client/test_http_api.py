@@ -117,7 +117,7 @@ async def test_a_batch_is_stored_whole_or_not_at_all_and_a_retry_is_harmless(box
 async def test_a_full_disk_refuses_observations_while_questions_are_answered(box, monkeypatch):
     node, client = box
 
-    def full(_):
+    def full(*_):
         raise StoreUnwritable("the disk is full")
 
     with monkeypatch.context() as patch:
