@@ -20,7 +20,7 @@ a second for 600 s. One simulated run each, scored whole, in percent. No promise
 hivewise lab generate asleep world && hivewise lab simulate world --out run && hivewise lab check run
 ```
 
-Of 2,446 routes, 0.0% were whole. On mobile links a phone's radio was on for 14.7% of the time, though
+Of 2,446 routes, with a mean of 49 legs, one was whole. On mobile links a phone's radio was on for 14.7% of the time, though
 the phone ran for 5%. No label was missing, even by the full rule, which this router does not promise.
 An earlier study, with a world of its own, found a fleet share of 31%. Compare routers only on one world.
 
