@@ -24,6 +24,7 @@ IN_CHARGE: Final = 16
 FIRST_LISTED: Final = 32
 NOTHING: Final[Range] = (0, 0)
 EVERYTHING: Final[Range] = (0, ZONES)
+_STRIDES: Final = 1024
 _GOLDEN: Final = 0x9E3779B9
 
 
@@ -175,10 +176,12 @@ class Ring:
         zones = self.zones
         after = bisect_left(zones, place_of(seat), key=self.place_of.__getitem__) % len(zones)
         before, most = after, len(zones)
-        while after - before < most and seat in self.keepers(zones[after % most]):
-            after += 1
-        while after - before < most and seat in self.keepers(zones[(before - 1) % most]):
-            before -= 1
+        for step in (most // _STRIDES + 1, 1):  # a large map has too many zones to try each
+            room = most - step
+            while after - before <= room and seat in self.keepers(zones[(after + step - 1) % most]):
+                after += step
+            while after - before <= room and seat in self.keepers(zones[(before - step) % most]):
+                before -= step
         if after - before == most:
             return EVERYTHING
         return NOTHING if after == before else (zones[before % most], zones[after % most])
