@@ -28,6 +28,7 @@ from hivewise.node.config import load_config
 from hivewise.node.hooks import Arrive, Carry, Hooks
 from hivewise.node.http import openapi
 from hivewise.node.runtime import assembly as runtime
+from hivewise.node.store.trip import name_of
 from hivewise.routing.interface import Router, RouterFactory
 
 SNAPSHOT: Final = signal.SIGUSR1
@@ -119,7 +120,7 @@ class _LabHooks(Hooks):
 
     def acknowledged(self, observations: Sequence[Observation]) -> None:
         self._recorder.acknowledged(
-            ((o.id, o.context_in(USUAL)) for o in observations),
+            ((o.id and name_of(o.source, o.id), o.context_in(USUAL)) for o in observations),
             (crc32(f"{o.wall_time} {float(o.seconds)}".encode()) for o in observations),
         )
 
