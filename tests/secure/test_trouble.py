@@ -71,7 +71,7 @@ def test_a_caller_of_version_1_is_named_and_shown_this_version(network, fog):
     its_knock = b"HW\x01\x01" + bytes(8 + 16)
     fog.wire.receive(its_knock, OLD_NODE)
     ((reply, _, _),) = network.sent
-    assert reply[:3] == b"HW\x04" and len(reply) <= len(its_knock)
+    assert reply[:3] == b"HW\x05" and len(reply) <= len(its_knock)
     assert warned(fog, "it speaks 1, and this node 4")
 
 
@@ -79,7 +79,7 @@ def test_a_hub_of_version_1_is_named(network, phone):
     phone.wire.dial(OLD_NODE)
     network.run(0.4)
     (hello, _, _), (knock, _, _) = network.sent
-    assert hello[:3] == b"HW\x04" and (knock[:4], len(knock)) == (b"HW\x01\x01", 28)
+    assert hello[:3] == b"HW\x05" and (knock[:4], len(knock)) == (b"HW\x01\x01", 28)
     phone.wire.receive(b"HW\x01\x02" + knock[4:12] + bytes(16), OLD_NODE)
     assert phone.failed == [OLD_NODE] and warned(phone, "it speaks 1")
     network.run(601)
