@@ -32,8 +32,8 @@ _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
 _SPARE_S: Final = 0.12
 """With less time left, an answer in hand waits for no opinion."""
-_SHUNNED_S: Final = 3.0
-"""No question waits for an expert that has missed an ask this lately."""
+_RETRY_S: Final = 2.0
+"""Between asks of an expert that keeps missing them."""
 _RENEW_FROM: Final = 0.7
 """An answer that is repeated this far into its second is asked for again, before anyone waits."""
 _TIE: Final = 0.98
@@ -174,9 +174,7 @@ class Consulting:
         for offer in unheard if now < query.deadline else ():
             if have >= _TIE * offer.confidence:
                 break
-            if offer.held.failed_at > -inf:  # whether it is back is found out with nobody waiting
-                if now >= offer.held.failed_at + _SHUNNED_S * (offer.held.failures > 1):
-                    self._fetch_aside(query, offer)
+            if self._is_lost(query, offer):
                 continue
             fetching = live.fetching.get(offer)
             if fetching is None and all(one.node != offer.node for one in query.asked):
@@ -201,7 +199,7 @@ class Consulting:
     ) -> float:
         now, again_at = self._agenda.now, inf
         for offer in leading if unheard and not self._agenda.behind else ():
-            if offer in unheard and offer.held.failed_at == -inf and not self._stands(table, offer):
+            if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
                 self._fetch_aside(query, offer)
                 if (fetching := self._live.fetching.get(offer)) is not None:
                     until = min(fetching.began_at + _SLOW_S, query.deadline - _SPARE_S)
@@ -209,6 +207,13 @@ class Consulting:
                         query.wait_for(offer, fetching.waiting)
                         again_at = min(again_at, until)
         return again_at
+
+    def _is_lost(self, query: Query, offer: Offer) -> bool:
+        """Whether it missed its last ask. If so it is tried again, but no question waits."""
+        held = offer.held
+        if -inf < held.failed_at <= self._agenda.now - _RETRY_S * (held.failures > 1):
+            self._fetch_aside(query, offer)
+        return held.failed_at > -inf
 
     def _fetch_aside(self, query: Query, offer: Offer) -> None:
         """An ask that is no part of the question."""

@@ -146,7 +146,10 @@ class Ways:
 
     def may_vouch(self, seat: int) -> bool:
         """False for a hub that is young, or has been away."""
-        return self._hearing.was_with(seat, self._agenda.now, self._agenda.now)
+        now, hearing = self._agenda.now, self._hearing
+        if seat == self._mesh.seat:
+            return hearing.is_steady(now)
+        return hearing.was_with(seat, now, now)
 
     def was_unsure(self, seat: int, zone: int) -> None:
         self._unsure_until[seat, zone] = self._agenda.now + _UNSURE_S
