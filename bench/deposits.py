@@ -13,13 +13,16 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from random import Random
 
 from bench.schedules import Game, account, summary, trace
 from hivewise.deposits.peer import Peer
 from hivewise.lab.check import check_run
 from hivewise.lab.sim.city import City
+from hivewise.lab.sim.faults import Fault
 from hivewise.lab.sim.schedules import Schedule
 from hivewise.lab.sim.simulate import simulate
 from hivewise.routing.peer import Peer as OldPeer
@@ -38,17 +41,33 @@ def play_world(args: argparse.Namespace) -> int:
     return int(any(report["violations"].values()))
 
 
+def with_sleep(schedule: Schedule) -> Schedule:
+    """Every phone that is no hub also sleeps, for up to two minutes at a time."""
+    random, faults = Random(f"sleep {schedule.seed}"), list(schedule.faults)
+    end_s = max(fault.end_s for fault in faults)
+    for name in [device.name for device in schedule.devices if not device.dialable]:
+        at_s = random.uniform(1, 30)
+        while at_s < end_s - 1:
+            nap = Fault("pause", at_s, min(random.uniform(5, 120), end_s - at_s), (name,)).rounded()
+            if not any(name in other.names and nap.clashes(other) for other in faults):
+                faults.append(nap)
+            at_s = nap.end_s + random.uniform(2, 30)
+    return replace(schedule, faults=sorted(faults, key=lambda fault: fault.at_s))
+
+
 def play_schedule(args: argparse.Namespace, schedule: Schedule) -> Game:
     def watch(city: City) -> None:
         city.revokes_on_wipe = True  # as enrolling a device with a new key does
+        for device in city.network.devices if args.sleep else ():
+            device.wall_ahead_s = Random(f"{schedule.seed} {device.name}").uniform(-9e3, 9e3)
         if args.trace:
             trace(*args.trace, city)
 
-    began = time.process_time()
+    began, played = time.process_time(), with_sleep(schedule) if args.sleep else schedule
     with tempfile.TemporaryDirectory() as scratch:
         folder = args.keep / str(schedule.seed) if args.keep else Path(scratch)
         try:
-            wrong, known = schedule.verdict(schedule.play(folder, Peer, watch, args.deposit_s))
+            wrong, known = played.verdict(played.play(folder, Peer, watch, args.deposit_s))
         except Exception as error:
             if args.keep:
                 raise
@@ -82,6 +101,7 @@ def main() -> int:
     schedules.add_argument("first", type=int, help="the first seed")
     schedules.add_argument("count", type=int, nargs="?", default=1)
     schedules.add_argument("--most-boxes", type=int, default=sys.maxsize)
+    schedules.add_argument("--sleep", action="store_true", help="add sleep, and reset all clocks")
     schedules.add_argument("--trace", type=float, nargs=2, metavar=("FROM_S", "TO_S"))
     for command in world, schedules:
         command.add_argument("--deposit-s", type=int, default=LEASE_S)

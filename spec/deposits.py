@@ -17,7 +17,7 @@ def tables(*lists: str, hubs: int, faults: tuple[str, ...] = _DISKS, **more: Any
 
 
 def witnesses(witness: str) -> dict[str, Any]:
-    return {"witness": witness, "hubs": 9, "periods": {"window": 10, "ACTIVE_S": 10}}
+    return {"witness": witness, "hubs": 9, "periods": {"window": 20, "ACTIVE_S": 10}}
 
 
 _TWO, _THREE = tables("01", hubs=6, serve_s=20), tables("012", hubs=6)
@@ -81,14 +81,15 @@ CLAUSES: dict[str, tuple[type, Without, dict[str, Any]]] = {
     ),
     "nor does a hub that was too busy": (Witnesses, Without("if shut:", "if False:"), _KEEPER),
     "nor does a new keeper": (Witnesses, Without("and seasoned ", ""), _KEEPER),
-    "a break matters for two minutes": (Witnesses, Without("now - TRUST_S", "now - 9"), _KEEPER),
+    "a break matters for a while": (Witnesses, Without("(now - TRUST_S", "(now - 9"), _KEEPER),
     "each relay is a witness": (Witnesses, Without(step="relays"), _RELAY),
     "a witness has not been away": (
-        Witnesses, Without("_matters(self._back_at.get(seat, inf),", "_matters(-inf,"), _RELAY,
+        Witnesses, Without("if came and ", "if "), _RELAY,
     ),
-    "a witness had not left": (Witnesses, Without("return stayed and ", "return "), _ASKER),
+    "a witness had not left": (Witnesses, Without("lost_at >= until", "inf >= until"), _ASKER),
+    "it was there from the start": (Witnesses, Without("<= since or", "<= until or"), _ASKER),
     "an asker names the hubs that it relied on": (
-        Witnesses, Without("self._witnesses[seat] = now", "pass"), _ASKER,
+        Witnesses, Without("if now <= self.active_until:", "if False:"), _ASKER,
     ),
     "an asker that heard no hub labels": (
         Witnesses, Without("self._doubt_at = until", "pass"), _ASKER,

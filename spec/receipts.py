@@ -62,10 +62,18 @@ class Box:
     def gives_receipt(self, listed: tuple[int, ...], saved: tuple[int, ...]) -> bool:
         return self.hearing.may_give_receipt(list(listed), list(saved), self.now)
 
-    def vouches(self, witnesses: tuple[tuple[int, float], ...]) -> bool:
+    def vouches(self, witnesses: tuple[tuple[int, float, float], ...]) -> bool:
         hearing, now = self.hearing, self.now
-        together = all(hearing.was_with(seat, now - ago_s, now) for seat, ago_s in witnesses)
+        together = all(hearing.was_with(seat, now - a, now - b, now) for seat, a, b in witnesses)
         return together and self.standing.vouches(hearing, now)
+
+
+class Giver(Box):
+    def key(self) -> tuple:
+        """Of another hub's stays, a receipt depends only on when the latest ended."""
+        hearing = self.hearing
+        ends = {seat: stays[-1][1] for seat, stays in hearing._stays.items()}
+        return ends, hearing.most_at, hearing._most_since
 
 
 def shares(rule: Rule, count: int, hubs: int) -> tuple[bool, bool]:
@@ -213,7 +221,7 @@ class Races:
         receipt_age_s: int = -1
 
     def __init__(self, rule: Rule) -> None:
-        boxes = Box(rule, watched=False), Box(rule)
+        boxes = Box(rule, watched=False), Giver(rule)
         for box in boxes:
             box.run(2 * GRACE_S, 0b11, True, True)
         self.keeper, self.giver = (Machine(box, GRACE_S - 3) for box in boxes)

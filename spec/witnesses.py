@@ -1,13 +1,14 @@
 """What a keeper knows of the offers that have no receipt, by `deposits/rule.py`."""
 
 from itertools import product
+from math import inf
 from typing import NamedTuple
 
 from spec.machines import Machine
 from spec.receipts import Box, shares
 from spec.shipped import GRACE_S, RULE, Rule
 
-KEEPER, RELAY, OTHER = range(3)
+KEEPER, RELAY = range(2)
 
 
 class Asker:
@@ -37,14 +38,15 @@ class Asker:
         doubtful = self.rule.takes("wiped asker") if wiped else self.where.is_doubtful(self.now)
         self.where = self.rule.Whereabouts(self.now, doubtful)
 
-    def witnesses(self) -> tuple[tuple[int, float], ...] | None:
+    def witnesses(self) -> tuple[tuple[int, float, float], ...] | None:
         """None if it labels whatever the keeper says."""
-        ages = [(seat, self.now - at) for seat, at in self.where.witnesses(self.now).items()]
+        relied = self.where.witnesses(self.now).items()
+        ages = [(seat, self.now - since, self.now - until) for seat, (since, until) in relied]
         return None if self.where.is_lost(self.now) else tuple(ages)
 
 
 class Witnesses:
-    """A keeper, a relay, another hub and an asker, on any two sides, a grace at a time. An expert
+    """A keeper, another hub and an asker, on any two sides, a grace at a time. An expert
     with no receipt stands beside one of them, the `witness`, whenever it likes.
 
     The claim: for two minutes after that, a reply with no label is from a keeper with the offer.
@@ -62,15 +64,15 @@ class Witnesses:
 
     def __init__(self, rule: Rule, witness: str, hubs: int) -> None:
         self.rule, self.witness, first = rule, witness, Box(rule)
-        first.run(int(rule.TRUST_S) + GRACE_S, 0b111, True, True)
+        first.run(int(rule.TRUST_S) + GRACE_S, 0b11, True, True)
         self.keeper, self.asker = Machine(first, rule.TRUST_S), Machine(Asker(rule), rule.TRUST_S)
         self.start = self.State(self.keeper.start, self.asker.start)
         steps = set()
-        for near, others in product((0b001, 0b011, 0b101, 0b111), range(hubs - 2)):
+        for near, others in product((0b01, 0b11), range(hubs - 1)):
             count = near.bit_count() + others
             (third, most), far_most = shares(rule, count, hubs), shares(rule, hubs - count, hubs)[1]
-            ours = [(seat, most) for seat in range(3) if near >> seat & 1]
-            theirs = [(seat, far_most) for seat in range(3) if not near >> seat & 1]
+            ours = [(seat, most) for seat in (KEEPER, RELAY) if near >> seat & 1]
+            theirs = [(seat, far_most) for seat in (KEEPER, RELAY) if not near >> seat & 1]
             # Whom the asker hears, and whether an expert there may be out of the keeper's reach.
             places = [(None, False)]
             if witness == "asker":
@@ -93,7 +95,7 @@ class Witnesses:
             for shut in (False, True)[: 1 + (self.witness == "keeper")]:
                 ran = keeper.do(s.keeper, "run", GRACE_S, near, third, False, shut)
                 owed_s = window_s if hidden or shut else max(s.owed_s - GRACE_S, -1)
-                event = f"with the keeper {near:03b}, {third=}, {shut=}; the asker hears {heard}"
+                event = f"with the keeper {near:02b}, {third=}, {shut=}; the asker hears {heard}"
                 yield event, self.State(keeper.do(ran, "make_whole"), moved, owed_s)
         if self.witness == "asker":
             for event, wiped in ("the asker restarts", False), ("the asker is wiped", True):
@@ -106,5 +108,5 @@ class Witnesses:
         witnesses = self.asker.ask(s.asker, "witnesses")
         if s.owed_s < 0 or witnesses is None:
             return False
-        relays = ((RELAY, 0.0),) * (self.witness == "relay" and self.rule.takes("relays"))
+        relays = ((RELAY, inf, 0.0),) * (self.witness == "relay" and self.rule.takes("relays"))
         return self.keeper.ask(s.keeper, "vouches", (*witnesses, *relays))

@@ -130,3 +130,10 @@ def test_new_boxes_take_over_sleepers_with_their_zones():
     holders = [box for box in town.all_boxes if town.status(box).gauges["records_kept"]]
     assert holders == town.keepers() != town.all_boxes[:4]
     assert not any(town.status(box).gauges["zones_catching_up"] for box in town.all_boxes)
+
+
+def test_a_retired_box_that_runs_on_is_not_taken_for_another_side():
+    town = Town()
+    town.run(10)
+    town.retire(town.others()[0], via=town.keepers()[0])
+    assert town.said_for(20) == {("ann", None)}

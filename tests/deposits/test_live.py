@@ -57,6 +57,7 @@ def test_a_short_hop_limit_is_kept_and_named(hop_limit):
 def test_a_willing_phone_serves_a_side_with_no_box_and_holds_no_figures():
     town = Town(4)
     town.phone("van")
+    town.rider("dan")
     town.settle()
     town.said_for(12, asker="bob")
     town.said_for(3)
@@ -70,3 +71,18 @@ def test_a_willing_phone_serves_a_side_with_no_box_and_holds_no_figures():
     town.run(5)
     town.pause("bob")
     assert town.ask("cat", ROAD).outcome.consensus.experts == 2
+    assert town.said_for(10, asker="dan") == {("ann", None)}
+
+
+def test_a_phone_that_falls_asleep_beside_a_volunteer_keeps_its_deposit():
+    town = Town(4)
+    town.phone("van")
+    town.settle()
+    town.said_for(12, asker="ann")
+    heal = town.partition("van", "ann")
+    town.said_for(12, asker="ann")
+    assert town.status("van").gauges["records_kept"] == 1
+    town.pause("ann")
+    heal()
+    town.run_until(lambda: town.status("van").role == "leaf", 15)
+    assert town.says() == ("ann", None)

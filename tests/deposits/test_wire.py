@@ -19,9 +19,11 @@ STOPS = Stops(0.25, 30.0, 10.0, 50.0, 0.125)
 TURN = Turn(8, Figures(70.0, 50.0, 90.0, 0.25, 3, 0.5, -0.5, STOPS))
 ESTIMATE = Estimate(60.0, 45.0, 80.0, 0.75, 12, 0.0625, -1.0, STOPS, (TURN,), True)
 ANSWER, ITEM = Answer("~a1", 77, ESTIMATE), m.Item(7, 288, 77, ESTIMATE)
-RECORD = m.Record(5, "~a1", b"sealseal", 9, [ITEM], [(7, 33, 500)], [32, 33], 4, [(6, [ITEM])], 2)
+RECORD = m.Record(5, "~a1", b"sealseal", 9, [ITEM], [(7, 33, 500)], [32], 4, [(6, [ITEM])], 2, 3)
 ATTEMPT = m.Attempt(4, 1, 36)
-QUESTION = m.Question(1, 300, 1, 99, 7, 288, 8, 3, 2, 739990, 9, [(34, 5)], ANSWER, True, ATTEMPT)
+QUESTION = m.Question(
+    1, 300, 1, 99, 7, 288, 8, 3, 2, 739990, 9, [(34, 6, 5)], ANSWER, True, ATTEMPT
+)
 POOL = Consensus(61.0, 44.0, 82.0, 3, STOPS, True, 30, True, True)
 REPLY = m.Reply(
     *(1, 20, 3, ANSWER, "disputed", "f1", ["f2"], 4, True, POOL, 800, 2),
@@ -39,7 +41,7 @@ SAMPLES = [
     m.Ping(1),
     m.Pong(1, 20, 3),
     m.KeeperSilent(1),
-    m.Route(1, 300, 1, 99, [(7, 288, 9)], 8, 3, 2, 739990, [(34, 5)], [(0, ANSWER)], ATTEMPT),
+    m.Route(1, 300, 1, 99, [(7, 288, 9)], 8, 3, 2, 739990, [(34, 6, 5)], [(0, ANSWER)], ATTEMPT),
     m.Replies([REPLY]),
     m.Early(5000, QUESTION, bytes(4)),
     m.Copy(1, 5, 2, 3, [(RECORD, 1000)], 4, True),

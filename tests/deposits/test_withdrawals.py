@@ -1,9 +1,11 @@
 """A rider takes her answers back, and nothing revives them."""
 
 import struct
+from dataclasses import replace
 
 import pytest
 
+from hivewise.deposits.records import LIVE_S
 from hivewise.pki.identity import key_mark
 from tests.deposits.town import LEASE_S, ROAD, Town
 
@@ -96,3 +98,20 @@ def test_a_restored_phone_overrules_what_it_deposited_after_the_backup():
     town.restore("ann", backup)
     town.until_receipt("ann")
     assert town.ask("cat", ROAD).outcome.answer.estimate.confidence == 0.8
+
+
+@pytest.mark.long
+def test_a_rider_who_turns_deposits_off_takes_them_back_for_their_whole_lease():
+    town = Town(4)
+    town.kill("f3")
+    ann = town.devices["ann"]
+    ann.settings = replace(ann.settings, live=True)
+    town.start("ann")
+    town.run(10)
+    assert town.says("f0") == ("ann", None) and not town.ask("f0", ROAD).outcome.deposited
+    town.kill("ann")
+    town.run(LIVE_S)
+    town.start("f3")
+    town.run(10)
+    assert (town.says("f0"), town.says("f3")[0]) == (("bob", None), "bob")
+    assert ANNS_FIGURE not in town.disks()

@@ -10,6 +10,8 @@ from hashlib import blake2s
 from math import inf
 from typing import Final
 
+from msgspec.structs import replace
+
 from hivewise.deposits import saved
 from hivewise.deposits.asking import Expert
 from hivewise.deposits.clock import AGREED_S
@@ -40,7 +42,7 @@ class Own:
     def __init__(self, key: bytes, zone: int) -> None:
         secret = int.from_bytes(blake2s(b"lease %d" % zone, key=key, digest_size=8).digest())
         # Numbers and expiries are on keepers' disks. If they agreed, they would join the aliases.
-        self.shift, self.share = secret >> 24, 0.8 + 0.15 * (secret & 0xFFFF) / 0xFFFF
+        self.shift, self.share = secret >> 24, 0.8 + 0.15 * (secret & 0xFFFFFF) / 0xFFFFFF
         self.contexts: set[Context] = set()
         self.digest = -1
         self.number = 0
@@ -192,8 +194,6 @@ class Depositing:
         # The clock puts it above the records of a later life than this disk remembers.
         number = own.number = max(own.number + 1, int((now + self._ahead_s) * 1000) + own.shift)
         lasts_s = own.share * (lease_s or LIVE_S)
-        if not (lease_s and items):  # it must outlast every deposit that it replaces
-            lasts_s = max(lasts_s, own.shared_until - now)
         if not own.safe:
             self.unsettled.add(zone)  # a renewal has gone unanswered
         own.tries = dict([*own.tries.items(), (number, (now, lasts_s))][-_TRIES_KEPT:])
@@ -204,11 +204,12 @@ class Depositing:
             self._host.observer.deposited(zone)
         node = self._expert.name_in(zone)
         seal = seal_of(key_mark(self._host.settings.alias_key), zone)
-        if lease_s or not items:
-            edition = self._host.city.edition
-            return Record(zone, node, seal, number, items, edition=edition), in_ms(lasts_s)
-        offers = [(i.segment, i.slot, round(i.estimate.confidence * 1000)) for i in items]
-        return Record(zone, node, seal, number, [], offers, homes, own.digest), in_ms(lasts_s)
+        edition, after_ms = self._host.city.edition, in_ms(own.shared_until - now - lasts_s)
+        record = Record(zone, node, seal, number, items, edition=edition, after_ms=after_ms)
+        if items and not lease_s:
+            offers = [(i.segment, i.slot, round(i.estimate.confidence * 1000)) for i in items]
+            record = replace(record, items=[], offers=offers, homes=homes, digest=own.digest)
+        return record, in_ms(lasts_s) + after_ms
 
     def entry_changed(self) -> None:
         self._resend_within(_SOONEST_S)
@@ -270,7 +271,7 @@ class Depositing:
         self.unsettled.discard(zone)
         lease_s = 0.0 if self._terms is None else self._terms[0]
         if self._host.observer is not None:
-            kept_s = min(lasts_s, lease_s or LIVE_S) - min(AGREED_S, lasts_s / 20)
+            kept_s = lasts_s - min(AGREED_S, lasts_s / 20)
             self._host.observer.receipted(zone, now - sent_at, sent_at + kept_s - now)
         if not own.contexts:
             del self.zones[zone]

@@ -118,9 +118,11 @@ class Record(Part, frozen=True):
     digest: Count = 0
     """It changes whenever any of those answers does."""
     coming: list[tuple[Milliseconds, list[Item]]] = []
-    """Items that take over at coming midnights, each when so much of the lease is left."""
+    """Items that take over at coming midnights, each when so much of its time is left."""
     edition: Count = 0
     """Whose calendar dated the device's trips."""
+    after_ms: Milliseconds = 0
+    """For this last part of its time it is only a withdrawal. It must outlast all it replaces."""
 
 
 Leased: TypeAlias = tuple[Record, Milliseconds]
@@ -175,8 +177,8 @@ class Response(Message):
     held_ms: Milliseconds = 0
 
 
-Witnesses: TypeAlias = list[tuple[Seat, Milliseconds]]
-"""Hubs that the asker has had to rely on, each with how long ago that ended."""
+Witnesses: TypeAlias = list[tuple[Seat, Milliseconds, Milliseconds]]
+"""Hubs that the asker has had to rely on, each with how long ago that began and ended."""
 
 
 class Attempt(Part, frozen=True):

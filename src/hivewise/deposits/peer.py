@@ -93,8 +93,8 @@ class Peer:
             return
         memory = self.role.memory()
         self.role.stop()
-        for link in [link for link in links.all.values() if link.session.role != "phone"]:
-            links.close(link)  # hubs greet each other in their own way
+        for link in [link for link in links.all.values() if link.member or not link.hello]:
+            links.close(link)  # as a phone it has ignored the first word between hubs
         key = b"" if settings.kind == "fog" else settings.alias_key
         term = 0 if seat >= FIRST_LISTED else 1
         own = Member(seat, term, settings.name, 0, settings.address, settings.capacity, key)

@@ -73,8 +73,8 @@ class Hearing:
         """When `init` was called, and when it last heard two thirds of the hubs."""
         self.present = 0
         self._most_since = self._shut_at = self._seen_at = now
-        self._back_at: dict[int, float] = {}
-        self._lost_at: dict[int, float] = {}
+        self._stays: dict[int, tuple[tuple[float, float], ...]] = {}
+        """For each seat, from when to when it has lately been present. The latest is last."""
 
     def see(self, now: float, present: int, third_at: float, most_at: float, shut: bool) -> None:
         """The times are when it last heard over a third, none of whom had a newer list, and two
@@ -95,27 +95,28 @@ class Hearing:
 
     def _meet(self, present: int, now: float) -> None:
         for seat in seats_in(present ^ self.present):
-            if present >> seat & 1:
-                self.met_anew(seat, now)
-                self._lost_at.pop(seat, None)
-            else:
-                self._lost_at[seat] = now
+            stays = [stay for stay in self._stays.get(seat, ()) if stay[1] > now - TRUST_S]
+            stays.append((now, inf) if present >> seat & 1 else (stays.pop()[0], now))
+            self._stays[seat] = tuple(stays)
         self.present = present
-
-    def met_anew(self, seat: int, now: float) -> None:
-        self._back_at[seat] = now
 
     def is_steady(self, now: float) -> bool:
         mended_at = max(self.spell.began_at, self._shut_at)
         return self.spell.lasts(now) and not _matters(mended_at, self.born_at, now)
 
-    def was_with(self, seat: int, until: float, now: float) -> bool:
-        """Whether that hub was on this side for all the time that matters, up to `until`."""
-        stayed = self._lost_at.get(seat, inf) >= until + PRESENT_S - EPOCH_S
-        return stayed and not _matters(self._back_at.get(seat, inf), self.born_at, now)
+    def was_with(self, seat: int, since: float, until: float, now: float) -> bool:
+        """Whether that hub was on this side between those times, as far as they still matter."""
+        for back_at, lost_at in self._stays.get(seat, ()):
+            came = back_at <= since or not _matters(back_at, self.born_at, now)
+            if came and lost_at >= until + PRESENT_S - EPOCH_S:  # an absence is noticed late
+                return True
+        return False
+
+    def has_been_with(self, seat: int, now: float) -> bool:
+        return self.was_with(seat, -inf, now, now)
 
     def awaits(self, seat: int, now: float) -> bool:
-        return seat in self._back_at and now < self._lost_at.get(seat, inf) + AWAITED_S
+        return seat in self._stays and now < self._stays[seat][-1][1] + AWAITED_S
 
     def may_give_receipt(self, listed: list[int], saved: list[int], now: float) -> bool:
         """`listed` are the zone's keepers by the list, and `saved` have the change on disk."""
@@ -188,7 +189,7 @@ class Whereabouts:
         self.born_at = self.active_until = -inf
         self._placed_at = now
         self._doubt_at = now if doubtful else -inf
-        self._witnesses: dict[int, float] = {}
+        self._witnesses: dict[int, tuple[float, float]] = {}
 
     def asked(self, now: float) -> None:
         if now > self.active_until:
@@ -214,13 +215,13 @@ class Whereabouts:
         """A hub is in reach that may be on a side of its own."""
         self.heard_most(now, now)
         if now <= self.active_until:
-            self._witnesses[seat] = now
+            self._witnesses[seat] = self.witnesses(now).get(seat, (now, now))[0], now
 
-    def witnesses(self, now: float) -> dict[int, float]:
-        """Each hub that it has had to rely on, and until when."""
+    def witnesses(self, now: float) -> dict[int, tuple[float, float]]:
+        """Each hub that it has had to rely on, from when to when."""
         if self._witnesses:
             relied = self._witnesses.items()
-            self._witnesses = {s: at for s, at in relied if _matters(at, self.born_at, now)}
+            self._witnesses = {s: at for s, at in relied if _matters(at[1], self.born_at, now)}
         return self._witnesses
 
     def is_lost(self, now: float) -> bool:

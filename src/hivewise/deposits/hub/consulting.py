@@ -163,7 +163,7 @@ class Consulting:
         """Whether a live expert's last answer may still be pooled."""
         now = self._agenda.now
         watched = offer.asked_at > offer.held.failed_at and table.standing.is_whole(now)
-        watched &= any(self._hearing.was_with(home, now, now) for home in offer.held.record.homes)
+        watched &= any(self._hearing.has_been_with(home, now) for home in offer.held.record.homes)
         return watched or now < offer.asked_at + OPINION_S
 
     # Live experts
@@ -260,6 +260,8 @@ class Consulting:
 
     def _vouches(self, query: Query, table: Table) -> bool:
         now, hearing = self._agenda.now, self._hearing
-        witnesses = [*[(seat, 0) for seat in query.relays], *query.question.witnesses]
-        together = all(hearing.was_with(seat, now - ms / 1000, now) for seat, ms in witnesses)
-        return together and table.standing.vouches(hearing, now)
+        for seat, since_ms, until_ms in query.question.witnesses:
+            if not hearing.was_with(seat, now - since_ms / 1000, now - until_ms / 1000, now):
+                return False
+        relayed = all(hearing.has_been_with(seat, now) for seat in query.relays)
+        return relayed and table.standing.vouches(hearing, now)

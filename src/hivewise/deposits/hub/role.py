@@ -66,7 +66,7 @@ class Hub:
         self._speaks: dict[Neighbour, h.Speaks] = {}
         self._direct: set[Neighbour] = set()
         self._memory, self._saved = memory, (-1, False)
-        self._placed_for = -1
+        self._placed_for, self._shut = -1, False
         self._seen_at = self._review_at = self._sweep_at = self._report_at = -inf
         self._alone_at, self._retire_at = now, inf
         self._timer: Timer = host.agenda.at(now, self._tick)
@@ -75,6 +75,8 @@ class Hub:
         """Once it is the links' role."""
         self._parts.depositing.on_change = self._deposit
         self._parts.links.greet_all()
+        for link in self._parts.links.all.values():
+            self.linked(link)
         self._announce_list()
 
     def _announce_list(self) -> None:
@@ -145,7 +147,7 @@ class Hub:
     def settled(self) -> bool:
         mesh, now = self.mesh, self._agenda.now
         known = not mesh.present & mesh.directory.seating.listed & ~mesh.directory.known
-        caught_up = not (self.hearing.is_steady(now) and self.tables.unsure)
+        caught_up = not (self._shut or (self.hearing.is_steady(now) and self.tables.unsure))
         return mesh.linking.complete and mesh.present == mesh.ring.present and known and caught_up
 
     def report(self, gauges: dict[str, float], counters: dict[str, int]) -> None:
@@ -227,6 +229,8 @@ class Hub:
 
     def _deliver(self, origin: int, letter: h.Letter) -> None:
         """Acknowledgements are handled on arrival, and repair in its turn."""
+        if origin < FIRST_LISTED and self._parts.host.settings.kind == "fog":
+            return  # the mere offers that a volunteer was given must not replace phones' deposits
         if isinstance(letter, h.Stored):
             self._intake.on_stored(origin, letter)
         else:
@@ -267,8 +271,8 @@ class Hub:
         if any(epoch.oldest_list < seating.number for epoch in presence.since(most_at)):
             most_at = -inf
         owed = any(epoch.owed & self._marks == self._marks for epoch in epochs)
-        were, shut = hearing.present, owed or self._door.is_shut() or mesh.other_maps
-        hearing.see(now, mesh.present, third_at, most_at, shut)
+        were, self._shut = hearing.present, owed or self._door.is_shut() or mesh.other_maps
+        hearing.see(now, mesh.present, third_at, most_at, self._shut)
         if were != mesh.present:
             self._ways.lost(were & ~mesh.present)
             depositing = self._parts.depositing

@@ -30,6 +30,10 @@ class Held:
         """When it missed an ask, unless it has answered since, and how many it has missed."""
         self.contexts: list[Context] = []
 
+    @property
+    def lapses_at(self) -> float:
+        return self.until - self.record.after_ms / 1000
+
 
 class Offer:
     """One device's confidence in one context."""
@@ -89,7 +93,7 @@ class Table:
                 self.remove(held)
             held = self.held[record.node] = Held(record, until)
             self._index(held)
-        heappush(self._lapses, (until, record.node))
+        heappush(self._lapses, (held.lapses_at, record.node))
         return held
 
     def _index(self, held: Held) -> None:
@@ -122,7 +126,7 @@ class Table:
         found: dict[str, Held] = {}
         while self._lapses and self._lapses[0][0] <= now:
             held = self.held.get(heappop(self._lapses)[1])
-            if held is not None and held.until <= now:
+            if held is not None and held.lapses_at <= now:
                 found[held.record.node] = held
         return list(found.values())
 

@@ -14,7 +14,7 @@ from hivewise.deposits.hub.keepers import Keepers
 from hivewise.deposits.hub.table import Held, Table
 from hivewise.deposits.hub.writing import Writing
 from hivewise.deposits.messages import Record
-from hivewise.deposits.records import LIVE_S, seal_of
+from hivewise.deposits.records import LIVE_S, LONGEST_LEASE_S, seal_of
 from hivewise.deposits.rule import Hearing, Standing
 from hivewise.model.context import Context
 from hivewise.routing.hub.membership.mesh import Mesh
@@ -103,7 +103,11 @@ class Tables:
         if table is None or table.left_at < inf:
             return None
         for held in table.lapsed(self._agenda.now):
+            old = held.record
             self._remove(table, held)
+            if old.after_ms:
+                withdrawal = Record(zone, old.node, old.seal, old.number)
+                self.take(table, withdrawal, held.until - self._agenda.now)
         return table
 
     # Records
@@ -113,7 +117,8 @@ class Tables:
         held = table.held.get(record.node)
         if record.seal in table.revoked or (held and held.record.number >= record.number):
             return held
-        held = table.put(record, self._agenda.now + min(left_s, self.lease_s))
+        longest_s = self.lease_s + min(record.after_ms / 1000, LONGEST_LEASE_S)
+        held = table.put(record, self._agenda.now + min(left_s, longest_s))
         self.cursor = held.logged = self.cursor + 1
         self._log.append(held)
         self._places.append(self.cursor)

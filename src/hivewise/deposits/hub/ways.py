@@ -149,7 +149,7 @@ class Ways:
         now, hearing = self._agenda.now, self._hearing
         if seat == self._mesh.seat:
             return hearing.is_steady(now)
-        return hearing.was_with(seat, now, now)
+        return hearing.has_been_with(seat, now)
 
     def was_unsure(self, seat: int, zone: int) -> None:
         self._unsure_until[seat, zone] = self._agenda.now + _UNSURE_S

@@ -17,7 +17,7 @@ from hivewise.deposits.saved import Memory
 from hivewise.links.wire import Address
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FULL, load_of
-from hivewise.routing.params import PRESENT_S
+from hivewise.routing.params import PRESENT_S, TRUST_S
 from hivewise.routing.ring import FIRST_LISTED, holds
 from hivewise.routing.rosters import better_roster, roster_of
 
@@ -51,6 +51,7 @@ class Homes:
         self.all: dict[Neighbour, Home] = {}
         self.advised: list[tuple[int, Address]] = list(memory.homes)
         self._moved_at = -inf
+        self._no_hub_until: dict[Address, float] = {}
         self._former: dict[int, Address] = dict(memory.homes)
         self._advised_at = self._agenda.now if memory.homes else -inf
 
@@ -192,8 +193,16 @@ class Homes:
         return absent[0].intersection(*absent[1:]) if absent else set()
 
     def _known(self, seats: list[int]) -> list[tuple[int, Address]]:
+        """Where these hubs are. A volunteer is no side of its own, and may have retired."""
         hubs = [*roster_of(self.search.roster).hubs, *self._former.items()] if seats else []
-        return [(seat, address) for seat, address in hubs if seat in seats]
+        hubs = [(seat, to) for seat, to in hubs if seat in seats and seat >= FIRST_LISTED]
+        return [hub for hub in hubs if self._agenda.now >= self._no_hub_until.get(hub[1], -inf)]
+
+    def found_no_hub(self, link: Neighbour) -> None:
+        """It may yet step up, and would then greet again."""
+        self.all.pop(link, None)
+        if link.session.dialled:
+            self._no_hub_until[link.session.address] = self._agenda.now + TRUST_S
 
     def look_around(self) -> bool:
         """Pings the hubs that its homes miss. Returns whether any of those is answering."""

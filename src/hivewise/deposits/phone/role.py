@@ -93,7 +93,8 @@ class Phone:
         home = self.homes.entry_for(zone)
         if home is None:
             return False
-        question.witnesses = [(s, in_ms(now - at)) for s, at in self._where.witnesses(now).items()]
+        for seat, (since, until) in self._where.witnesses(now).items():
+            question.witnesses.append((seat, in_ms(now - since), in_ms(now - until)))
         if self._live:
             question.own = self._parts.expert.answer(context_of(question.segment, question.slot))
         done = partial(self._replied, home.link, zone, one)
@@ -225,7 +226,7 @@ class Phone:
     def greeted(self, link: Neighbour) -> None:
         host, homes = self._parts.host, self.homes.all
         if link.member is None:
-            homes.pop(link, None)  # it may yet step up, and would then greet again
+            self.homes.found_no_hub(link)
         elif not link.session.dialled:
             self._parts.links.close(link)
         else:
