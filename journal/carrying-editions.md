@@ -42,6 +42,8 @@ to come labels only its own date. Publishing ends all of that.
 - After the authority was replaced, the old `edition` in a box's credentials failed every reload. The test of the
   operator's guide found it. A file that is no newer than the edition in force is now passed over.
 - The maps were first kept in a subfolder of `data`. That broke programs that read every file there, so they lie flat.
+- Phones at first took a box's offsets on trust. With outdated rules on the box, a phone that had the right ones then gave
+  51 s for 110 s, with no label. Only a signature settles that. Without one, such a phone's answers are labelled.
 - Publishing was expected to be all that 566 needed. But a box that reloads a plain CSV still joins afresh, and with
   96,000 contexts its slowest reply took 694 ms, against 63 ms for an edition (one run each, on a busy machine).
   A router now makes a large model's offers over many turns, but no gain could be shown: on a busier machine the slowest

@@ -13,6 +13,7 @@ import shutil
 import subprocess
 import sys
 import time
+from collections import Counter
 from itertools import cycle
 from pathlib import Path
 from random import Random
@@ -41,8 +42,8 @@ def command(*words):
 
 def memory(process):
     text = Path(f"/proc/{process.pid}/status").read_text()
-    now, peak = (int(re.search(rf"{key}:\s*(\d+)", text)[1]) >> 10 for key in ("VmRSS", "VmHWM"))
-    return f"{now} MB, peak {peak} MB"
+    sizes = (re.search(rf"{key}:\s*(\d+)", text)[1] for key in ("VmRSS", "RssAnon", "VmHWM"))
+    return "{} MB ({} MB not from files), peak {} MB".format(*(int(kb) >> 10 for kb in sizes))
 
 
 async def start(town, what, config):
@@ -64,8 +65,9 @@ async def keep_asking(data, truth, replies):
 
     async def ask(road, due):
         _, reply = await http(f"{url}/v1/ask?segment={road}&time=08:10&weather=rain", token=token)
-        is_good = "reason" not in reply and abs(reply["seconds"] / truth[road] - 1) < 0.02
-        replies.append((1000 * (time.monotonic() - due), is_good))
+        is_right = abs(reply.get("seconds", 0) / truth[road] - 1) < 0.02
+        verdict = reply.get("reason") or ("good" if is_right else "wrong")
+        replies.append((1000 * (time.monotonic() - due), verdict))
 
     url, token, due = Folder(data).url(), Folder(data).read_token(), time.monotonic()
     async with asyncio.TaskGroup() as group:
@@ -94,7 +96,7 @@ async def measure(town, segments):
         town.configure(name)
     (town.folder / "box/credentials/revoked.pem").write_bytes(town.authority.revocations())
     _, box = await start(town, "box, CSV", town.configure("box"))
-    join = {"seeds": ((await box.status()).advertised,), "made_up_trips": True}
+    join = {"seeds": ((await box.status()).advertised,), "made_up_trips": True, "capacity": 1000}
     _, other = await start(
         town, "box, built map", town.configure("other", **join, kind="fog", map=old)
     )
@@ -125,10 +127,10 @@ async def measure(town, segments):
     await asyncio.sleep(5)
     for task in load:
         task.cancel()
-    worst_ms, poor = max(replies)[0], sum(not is_good for _, is_good in replies)
-    print(f"{len(replies)} replies: slowest {worst_ms:.0f} ms, {poor} labelled or wrong")
+    worst_ms, verdicts = max(replies)[0], Counter(verdict for _, verdict in replies)
+    print(f"{len(replies)} replies: slowest {worst_ms:.0f} ms, {dict(verdicts)}")
     print(f"the phone afterwards: {memory(process)}")
-    return worst_ms > DEADLINE_MS or poor > 0
+    return worst_ms > DEADLINE_MS or set(verdicts) != {"good"}
 
 
 async def main():

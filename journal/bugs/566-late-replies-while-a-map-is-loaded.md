@@ -1,6 +1,6 @@
 # 566. Loading a new city-sized map makes replies late
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the independent test of the operator's tools
 
@@ -12,12 +12,11 @@ HTTP took 0.83 to 1.08 s in three reloads, and 0.36 to 0.50 s with an empty stor
 offer at once, took 0.26 to 0.44 s of processor time. The full collection that frees the old map, 425,000 objects, took
 0.42 to 0.58 s.
 
-**Fix.** None.
+**Fix.** A node takes a published edition without joining again. With 101,760 roads and 96,000 contexts its slowest reply
+took 63 to 180 ms in three runs on a busy machine. A map is now a file with no objects to free, and a router that does
+join again makes its offers over many turns.
 
-**Cost.** None.
+**What is left.** A box that loads a changed CSV, with no edition, still joins afresh. With that model its slowest reply took
+0.7 to 1.2 s: its keeper's table is built anew, and the old one's 429,000 objects go in one collection. Publishing avoids it.
 
-**What failed.** No change was tried, since the profile rules out the simple ones. A collection holds the interpreter's
-lock on any thread, and is too long by itself. Without it, each reload leaves a whole map in memory. A fix needs a
-router that lets go of its map when it is closed, and that makes its offers over many turns.
-
-**Test.** The last two tests of `tests/known/test_stalls.py`, one for each step, are expected to fail.
+**Test.** The last two tests of `tests/editions/test_app_ids.py`, one for each step, and `python -m bench.node.editions`.

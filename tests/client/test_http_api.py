@@ -166,8 +166,14 @@ async def test_a_hubs_metrics_tell_the_citys_quality_and_whether_maps_differ(tow
     judged = {s.labels["quality"]: s.value for s in families["hivewise_judged"].samples}
     assert set(judged) == {"vouched", "degraded", "unknown", "failed"}
     assert judged["vouched"] >= 1 and judged["unknown"] == 1
-    assert families["hivewise_other_maps"].samples[0].value == 1
+    assert families["hivewise_other_maps"].samples[0].value == 0, "the phone has fetched the map"
     assert all(family.documentation for family in families.values())
+
+    async def counted():
+        return "\nhivewise_other_maps 1.0" in (await http(f"{node.api}/metrics"))[1]
+
+    await town.start("other", seeds=(node.peer,), kind="fog", map=newer)
+    await eventually(counted)
 
 
 async def test_a_copy_of_a_data_folder_cannot_reach_the_original_node(town, box):

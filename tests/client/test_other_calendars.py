@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from hivewise import Observation, embed
+from hivewise.maps.publishing import publish
 from hivewise.model.calendar import Calendar
 from hivewise.node.config import Config, load_config
 from hivewise.node.editions.notices import Notices
@@ -19,6 +20,7 @@ from hivewise.node.runtime.desk import Batch, Desk
 from hivewise.routing.neighbours import Links
 from hivewise.routing.peer import Peer
 from tests.client.town import MONDAY, answered, eventually, trips
+from tests.editions.publishing import all_hold, hand_to
 
 FRIDAY = MONDAY - dt.timedelta(3)
 SUNDAY = MONDAY - dt.timedelta(1)
@@ -192,46 +194,55 @@ async def test_a_difference_that_changes_no_answer_costs_none(town, other):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("zone", ["Asia/Almaty", "Asia/Renamed"])
-@pytest.mark.parametrize("stored_first", [False, True])
-async def test_a_phone_with_old_time_zone_rules_goes_by_the_boxes_offsets(
-    town, monkeypatch, zone, stored_first
+@pytest.mark.parametrize(
+    ("zone", "outdated", "stored_first"),
+    [
+        ("Asia/Almaty", "phone", False),
+        ("Asia/Almaty", "phone", True),
+        ("Asia/Renamed", "phone", False),
+        ("Asia/Almaty", "box", False),
+    ],
+)
+async def test_old_time_zone_rules_give_no_other_hour_s_time(
+    town, monkeypatch, zone, outdated, stored_first
 ):
-    """Its files predate Almaty's move from UTC+6 to UTC+5, or lack the name that the box has."""
+    """They predate Almaty's move from UTC+6 to UTC+5, or lack the name that the box has."""
 
-    async def spawn(config, name, rules):
+    async def spawn(config, name):
         path = config.parent / "zones" / name
         path.parent.mkdir(parents=True, exist_ok=True)
+        rules = "Asia/Bishkek" if config.parent.name == outdated else "Asia/Almaty"
         path.write_bytes(files("tzdata.zoneinfo").joinpath(rules).read_bytes())
         monkeypatch.setenv("PYTHONTZPATH", str(config.parent / "zones"))
         return (await town.spawn(config))[1]
 
-    box = await spawn(town.configure("box", time_zone="Asia/Almaty"), zone, "Asia/Almaty")
-    config = town.folder / "box/node.toml"
+    def is_right(reply):
+        right = reply.seconds == pytest.approx(110, rel=0.1)
+        assert right or reply.reason is not None
+        return right
+
+    config = town.configure("box", time_zone="Asia/Almaty")
+    box = await spawn(config, zone)
     config.write_text(config.read_text().replace("Asia/Almaty", zone))
     assert (await box.reload()).time_zone == zone
-    await box.init()
-    seeds = ((await box.status()).advertised,)
-    settings = {"time_zone": "Asia/Almaty", "kind": "phone", "made_up_trips": True}
+    join = {"seeds": ((await box.init()).advertised,), "made_up_trips": True}
     await box.control(suspended=stored_first)
-    phone = await spawn(
-        town.configure("phone", **settings, seeds=seeds), "Asia/Almaty", "Asia/Bishkek"
-    )
+    phone = await spawn(town.configure("phone", **join, time_zone="Asia/Almaty"), "Asia/Almaty")
     for utc_hour, seconds in ((2, 50), (3, 110)):
-        in_utc = trips(1, seconds, utc_hour)
+        some = trips(1, seconds, utc_hour)
         await phone.observe(
-            [replace(t, time=t.time.replace(tzinfo=dt.UTC), mode="car") for t in in_utc]
+            replace(t, time=t.time.replace(tzinfo=dt.UTC), mode="car") for t in some
         )
     await box.control(suspended=False)
-    reply = await reply_that(is_vouched if not stored_first else is_right, box, 1, MONDAY)
-    assert is_right(reply)
     await warned(phone, "time_zone")
+    first = await reply_that(lambda reply: reply.outcome == "answer", box, 1, MONDAY)
+    assert is_right(first) == (outdated == "phone")
+    if zone == "Asia/Almaty":
+        await warned(box, "time-zone files")
 
-
-def is_right(reply):
-    right = reply.seconds == pytest.approx(110, rel=0.1)
-    assert right or reply.reason is not None
-    return right
+    publish(town.authority, calendar=Calendar.of(zone="Asia/Almaty"))
+    await all_hold(await hand_to(town, "box", box), phone)
+    await reply_that(lambda r: is_right(r) and (stored_first or is_vouched(r)), box, 1, MONDAY)
 
 
 @pytest.mark.source

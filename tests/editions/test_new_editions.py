@@ -135,7 +135,7 @@ async def test_an_edition_outlasts_a_restart_and_overrules_the_config(town):
     (town.folder / "box/credentials/edition").unlink()
     async with embed(config) as box:
         status = await box.status()
-        assert (status.edition, status.overruled) == (number, ["holidays"])
+        assert status.edition == number
         assert [str(TUESDAY) in warning for warning in status.warnings] == [True]
         assert (await ask(box, 1, date=TUESDAY, hop_limit=0)).outcome == "refusal"
         assert (await ask(box, 7)).successors == [171, 172]
@@ -162,13 +162,13 @@ async def test_an_edition_that_an_app_ships_reaches_the_boxes(town):
 
 async def test_what_is_not_published_stays_the_boxes_own(town):
     async def has_the_holiday():
-        return (await phone.status()).overruled == ["holidays"]
+        return any(str(TUESDAY) in warning for warning in (await phone.status()).warnings)
 
     box, phone = await box_and_phone(town)
     await publish(town, SPLIT)
     await all_hold(await hand_to(town, "box", box), phone)
     town.configure("box", holidays=(TUESDAY,))
-    assert not (await box.reload()).overruled
+    assert not (await box.reload()).warnings
     await eventually(has_the_holiday)
 
 

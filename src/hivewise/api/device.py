@@ -147,4 +147,4 @@ class Status(msgspec.Struct, frozen=True):
     needs_restart: list[str] = []
     """The settings that the last reload found changed, and could not apply."""
     overruled: list[str] = []
-    """The config's calendar settings that differ from the network's, and so have no effect."""
+    """Those that it found changed, and that the network's calendar overrules."""

@@ -116,6 +116,7 @@ def reload(config: ConfigOption = None, api: ApiOption = None, token: TokenOptio
     ignored = [f"{name} needs a restart" for name in now.needs_restart]
     ignored += [f"{name} is overruled by the network" for name in now.overruled]
     done = f"Not all is applied: {', '.join(ignored)}." if ignored else "Reloaded."
+    done += f" Edition {now.edition} is in force." if now.edition else ""
     typer.echo(f"{done} The certificate of {now.node} lasts until {now.certificate_expires}.")
     for warning in now.warnings:
         typer.echo(f"warning: {printable(warning)}")

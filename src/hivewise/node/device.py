@@ -35,7 +35,7 @@ from hivewise.model.citymap import CityMap
 from hivewise.model.context import Context, Mode, describe_slot, mode_of, slot_distance, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Publication
-from hivewise.node.config import Config, ConfigError, join_address, path_text, reread
+from hivewise.node.config import RELOADED, Config, ConfigError, join_address, path_text, reread
 from hivewise.node.editions.following import Following
 from hivewise.node.hooks import Hooks
 from hivewise.node.ids import AppIds
@@ -89,6 +89,8 @@ class Device:
         editions.turn, editions.on_doubt = self.driver, self.desk.doubt
         editions.authorities = lambda: self.peering.credentials.authorities
         self._needs_restart: list[str] = []
+        self._reloaded: list[str] = []
+        """The settings that the last reload changed."""
         self._hooks = hooks
         self._changing = asyncio.Lock()
         self._moving = asyncio.Lock()
@@ -325,6 +327,7 @@ class Device:
             raise BadRequest(f"keeping the old map and settings: {error}") from None
         async with self._changing:
             relayed = self.controls.relay
+            self._reloaded = [n for n in RELOADED if getattr(config, n) != getattr(self.config, n)]
             self.config = self.desk.config = config
             await self.peering.reconfigure(config)
             if self.controls.relay != relayed:
@@ -417,7 +420,7 @@ class Device:
             network_map=self.city.digest,
             calendar_digest=self.desk.calendar.digest,
             needs_restart=self._needs_restart,
-            overruled=list(self.editions.overruled()),
+            overruled=[name for name in self.editions.overruled() if name in self._reloaded],
         )
 
     async def _join(self) -> None:

@@ -29,6 +29,11 @@ def digest_so_far(calendar: Calendar, today: date) -> str:
     return f"{replace(calendar, holidays=holidays).digest}{today.toordinal():x}"
 
 
+def rules_differ(one: Calendar, other: Calendar, today: date) -> bool:
+    """Then one of two machines has outdated time-zone files, and nothing shows which."""
+    return one.zone == other.zone and bool(_odd_clocks(one, other, today))
+
+
 def differences(own: Calendar, other: Calendar, where: str, today: date) -> dict[str, str]:
     """In words, by the setting. `where` is like "on fog-a"."""
     found = {}

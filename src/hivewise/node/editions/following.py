@@ -100,6 +100,10 @@ class Following:
     def held(self) -> Held:
         return self._notices.held
 
+    def may_misfile(self) -> bool:
+        """Whether its trips may lie under the wrong hours, so that its answers need a label."""
+        return self._notices.has_other_rules
+
     def _today(self) -> date:
         return self._config.today_by(self._config.calendar)
 
@@ -342,6 +346,11 @@ class Following:
                 )
             remedy = "give both the same, or publish an edition"
             found += [f"{text}, so answers are labelled; {remedy}" for text in odd]
+        if notices.has_other_rules or notices.with_other_rules():
+            found.append(
+                "this node and a neighbour have other rules for the time zone, so some answers are"
+                " labelled; update the older machine's time-zone files, or publish a calendar"
+            )
         if strangers := notices.strangers():
             found.append(f"{strangers[0]} has an edition that no trusted authority signed")
         if held.signed.lapsed:

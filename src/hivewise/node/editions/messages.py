@@ -37,6 +37,8 @@ class Notice(Message, frozen=True, tag=100):
     """The days on which boxes differ, as ordinals."""
     header: Annotated[bytes, Meta(max_length=1 << 16)] = b""
     """Once, for a neighbour that holds another edition."""
+    other_rules: bool = False
+    """Whether its machine has other rules for the zone of an unsigned calendar."""
 
 
 class Fetch(Message, frozen=True, tag=101):

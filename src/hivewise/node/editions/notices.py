@@ -15,7 +15,13 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.model.calendar import Calendar
 from hivewise.node.editions.choice import BOX, UNPUBLISHED, Held, Signed, choose
-from hivewise.node.editions.disputes import EVERY_DAY, LATER_DAYS, digest_so_far, disputed_days
+from hivewise.node.editions.disputes import (
+    EVERY_DAY,
+    LATER_DAYS,
+    digest_so_far,
+    disputed_days,
+    rules_differ,
+)
 from hivewise.node.editions.messages import MAX_DISPUTED, Notice
 from hivewise.pki.edition import Edition, MapName
 
@@ -78,6 +84,14 @@ class Notices:
             for link, held in self.heard():
                 if held.first_hand and held.rank[:2] == mine.rank[:2] and held.name != mine.name:
                     yield link, held
+
+    @property
+    def has_other_rules(self) -> bool:
+        return self._notice.other_rules
+
+    def with_other_rules(self) -> int:
+        """How many neighbours have."""
+        return sum(each.notice.other_rules for each in self._all.values() if each.notice)
 
     def strangers(self) -> list[str]:
         """The neighbours with a newer edition that this node cannot verify."""
@@ -174,7 +188,11 @@ class Notices:
     def _describe(self) -> Notice:
         held = self.held
         word = *held.rank, held.first_hand
-        return Notice(held.name, held.calendar.digest, *word, disputed=self._disputed)
+        is_signed = held.signed.edition.calendar is not None
+        odd = not is_signed and rules_differ(self.own.calendar, held.calendar, self._today())
+        return Notice(
+            held.name, held.calendar.digest, *word, disputed=self._disputed, other_rules=odd
+        )
 
     def _tell_some(self) -> None:
         some, self._untold = self._untold[:LINKS_A_TURN], self._untold[LINKS_A_TURN:]

@@ -74,8 +74,14 @@ class Shelf:
 
     def unpack(self, parcel: Path, name: MapName, base: CityMap | None = None) -> MapFile:
         """Raises `FileError` unless the parcel gives exactly that map, and OSError."""
-        base = base if isinstance(base, MapFile) else None
-        return self.find(name) or install(parcel, name, self._path(f"{key_of(name)}.map"), base)
+        if found := self.find(name):
+            return found
+        path = self._path(f"{key_of(name)}.map")
+        return install(parcel, name, path, self._to_read_whole(base) if base else None)
+
+    def _to_read_whole(self, city: CityMap) -> MapFile | None:
+        """Opened anew, since what is read of a map stays in memory for as long as it is open."""
+        return self.find(city.name) or city if isinstance(city, MapFile) else None
 
     def own_map(self, config: Config) -> CityMap:
         """The config's `map`, as a copy that nobody will write over. Raises `FileError`."""
@@ -100,7 +106,7 @@ class Shelf:
         file = KeptFile(self._path(f"{key_of(name_of(city))}-{own.digest}-{city.digest}.ids"))
         if saved := file.load():
             return _decode(saved, type=Table)
-        table = Table.between(own, city)
+        table = Table.between(self._to_read_whole(own) or own, self._to_read_whole(city) or city)
         with suppress(OSError):
             for earlier in self._all("*.ids"):
                 earlier.unlink()
@@ -123,7 +129,7 @@ class Shelf:
         base = fetch.base if fetch.base in city.lineage else ""
         path = self._path(f"{fetch.map}-{base}.parcel")
         if path not in self._parcels or not path.exists():
-            write_body(city, path, since=base)
+            write_body(self._to_read_whole(city), path, since=base)
             self._parcels[path] = _digest(path)
         parcel = self._parcels[path]
         size = path.stat().st_size

@@ -292,7 +292,7 @@ class Peering:
             self._hubs,
             self._memory_file.age_s,
             agenda.now - self._first_joined_at,
-            outdated=self._desk.doubts,
+            outdated=lambda: self._desk.doubts() or self._editions.may_misfile(),
             wall=time.time,
         )
         router = self._desk.router = self._make_router(host)
