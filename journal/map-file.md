@@ -32,5 +32,7 @@ An edition's number is not in the map, or a new holiday would send every phone a
 - **Reading a CSV on a thread stalled the others for 1.7 s,** though no call was long. Each read of 8 kB frees the
   lock, too briefly for a waiting thread to take it, and that thread's 5 ms wait then starts again. Reading in
   batches, with a short sleep between them, brought it to 37 ms.
+- **Merging the sorted runs of ids with a heap,** row by row. Sorting them by ranges, and finding zones a batch at a
+  time, took a build from 9 to 6 µs of processor time for each road. Reading the CSV is now half of it.
 - **A C-level cache as the mapping's own `get`** ran no Python for a hit, but refused a list as the default.
   It is now behind a one-line method.
