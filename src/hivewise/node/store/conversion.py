@@ -10,7 +10,7 @@ import shutil
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, suppress
-from datetime import date, datetime
+from datetime import UTC, date, datetime
 from hashlib import blake2s
 from pathlib import Path
 from typing import Final
@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from hivewise.api.device import Switches
 from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
+from hivewise.model.citymap import CityMap
 from hivewise.model.context import WEATHERS, describe_slot
 from hivewise.model.holdback import HoldBack, Leg
 from hivewise.model.observation import Observation
@@ -44,10 +45,11 @@ from hivewise.node.store.former_rows import (
     former_log,
 )
 from hivewise.node.store.freshness import uptime_s
+from hivewise.node.store.roads import Roads
 from hivewise.node.store.schema import FORMAT, KEY_TABLES
 from hivewise.node.store.store_state import State, kept_in
 from hivewise.node.store.trip import time_of
-from hivewise.node.store.trip_table import Trip, count_trips, index_again, put_trips
+from hivewise.node.store.trip_table import Trip, TripTable, count_trips, index_again, put_trips
 from hivewise.node.store.wishes import Wishes
 
 ROOM: Final = 1.6
@@ -59,6 +61,7 @@ _FILE_ROW: Final = re.compile(r"\d{4}-[-\dT:.]+/-?\d+/[crsf]/[\d.e-]+/(?:(\d+)|(
 """The id that format 1 gave a file's row: its content, then its repeat or a hash of its own id."""
 _MADE_ID: Final = re.compile(r"(?P<source>.+)/(?P<id>(?P<name>[0-9a-f]{16})/(?P<nth>\d{1,9}))")
 """The id that an import with a source gave a row that had none."""
+_ROWS_A_JOIN: Final = 10_000
 _ROWS_A_SORT: Final = 1_000_000
 _FORMER_CELLS: Final = msgpack.Decoder(list[tuple[int, int, tuple[object, float, list[object]]]])
 
@@ -120,9 +123,21 @@ def _convert(old: Database, found: int) -> None:
     try:
         with old.replacement() as new:
             (_from_format_1 if found == 1 else _from_later_format)(old, new)
+            _find_exits(new)
             index_again(new)
     except StoreUnwritable as error:
         raise StoreUnwritable(f"{error}; {advice}") from error
+
+
+def _find_exits(new: Database) -> None:
+    """Earlier formats kept none, but a journey's legs were stored side by side."""
+    roads = Roads(new, CityMap([]))
+    seen = ((roads.now(key), row.seen.road) for key, row in roads.described().items() if row)
+    streets = CityMap(replace(road, segment=id) for id, road in seen if id is not None)
+    table = TripTable(new, roads, UTC)
+    for first in range(1, table.last_number(), _ROWS_A_JOIN) if streets.segments else ():
+        table.join(range(first, first + _ROWS_A_JOIN + 1), streets)
+    roads.save()
 
 
 class _LaterState(msgspec.Struct):

@@ -23,8 +23,6 @@ SET_ASIDE: Final = 2**63
 """No segment has an id from here on, so the model's cache files set-aside roads under those."""
 _MOST_IDS: Final = 8
 _LANDMARKS: Final = 32
-_LEAST_COVERED: Final = 0.3
-"""A smaller piece of a joined road says too little of the whole, and its stops would be scaled."""
 
 
 class AppIds(Protocol):
@@ -217,11 +215,7 @@ def settled(row: Road, id: int | None, successors: Sequence[Successor], city: Ci
             ids = tuple(dict.fromkeys([(city.digest, id), *ids]))[:_MOST_IDS]
     elif id is not None:
         successors = city.successors(id)
-    heirs = tuple(
-        (heir.segment, heir.share / heir.covers)
-        for heir in successors
-        if heir.covers >= _LEAST_COVERED
-    )
+    heirs = tuple((heir.segment, heir.share / heir.covers) for heir in successors)
     # Roads that are set aside together stay together, since they share their waiting counts.
     aside = set_aside_under((city.digest, row.heirs)) if row.heirs and not heirs else row.aside
     return replace(row, described=described, segment=id, heirs=heirs, aside=aside, ids=ids)

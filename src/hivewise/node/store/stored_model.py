@@ -44,7 +44,9 @@ from hivewise.node.store.trip_table import Receipt, Trip, TripTable
 _COPY_WAIT_S: Final = 5.0
 """New observations wait this long for a reader, such as a backup. What is retried waits less."""
 _LEGS_JOINED: Final = 16
-"""So many of the last held legs may get their exit from a new one."""
+"""So many of the last legs may get their exit from a new one, and two more for each in its call."""
+_MOST_JOINED: Final = 2000
+"""A larger call is part of an import, in which nearly every leg comes with the next."""
 _MOST_UNLOGGED: Final = 16
 """So many observations are learned before their cells are logged. Their list fits one page."""
 
@@ -156,12 +158,19 @@ class StoredModel:
             with self.roads.on_trial(), self._database.transaction(wait_s=_COPY_WAIT_S):
                 receipts, arrivals, retold = self.table.admit(batches, ids)
                 new = [one.trip for one in arrivals]
+                if joined := self._joined(new):
+                    new = [joined.get(trip.number, trip) for trip in new]
+                    learned = (t for n, t in joined.items() if n < new[0].number)
+                    unlearned = held.keys()
+                    retold.update(
+                        self.table.worth_learning_again(
+                            t for t in learned if t.number not in unlearned
+                        )
+                    )
                 if self._freshness is not None:
                     told = [(one.trip.number, _as_mapped(one)) for one in arrivals]
                     old = dict(self._freshness.hold(told, held, self.city, ends))
                     self._freshness.end_journeys((o for some in batches for o in some), held)
-                    if self.state.held:  # its legs may come one call at a time
-                        self.table.join(sorted(held.keys())[-len(new) - _LEGS_JOINED :], self.city)
                     free, ended = held.release(uptime_s())
                     legs = self.table.numbered([*old, *ended])
                     self._follow_ends(ends.plus([legs]), new[0].number if new else inf)
@@ -184,6 +193,14 @@ class StoredModel:
             with suppress(StoreError):
                 self.work()
         return receipts, lesson.publication
+
+    def _joined(self, new: list[Trip]) -> dict[int, Trip]:
+        """A journey may come a leg at a time, or a log a road at a time."""
+        if not 0 < len(new) <= _MOST_JOINED or new[0].number == 1:
+            return {}
+        first = new[0].number - 2 * len(new) - _LEGS_JOINED
+        found = self.table.join(range(first, new[-1].number + 1), self.city)
+        return {trip.number: trip for trip in found}
 
     def release(self) -> None:
         """Learns the observations whose hold-back is over."""

@@ -4,6 +4,7 @@ A row has a key for its road and time, and one for each name. The latest rows ha
 and are searched one by one, so that storing one observation changes as few pages as it can.
 """
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta, tzinfo
@@ -16,6 +17,7 @@ from msgspec.structs import astuple, replace
 from hivewise.model.citymap import CityMap
 from hivewise.model.journeys import with_exits
 from hivewise.model.observation import Observation
+from hivewise.model.posterior import STEP
 from hivewise.node.store.database import Database, Row
 from hivewise.node.store.identity import Admission, Arrival, hashed_id
 from hivewise.node.store.identity import Receipt as Receipt
@@ -34,6 +36,7 @@ _KEYED_EVERY: Final = 1024
 _UNKEYED: Final = (
     f"FROM trips WHERE number > (SELECT max(number) FROM trips) / {_KEYED_EVERY} * {_KEYED_EVERY}"
 )
+_RELEARNED_AN_EXIT: Final = 256
 _ROWS_A_SCAN: Final = 10_000
 _SEGMENTS_A_SCAN: Final = 5000
 """More than this are not written into the statement, but picked out of all the rows."""
@@ -55,6 +58,7 @@ class TripTable:
     def __init__(self, database: Database, roads: Roads, zone: tzinfo) -> None:
         self._database, self.roads, self.zone = database, roads, zone
         self._last_times: dict[RoadKey, dict[str | None, int]] = {}
+        self._late_exits = Counter[RoadKey]()
         self._latest: int | None = None
         """No stored time is later than this."""
 
@@ -151,16 +155,31 @@ class TripTable:
             self._last_times[road] = last
         return self._last_times[road]
 
-    def join(self, numbers: Sequence[int], city: CityMap) -> None:
-        """Gives exits to legs that came in separate calls. None of them may have been learned."""
+    def join(self, numbers: Sequence[int], city: CityMap) -> list[Trip]:
+        """Gives exits to legs that came in separate calls, and returns those legs."""
         trips = [
             t for t in self.numbered(numbers) if t.content() and self.roads.now(t.road) is not None
         ]
-        keys = {trip.segment: trip.road for trip in trips}
+        keys, joined = {trip.segment: trip.road for trip in trips}, []
         for trip, o in zip(trips, with_exits([t.observation() for t in trips], city), strict=True):
             if trip.exit is None and o.next_segment is not None:
                 trip.exit = self.roads.note_exit(trip.road, keys[o.next_segment])
-                put_trips(self._database, [trip])
+                joined.append(trip)
+        put_trips(self._database, joined)
+        return joined
+
+    def worth_learning_again(self, joined: Iterable[Trip]) -> list[RoadKey]:
+        """Of the roads of legs that were learned before their exits were known.
+
+        A road waits for a step's worth of them, and a busy one for more, to bound the work.
+        """
+        self._late_exits.update(roads := [trip.road for trip in joined])
+        late = {road: self._late_exits[road] for road in roads}
+        most = {road: _RELEARNED_AN_EXIT * legs for road, legs in late.items() if legs >= STEP}
+        due = [road for road, rows in most.items() if len(self._numbers_on(road, rows)) < rows]
+        for road in due:
+            del self._late_exits[road]
+        return due
 
     def delete(self, trips: Sequence[Trip]) -> None:
         self._database.delete("trips", "number = ?", [(trip.number,) for trip in trips])
