@@ -8,8 +8,8 @@ def peer_that_saves_lazily(host):
     """Its node acknowledges observations at once, and writes them only when more arrive."""
     add, unsaved = Store.add, []
 
-    def add_later(store, batches):
-        _, publication = add(store, unsaved)
+    def add_later(store, batches, ids=None):
+        _, publication = add(store, unsaved, ids)
         unsaved[:] = batches
         return [Receipt(len(batch), 0) for batch in batches], publication
 
