@@ -2,6 +2,7 @@ import pytest
 
 from hivewise.pki.authority import Authority
 from tests.secure.harness import Device, Network
+from tests.secure.rigs import RealRig, SimRig
 
 
 @pytest.fixture
@@ -22,3 +23,11 @@ def phone(network, authority):
 @pytest.fixture
 def fog(network, authority):
     return network.add(Device(authority, "fog").credentials())
+
+
+@pytest.fixture(params=[RealRig, SimRig])
+def rig(request, authority):
+    """A phone and a hub that have met, on each wire in turn."""
+    rig = request.param(authority)
+    rig.meet()
+    return rig

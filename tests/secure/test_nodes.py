@@ -206,7 +206,7 @@ async def test_a_hubs_data_folder_holds_no_key_that_would_forge_a_ticket(town):
     assert "tickets" in {path.name for path in files}
     assert not any(key in path.read_bytes() for path in files)
     thief = Tickets(own, time.time, kept.KeptFile(town.folder / "box/data/tickets").load())
-    assert tickets.read(thief.issue(own._replace(name="anyone"), None)[16:]) is None
+    assert tickets.read(thief.issue(own._replace(name="anyone"), None).sealed) is None
 
 
 async def test_a_box_keeps_the_newest_list_that_its_credentials_ever_held(town):

@@ -7,28 +7,30 @@ from dataclasses import dataclass
 from hashlib import blake2s
 from typing import Final
 
+from hivewise.links.early import REPLY_FACTOR, Guard
 from hivewise.links.handshake import (
     BEHIND_S,
     COOKIE_BYTES,
     ECHO_BYTES,
     HEADER_BYTES,
     NONCE_BYTES,
-    NOTE,
-    SEALED_NOTE_BYTES,
     Host,
     Kind,
+    Note,
     echo,
     packet,
     resume_key,
     resumed_secrets,
-    seal,
-    unseal,
+    seal_fields,
+    split_sized,
+    unseal_fields,
 )
 from hivewise.links.session import SecureSession
+from hivewise.links.tickets import Grant, Ticket
 from hivewise.links.tls import HandshakeError, Tls
 from hivewise.links.turns import Turns
-from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address
-from hivewise.pki.identity import Fault
+from hivewise.links.wire import DIAL_TIMEOUT_S, MAX_PACKET, Address, Early
+from hivewise.pki.identity import Fault, Identity
 
 MAX_UNPROVEN: Final = 32
 """The most unfinished handshakes with no cookie, which bounds the cost of forged addresses."""
@@ -70,8 +72,8 @@ class _Unconfirmed:
 class Answerer:
     """All the incoming handshakes of a node."""
 
-    def __init__(self, host: Host, max_answering: int) -> None:
-        self._host = host
+    def __init__(self, host: Host, max_answering: int, guard: Guard) -> None:
+        self._host, self._guard = host, guard
         self._max_answering = max_answering
         self._turns = Turns(host)
         self._secret = secrets.token_bytes(32)
@@ -86,7 +88,7 @@ class Answerer:
 
     def take(self, kind: int, dial_id: bytes, body: bytes, address: Address) -> None:
         answer = self._answers.get(dial_id)
-        if kind == Kind.KNOCK and len(body) == COOKIE_BYTES:
+        if kind == Kind.KNOCK and len(body) >= COOKIE_BYTES:
             if answer is not None or not self._turn_away(dial_id, address):
                 self._send_cookie(dial_id, address)
         elif kind == Kind.KNOCK or (kind == Kind.HELLO and HEADER_BYTES + len(body) != MAX_PACKET):
@@ -111,23 +113,41 @@ class Answerer:
     # Resuming
 
     def _resume(self, dial_id: bytes, body: bytes, address: Address) -> None:
-        host, ticket_at = self._host, NONCE_BYTES + SEALED_NOTE_BYTES
-        nonce, ticket = body[:NONCE_BYTES], host.tickets.read(body[ticket_at:])
-        note = ticket and unseal(
-            resume_key(ticket.secret, dial_id, nonce), Kind.RESUME, body[NONCE_BYTES:ticket_at]
-        )
-        if not ticket or not note or len(note) != NOTE.size:
+        host, nonce = self._host, body[:NONCE_BYTES]
+        sealed_note, sealed_ticket = split_sized(body[NONCE_BYTES:])
+        if (ticket := host.tickets.read(sealed_ticket)) is None:
+            return self._refuse_ticket(dial_id, address)
+        key = resume_key(ticket.secret, dial_id, nonce)
+        if (note := unseal_fields(key, Kind.RESUME, sealed_note, Note)) is None:
             return self._refuse_ticket(dial_id, address)
         own_nonce = secrets.token_bytes(NONCE_BYTES)
         keys = resumed_secrets(ticket.secret, nonce, own_nonce)
         session = host.admit(ticket.peer, keys, address, dialled=False)
         if isinstance(session, Fault):
             return self._refuse_ticket(dial_id, address)  # the full handshake will say why
-        session.receiver = _Unconfirmed(host, session, keys.control_key, NOTE.unpack(note)[0])
-        grant = seal(keys.control_key, Kind.RESUMED, host.tickets.issue(session.identity, ticket))
-        answer = _Answer(address, Kind.RESUME, packet(Kind.RESUMED, dial_id, own_nonce + grant))
+        grant = self._grant(session.identity, note, ticket)
+        sealed_grant = seal_fields(keys.control_key, Kind.RESUMED, grant)
+        reply = packet(Kind.RESUMED, dial_id, own_nonce + sealed_grant)
+        answer = _Answer(address, Kind.RESUME, reply)
         self._remember(dial_id, answer, session)
         self._reply(answer, body, address)
+        taken = grant.verdict[0]
+        if note.question:
+            host.count("early_taken" if taken else "early_declined", address)
+        if taken:
+            session.early = Early.TAKEN
+            session.allowance = max(REPLY_FACTOR * (HEADER_BYTES + len(body)) - len(reply), 0)
+            host.count("resumed", address)
+            host.opened(session, keys.control_key, note.run)
+            host.asked(session, note.question)
+        else:
+            session.receiver = _Unconfirmed(host, session, keys.control_key, note.run)
+
+    def _grant(self, dialler: Identity, note: Note, used: Ticket | None) -> Grant:
+        grant = self._host.tickets.issue(dialler, used)
+        grant.verdict = self._guard.judge(note.stamp, has_question=bool(used and note.question))
+        grant.reading = self._guard.reading()
+        return grant
 
     def _refuse_ticket(self, dial_id: bytes, address: Address) -> None:
         self._host.count("ticket_refused", address)
@@ -187,9 +207,9 @@ class Answerer:
         self._turns.began()
         answer = _Answer(address, Kind.HELLO)
         self._remember(dial_id, answer)
-        tls, rest = self._host.start_tls(dialler=False), body[COOKIE_BYTES:]
+        tls = self._host.start_tls(dialler=False)
         try:
-            flight = tls.begin(rest[2 : 2 + int.from_bytes(rest[:2])])
+            flight = tls.begin(split_sized(body[COOKIE_BYTES:])[0])
         except HandshakeError:
             self._host.count("malformed", address)
             answer.reply = packet(Kind.LATER, dial_id)  # or the dialler would blame the path
@@ -205,10 +225,10 @@ class Answerer:
             answer.reply_to, answer.reply = Kind.FINISH, packet(kind, dial_id, text)
             self._reply(answer, body, address)
 
-        flight_at = ECHO_BYTES + SEALED_NOTE_BYTES
+        sealed_note, flight = split_sized(body[ECHO_BYTES:])
         try:
-            identity, keys = self._awaiting.pop(dial_id).finish(body[flight_at:])
-            note = unseal(keys.control_key, Kind.FINISH, body[ECHO_BYTES:flight_at])
+            identity, keys = self._awaiting.pop(dial_id).finish(flight)
+            note = unseal_fields(keys.control_key, Kind.FINISH, sealed_note, Note)
             if note is None:
                 raise HandshakeError("the flight was altered")
         except HandshakeError as error:
@@ -219,12 +239,12 @@ class Answerer:
         if isinstance(session, Fault):
             answer.proof = host.revocations.proof(identity)
             return reply(Kind.REFUSED, bytes([session]))
-        run, rekeys = NOTE.unpack(note)
-        if rekeys and not host.rekey(rekeys, session, keys.control_key):
+        if note.rekeys and not host.rekey(note.rekeys, session, keys.control_key):
             return reply(Kind.REFUSED, b"")
-        reply(Kind.DONE, seal(keys.control_key, Kind.DONE, host.tickets.issue(identity, None)))
-        if not rekeys:
-            host.opened(session, keys.control_key, run)
+        grant = self._grant(identity, note, None)
+        reply(Kind.DONE, seal_fields(keys.control_key, Kind.DONE, grant))
+        if not note.rekeys:
+            host.opened(session, keys.control_key, note.run)
 
     # Both
 

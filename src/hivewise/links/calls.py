@@ -21,6 +21,7 @@ class _Trouble:
     dial_ids: tuple[bytes, ...] = ()
     turn_at: float = -inf
     barred: bool = False
+    outdated: bool = False
 
 
 class Calls:
@@ -35,9 +36,15 @@ class Calls:
     def succeeded(self, address: Address) -> None:
         self._troubled.pop(address, None)
 
-    def failed(self, address: Address, dial_id: bytes, barred: bool = False) -> None:
+    def failed(
+        self, address: Address, dial_id: bytes, barred: bool = False, outdated: bool = False
+    ) -> None:
         trouble = self._trouble(address)
-        trouble.dial_ids, trouble.barred = (dial_id, *trouble.dial_ids)[:_RECENT_DIALS], barred
+        trouble.dial_ids = (dial_id, *trouble.dial_ids)[:_RECENT_DIALS]
+        trouble.barred, trouble.outdated = barred, outdated
+
+    def is_outdated(self, address: Address) -> bool:
+        return address in self._troubled and self._troubled[address].outdated
 
     def is_barred(self, address: Address) -> bool:
         return address in self._troubled and self._troubled[address].barred

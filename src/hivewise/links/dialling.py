@@ -7,26 +7,29 @@ from typing import Final, Protocol
 
 from hivewise.links.agenda import Timer, cancel
 from hivewise.links.calls import Calls
+from hivewise.links.early import NO_VERDICT, Stamp, fate
 from hivewise.links.handshake import (
     COOKIE_BYTES,
     HEADER_BYTES,
     ID_BYTES,
     NONCE_BYTES,
-    NOTE,
     Host,
     Kind,
+    Note,
     echo,
     knock,
     packet,
+    padding_bytes,
     resend_s,
     resume_key,
     resumed_secrets,
-    seal,
+    seal_fields,
+    sized,
     turn_s,
-    unseal,
+    unseal_fields,
 )
 from hivewise.links.session import SecureSession
-from hivewise.links.tickets import Ticket
+from hivewise.links.tickets import Grant, Ticket
 from hivewise.links.tls import HandshakeError, Tls
 from hivewise.links.wire import BRIEF_DIAL_S, DIAL_TIMEOUT_S, MAX_PACKET, Address
 from hivewise.pki.identity import Fault
@@ -34,6 +37,7 @@ from hivewise.pki.identity import Fault
 _LOST_HELLOS: Final = 4
 """So many HELLOs lost in a row, with a KNOCK answered before each, suggests a small MTU."""
 CROWDED_RESEND_S: Final = 1.5
+MAX_OVERTAKING: Final = 4
 _FAULTS: Final = {bytes([fault]): fault for fault in Fault}
 
 
@@ -59,6 +63,12 @@ class Dial:
         self.brief = self.heard = False
         self.barred = False
         """Whether it failed because of the answerer's certificate."""
+        self.outdated = False
+        """Whether it failed because the answerer speaks a later version."""
+        self.question = b""
+        self.stamp: Stamp | None = None
+        self.overtaking: list[bytes] = []
+        """Data that came before the RESUMED which has its keys. The reply may be in it."""
         self._host = host
         self._began_at = host.agenda.now
         self._timer: Timer | None = None
@@ -70,6 +80,7 @@ class Dial:
         self._round_trip_s = 0.0
         """Of the latest reply. It includes the wait in both ends' queues."""
         self._ticket = ticket
+        self._expected = ticket.peer.name if ticket else ""
         self._tls: Tls | None = None
         self._flight = self._nonce = self._control_key = b""
         self._session: SecureSession | None = None
@@ -94,7 +105,9 @@ class Dial:
     def _resume(self, ticket: Ticket) -> None:
         self._nonce = secrets.token_bytes(NONCE_BYTES)
         key = resume_key(ticket.secret, self.id, self._nonce)
-        note = seal(key, Kind.RESUME, NOTE.pack(self._host.run, 0))
+        padding = bytes(padding_bytes(self.question))
+        fields = Note(self._host.run, 0, self.stamp, self.question, padding)
+        note = sized(seal_fields(key, Kind.RESUME, fields))
         self._awaited = Kind.RESUMED
         self._send(packet(Kind.RESUME, self.id, self._nonce + note + ticket.sealed))
 
@@ -142,6 +155,8 @@ class Dial:
 
     def receive(self, payload: bytes) -> None:
         assert self._session is not None
+        if self.stamp is not None:
+            return  # only DONE tells the question's fate, so this payload counts as lost
         self._decide(self._session)
         if self._session.receiver is not None:
             self._session.receiver.receive(payload)
@@ -155,24 +170,33 @@ class Dial:
         ticket = self._ticket
         assert ticket is not None
         keys = resumed_secrets(ticket.secret, self._nonce, body[:NONCE_BYTES])
-        grant = unseal(keys.control_key, Kind.RESUMED, body[NONCE_BYTES:])
+        grant = unseal_fields(keys.control_key, Kind.RESUMED, body[NONCE_BYTES:], Grant)
         if grant is None:
             return self._host.count("malformed", self.address)
         session = self._host.admit(ticket.peer, keys, self.address, dialled=True)
         if isinstance(session, Fault):
             return self._bar()
-        self._host.tickets.hold(self.address, session.identity, grant, ticket)
+        self._take_grant(session, grant)
         self._host.count("resumed", self.address)
         self._control_key = keys.control_key
         self._stop()
         self._decide(session)
 
+    def _take_grant(self, session: SecureSession, grant: Grant) -> None:
+        self._host.tickets.hold(self.address, session.identity, grant, self._ticket)
+        if self.stamp is not None:
+            # Another hub that answers at that address cannot speak for the one that was asked.
+            verdict = grant.verdict if session.name == self._expected else NO_VERDICT
+            session.early = fate(verdict, self._host.agenda.now - self._began_at)
+
     def _no_ticket(self, body: bytes) -> None:
+        """It may be forged, so FINISH repeats the stamp, and DONE says if the hub took it."""
         self._host.tickets.drop(self.address)
         self._ticket = None
         self.call()
 
-    def _cookie(self, cookie: bytes) -> None:
+    def _cookie(self, body: bytes) -> None:
+        cookie = body[:COOKIE_BYTES]
         if len(cookie) != COOKIE_BYTES:
             self._host.count("malformed", self.address)
         elif self._packet.startswith(cookie, HEADER_BYTES):
@@ -219,15 +243,16 @@ class Dial:
         session.receiver = self
         self._session, self._control_key, self._awaited = session, keys.control_key, Kind.DONE
         far_id = self.rekeys and self.rekeys ^ 1
-        note = seal(keys.control_key, Kind.FINISH, NOTE.pack(self._host.run, far_id))
+        fields = Note(self._host.run, far_id, self.stamp)
+        note = sized(seal_fields(keys.control_key, Kind.FINISH, fields))
         self._send(packet(Kind.FINISH, self.id, echo(flight) + note + tls.flight()))
 
     def _done(self, body: bytes) -> None:
         assert self._session is not None
-        grant = unseal(self._control_key, Kind.DONE, body)
+        grant = unseal_fields(self._control_key, Kind.DONE, body, Grant)
         if grant is None:
             return self._host.count("malformed", self.address)
-        self._host.tickets.hold(self.address, self._session.identity, grant, None)
+        self._take_grant(self._session, grant)
         self._stop()
         if not self._decided:
             self._decide(self._session)

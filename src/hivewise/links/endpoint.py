@@ -11,6 +11,7 @@ import msgspec
 from hivewise.links.agenda import Agenda
 from hivewise.links.link import Link
 from hivewise.links.shared import Owner, Shared
+from hivewise.links.stream import UNREADABLE
 from hivewise.links.wire import DIAL_TIMEOUT_S, Address, Session, Wire
 
 L = TypeVar("L", bound=Link)
@@ -53,6 +54,8 @@ class Endpoint(Shared, Generic[L]):
         super().__init__(agenda, owner, tap)
         self.links: dict[str, L] = {}
         self.dialling: set[Address] = set()
+        self.early_kinds: tuple[type, ...] = ()
+        """The messages that a first packet may carry. None of them may change anything."""
         self.on_answer: Callable[[Address], None] = lambda address: None
         self.on_nudge: Callable[[Address, int], None] = lambda address, token: None
         self.on_link: Callable[[str, bool], None] = lambda peer, is_open: None
@@ -78,6 +81,34 @@ class Endpoint(Shared, Generic[L]):
         if address not in self.dialling:
             self.dialling.add(address)
             self._wire.dial(address, brief)
+
+    def ask(self, address: Address, question: msgspec.Struct) -> bool:
+        """A brief dial with a question, as `Wire.ask`. If False, nothing was dialled or sent."""
+        hub = self._wire.ask(address, msgspec.msgpack.encode(question))
+        if hub is None:
+            return False
+        self.dialling.add(address)
+        if self.tap is not None:
+            self.tap(hub, question)
+        return True
+
+    def asked(self, session: Session, question: bytes) -> None:
+        try:
+            message = self.decode(question)
+        except UNREADABLE:
+            message = None
+        if type(message) not in self.early_kinds:
+            self.malformed += 1
+        elif (link := self._link_on(session)) is not None:
+            self.handlers[type(message)](link, message)
+
+    def disowned(self, session: Session) -> None:
+        if (link := self._link_on(session)) is not None:
+            link.disown()
+
+    def _link_on(self, session: Session) -> L | None:
+        link = self.links.get(session.name)
+        return link if link is not None and link.session is session else None
 
     def answered(self, address: Address) -> None:
         self.on_answer(address)

@@ -4,28 +4,36 @@
     HELLO  (cookie, flight, padding)  ->
                                       <-    WELCOME (flight), or COOKIE, LATER or BUSY
     FINISH (echo, note, flight)       ->    opens
-    opens                             <-    DONE (ticket), or REFUSED (fault)
+    opens                             <-    DONE (grant), or REFUSED (fault)
 
     A resumption: no public-key work
     RESUME (nonce, note, ticket)      ->
-    opens                             <-    RESUMED (nonce, next ticket), or NO_TICKET
+    opens                             <-    RESUMED (nonce, grant), or NO_TICKET
     data                              ->    opens
+
+    A resumption whose note has a question, if `early.Guard` takes it
+    RESUME (nonce, note, ticket)      ->    opens
+    opens                             <-    RESUMED, and data
 
 A dialler that hears nothing sends a small KNOCK, for a COOKIE. Only the dialler resends. The
 answerer sends one packet for one packet, and never a larger one. LATER and BUSY name the caller's
 turn, before which it sends nothing.
+
+These packets are frozen, and tests/secure/test_frozen.py has samples. A later release may add
+kinds, and append fields to a note or a grant. This one ignores both.
 """
 
 import hashlib
 import hmac
 from enum import IntEnum
-from struct import Struct
-from typing import Final, Protocol
+from typing import Annotated, Final, Protocol, TypeVar
 
+import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hivewise.links.agenda import Agenda
+from hivewise.links.early import Stamp
 from hivewise.links.session import SecureSession, Send
 from hivewise.links.tickets import Tickets
 from hivewise.links.tls import Secrets, Tls
@@ -40,11 +48,11 @@ HEADER_BYTES: Final = 4 + ID_BYTES
 COOKIE_BYTES: Final = 16
 NONCE_BYTES: Final = 16
 ECHO_BYTES: Final = 8
-TAG_BYTES: Final = 16
 RUN_BYTES: Final = 12
-NOTE: Final = Struct(f"!{RUN_BYTES}sI")
-"""From the dialler: the random id of its run, and the session that this one rekeys, or 0."""
-SEALED_NOTE_BYTES: Final = NOTE.size + TAG_BYTES
+_SPARE_BYTES: Final = 48
+"""The least padding in a RESUME. It lets RESUMED be no larger, even with a field or two more."""
+_ASKING_BYTES: Final = 360
+"""A question is padded to this, which earns room for RESUMED, a greeting and a full packet."""
 BEHIND_S: Final = 0.08
 """A hub whose input waits this long takes no new full handshake, which would only time out."""
 MAX_ANSWERING: Final = 512
@@ -67,6 +75,22 @@ class Kind(IntEnum):
     CLONE_CHECK = 13
     CLONE_FOUND = 14
     NUDGE = 15
+    GONE = 16
+
+
+class Note(msgspec.Struct, array_like=True, gc=False):
+    """What a dialler seals into its FINISH or RESUME. The reply has a `tickets.Grant`."""
+
+    run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)]
+    """The random id of its run."""
+    rekeys: int = 0
+    """The session that is to get this one's keys."""
+    stamp: Stamp | None = None
+    question: bytes = b""
+    padding: bytes = b""
+
+
+_Fields = TypeVar("_Fields", bound=msgspec.Struct)
 
 
 CALLS: Final = frozenset({Kind.KNOCK, Kind.HELLO, Kind.FINISH, Kind.RESUME})
@@ -114,6 +138,31 @@ def unseal(key: bytes, kind: Kind, sealed: bytes) -> bytes | None:
         return None
 
 
+def seal_fields(key: bytes, kind: Kind, fields: msgspec.Struct) -> bytes:
+    return seal(key, kind, msgspec.msgpack.encode(fields))
+
+
+def unseal_fields(key: bytes, kind: Kind, sealed: bytes, form: type[_Fields]) -> _Fields | None:
+    try:
+        return msgspec.msgpack.decode(unseal(key, kind, sealed) or b"", type=form)
+    except (msgspec.DecodeError, RecursionError):
+        return None
+
+
+def sized(part: bytes) -> bytes:
+    return len(part).to_bytes(2) + part
+
+
+def split_sized(data: bytes) -> tuple[bytes, bytes]:
+    """The part that `sized` wrote, and what follows it."""
+    end = 2 + int.from_bytes(data[:2])
+    return data[2:end], data[end:]
+
+
+def padding_bytes(question: bytes) -> int:
+    return max(_ASKING_BYTES - len(question), _SPARE_BYTES) if question else _SPARE_BYTES
+
+
 def resume_key(secret: bytes, dial_id: bytes, nonce: bytes) -> bytes:
     """Seals a RESUME's note, which shows that its sender once held the ticket's secret."""
     return hmac.digest(secret, b"resume " + dial_id + nonce, "sha256")[:16]
@@ -147,6 +196,8 @@ class Host(Protocol):
     ) -> SecureSession | Fault: ...
 
     def opened(self, session: SecureSession, control_key: bytes, run: bytes = b"") -> None: ...
+
+    def asked(self, session: SecureSession, question: bytes) -> None: ...
 
     def rekey(self, session_id: int, fresh: SecureSession, control_key: bytes) -> bool: ...
 

@@ -6,6 +6,7 @@ A phone's radio goes idle on a quiet link, and the first packet must wake it. Th
 a loss nor a round trip.
 """
 
+from functools import partial
 from itertools import accumulate
 from math import inf
 from typing import Final
@@ -47,8 +48,8 @@ def _one_packet(late: list[tuple[int, bytes]]) -> list[tuple[int, bytes]]:
 
 class Link(Casts):
     __slots__ = (
-        "_heeded_at", "_sample_s", "_sampled_at", "_timer", "_tries", "_woken_at", "heard_at",
-        "opened_at", "rtt_s", "suspect_since",
+        "_disowned", "_heeded_at", "_sample_s", "_sampled_at", "_timer", "_tries", "_woken_at",
+        "heard_at", "opened_at", "rtt_s", "suspect_since",
     )  # fmt: skip
 
     def __init__(self, endpoint: Shared, session: Session) -> None:
@@ -62,6 +63,7 @@ class Link(Casts):
         self._woken_at = -inf
         """When the latest wait for an idle radio ended, or will have."""
         self._tries = 0
+        self._disowned = False
         self._timer: Timer | None = None
 
     @property
@@ -112,6 +114,20 @@ class Link(Casts):
         self.probe()
         self.doubt()
 
+    def disown(self) -> None:
+        """The peer says that it has no such session. That can be forged, so it is asked again."""
+        if self.open and not self._disowned and not self.dozing:
+            agenda, self._disowned = self._endpoint.agenda, True
+            until = agenda.now + SUSPECT_TRIES * self.resend_s
+            agenda.at(until, partial(self._end_unless_heard, agenda.now))
+            self.nudge()
+            self.doubt()
+
+    def _end_unless_heard(self, since: float) -> None:
+        agenda, self._disowned = self._endpoint.agenda, False
+        if self.open and max(self.heard_at, agenda.stalled_at) <= since and not agenda.behind:
+            self.lost()
+
     def measured(self, rtt_s: float) -> None:
         """A stall must not spoil the estimate, so it rises a step at a time and falls at once."""
         usual_s = min(self.rtt_s, 2 * rtt_s + 0.002)
@@ -150,7 +166,7 @@ class Link(Casts):
                 self._on_ack(payload, start)
             elif kind == COPY and length > COPY_BYTES:
                 self._on_copy(payload, start, end)
-            else:
+            elif kind <= URGENT:  # any higher is a later release's, and is skipped
                 break
             start = end
         if start < size:

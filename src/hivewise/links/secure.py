@@ -12,7 +12,8 @@ from hivewise.links.agenda import Agenda
 from hivewise.links.answering import Answerer
 from hivewise.links.calls import Calls
 from hivewise.links.clones import Clones
-from hivewise.links.dialling import Dial
+from hivewise.links.dialling import MAX_OVERTAKING, Dial
+from hivewise.links.early import Guard, make_stamp
 from hivewise.links.events import LOG_EVERY_S, Events
 from hivewise.links.handshake import (
     CALLS,
@@ -28,10 +29,17 @@ from hivewise.links.handshake import (
     turn_s,
     version_of,
 )
-from hivewise.links.session import Intake, SecureSession, Send
-from hivewise.links.tickets import Tickets
+from hivewise.links.session import OVERHEAD_BYTES, Intake, SecureSession, Send
+from hivewise.links.tickets import Ticket, Tickets
 from hivewise.links.tls import Secrets, Tls, lone_handshake, make_context
-from hivewise.links.wire import DIAL_TIMEOUT_S, LATE_REPLY_S, MAX_PACKET, Address, Listener
+from hivewise.links.wire import (
+    DIAL_TIMEOUT_S,
+    LATE_REPLY_S,
+    MAX_EARLY,
+    MAX_PACKET,
+    Address,
+    Listener,
+)
 from hivewise.pki.certs import Credentials
 from hivewise.pki.identity import DAY_S, CertificateError, Fault, Identity, Listed
 from hivewise.pki.revocations import KnownRevocations
@@ -42,6 +50,8 @@ REKEY_PACKETS: Final = 1 << 26
 MAX_PACKETS: Final = 1 << 27
 """Of both ends together, under one key. RFC 9001 (B.1.1) allows 2^28 packets of this size, and the
 other half is more than a session can carry between two reviews."""
+MAX_REKEYS: Final = 128
+"""Begun at one review. A hub's thousands of sessions may all be due, as after its renewal."""
 _CHECK_PATH_EVERY_S: Final = 120.0
 
 
@@ -80,6 +90,7 @@ class SecureWire:
         self.listener: Listener | None = None
         self.answering = credentials.identity.role != "phone"
         """Whoever dials a node sees its certificate, and can then work out all its aliases."""
+        self.disowns = False
         self.run = secrets.token_bytes(RUN_BYTES)
         self.events = Events(agenda)
         self.count = self.events.count
@@ -88,7 +99,7 @@ class SecureWire:
             KnownRevocations(credentials, clock) if revocations is None else revocations
         )
         self.revocations.on_revoked = self._end_revoked
-        self._clock = clock
+        self._clock, self._started_at = clock, agenda.now
         self._knock_id = secrets.token_bytes(ID_BYTES)
         self._max_answering = max_answering
         self._sessions: dict[int, SecureSession] = {}
@@ -109,14 +120,33 @@ class SecureWire:
         if address in self._dialling:
             self._dialling[address].brief &= brief
             return
-        ticket = self.tickets.held_for(address)
-        if ticket is not None and self.revocations.fault(ticket.peer) is not None:
-            ticket = None
-        dial = self._dialling[address] = Dial(self, address, ticket)
-        self._dials[dial.id], dial.brief = dial, brief
+        ticket = self._ticket_for(address)
+        dial = self._add_dial(address, ticket, brief)
         # A knock costs a live peer's caller one round trip, and saves a dead one's most bytes.
         failed = self.calls.failed_last(address)
         dial.start(knock_first=(brief and failed) if ticket else (brief or failed))
+
+    def ask(self, address: Address, question: bytes) -> str | None:
+        ticket = None if address in self._dialling else self._ticket_for(address)
+        if ticket is None or ticket.clock is None or not 0 < len(question) <= MAX_EARLY:
+            return None
+        dial = self._add_dial(address, ticket, brief=True)
+        dial.question = question
+        dial.stamp = make_stamp(ticket.clock, self._clock(), secrets.randbits(63))
+        dial.start(knock_first=False)
+        return ticket.peer.name
+
+    def _ticket_for(self, address: Address) -> Ticket | None:
+        ticket = self.tickets.held_for(address)
+        return ticket if ticket and self.revocations.fault(ticket.peer) is None else None
+
+    def _add_dial(self, address: Address, ticket: Ticket | None, brief: bool) -> Dial:
+        dial = self._dialling[address] = Dial(self, address, ticket)
+        self._dials[dial.id], dial.brief = dial, brief
+        return dial
+
+    def is_outdated(self, address: Address) -> bool:
+        return self.calls.is_outdated(address)
 
     def is_barred(self, address: Address) -> bool:
         return self.calls.is_barred(address)
@@ -203,6 +233,10 @@ class SecureWire:
         else:
             self.listener.opened(session)
 
+    def asked(self, session: SecureSession, question: bytes) -> None:
+        if self.listener is not None and session.receiver is not None:
+            self.listener.asked(session, question)
+
     def rekey(self, session_id: int, fresh: SecureSession, control_key: bytes) -> bool:
         """Move `fresh`'s keys and certificate into an open session with the same peer."""
         session = self._sessions.get(session_id)
@@ -231,8 +265,11 @@ class SecureWire:
         del self._dialling[dial.address]
         if session is not None:
             self.calls.succeeded(dial.address)
-            return self.opened(session, key)
-        self.calls.failed(dial.address, dial.id, dial.barred)
+            self.opened(session, key)
+            for data in dial.overtaking:
+                self.receive(data, dial.address)
+            return
+        self.calls.failed(dial.address, dial.id, dial.barred, dial.outdated)
         self.count("dial_failed", dial.address)
         if self.listener is not None:
             self.listener.dial_failed(dial.address)
@@ -244,7 +281,7 @@ class SecureWire:
 
     def _receive_sessionless(self, data: bytes, address: Address) -> None:
         if data[0] & 0x80:
-            return self.count("unknown_session", address)
+            return self._receive_stray(data, address)
         if not data.startswith(MAGIC) or not HEADER_BYTES <= len(data) <= MAX_PACKET:
             return self.count("malformed", address)
         kind, dial_id, body = data[3], data[4:HEADER_BYTES], data[HEADER_BYTES:]
@@ -254,10 +291,13 @@ class SecureWire:
             self.count("not_a_hub", address)
         elif kind in CALLS:
             if self._answerer is None:
-                self._answerer = Answerer(self, self._max_answering)
+                guard = Guard(self.agenda, secrets.randbits(62), self._started_at)
+                self._answerer = Answerer(self, self._max_answering, guard)
             self._answerer.take(kind, dial_id, body, address)
         elif kind == Kind.NUDGE and self.listener is not None:
             self.listener.nudged(address, int.from_bytes(dial_id))
+        elif kind == Kind.GONE:
+            self._receive_gone(int.from_bytes(dial_id) ^ 1, address)
         elif kind in (Kind.CLONE_CHECK, Kind.CLONE_FOUND):
             self._clones.take(Kind(kind), int.from_bytes(dial_id), body, address)
         elif dial_id in self._dials and self.agenda.waited_s <= LATE_REPLY_S:
@@ -271,14 +311,30 @@ class SecureWire:
         else:
             self.count("stale", address)
 
+    def _receive_stray(self, data: bytes, address: Address) -> None:
+        dial = self._dialling.get(address)
+        if dial is not None and dial.question and len(dial.overtaking) < MAX_OVERTAKING:
+            return dial.overtaking.append(data)
+        self.count("unknown_session", address)
+        disowns = self.disowns and self.answering and not self.agenda.behind
+        if disowns and dial is None and len(data) >= OVERHEAD_BYTES:
+            self.send(packet(Kind.GONE, data[:4].rjust(ID_BYTES, b"\0")), address)
+
+    def _receive_gone(self, session_id: int, address: Address) -> None:
+        session = self._sessions.get(session_id)
+        if session is None or self.listener is None:
+            return self.count("stale", address)
+        self.count("disowned", address)
+        self.listener.disowned(session)
+
     def _meet_other_version(
         self, version: int, kind: int, dial_id: bytes, address: Address
     ) -> None:
         self.count("other_version", address, f"it speaks {version}, and this node {VERSION}")
-        if kind == Kind.KNOCK and self.answering:
+        if kind in CALLS and self.answering:
             self.send(packet(Kind.REFUSED, dial_id), address)  # its header tells the dialler
         elif (dial := self._dials.get(dial_id)) is not None:
-            dial.heard = True
+            dial.heard, dial.outdated = True, version > VERSION
             dial.fail()
 
     # Upkeep
@@ -314,12 +370,16 @@ class SecureWire:
             if fault is not None and fault is not Fault.NOT_YET_VALID:
                 self.count(fault.name.lower(), session.address, session.name)
                 session.end(tell_peer=True)
+        due = []
         for session in self._given():
             packets = session.sent + session.newest
             if packets >= MAX_PACKETS:
                 session.end(tell_peer=True)
             elif session.dialled and (packets >= REKEY_PACKETS or self._wants_ticket(session, now)):
-                self._start_rekeying(session)
+                due.append(session)
+        # At random, or peers that are gone would keep the places of all the others.
+        for session in secrets.SystemRandom().sample(due, min(len(due), MAX_REKEYS)):
+            self._start_rekeying(session)
 
     def _warn_of_own_certificate(self) -> None:
         for warning in self.revocations.warnings():

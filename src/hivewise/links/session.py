@@ -5,7 +5,7 @@ from typing import Any, Final, TypeAlias
 
 from hivewise.links.cipher import Cipher, make_cipher
 from hivewise.links.tls import Secrets
-from hivewise.links.wire import MAX_PAYLOAD, Address, Receiver
+from hivewise.links.wire import MAX_PAYLOAD, Address, Early, Receiver
 from hivewise.pki.identity import Identity
 
 Send: TypeAlias = Callable[[bytes, Address], None]
@@ -17,6 +17,8 @@ WINDOW: Final = 1024
 FAREWELL: Final = 0
 """The number of the packet that says that the wire has ended the session."""
 _HEADER_BYTES: Final = 8
+OVERHEAD_BYTES: Final = _HEADER_BYTES + 16
+PROVEN: Final = -1
 
 
 class _Keys:
@@ -68,6 +70,9 @@ class SecureSession:
         self.alias_key = identity.alias_key
         self.address = address
         self.dialled = dialled
+        self.early = Early.NONE
+        self.allowance = PROVEN
+        """The bytes that it may still send, while the peer has yet to prove its address."""
         self.receiver: Receiver | None = None
         self._keys = _Keys(secrets, dialled)
         self._send: Callable[[bytes, AnyAddress], None] | None = send
@@ -120,6 +125,10 @@ class SecureSession:
 
     def _seal(self, number: int, payload: bytes) -> None:
         send, keys = self._send, self._keys
+        if self.allowance != PROVEN:
+            if len(payload) + OVERHEAD_BYTES > self.allowance:
+                return
+            self.allowance -= len(payload) + OVERHEAD_BYTES
         if send is not None:
             send(keys.cipher.seal(keys.far_id, number, payload), self.address)
 
@@ -154,6 +163,7 @@ class Intake:
             return self._count("replayed", address)
         if number == keys.newest:
             session.address = address
+            session.allowance = PROVEN
         receiver = session.receiver
         if receiver is not None:
             receiver.receive(payload)

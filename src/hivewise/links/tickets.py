@@ -16,13 +16,17 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from hivewise.links.early import NO_VERDICT, HubClock, Reading, Verdict, hub_clock
 from hivewise.links.wire import Address
 from hivewise.pki.identity import DAY_S, Identity
 from hivewise.pki.roles import Role
 
 LIFETIME_S: Final = 7 * DAY_S
 """From the full handshake. Longer saves handshakes, and exposes more traffic to a stolen disk."""
-MAX_HELD: Final = 512
+MAX_HELD: Final = 32_768
+"""More than a city has hubs, since a session with no ticket is rekeyed to get one."""
+MAX_SAVED: Final = 512
+"""The newest. The file is written whole after each full handshake, so it must stay small."""
 SECRET_BYTES: Final = 16
 _KEY_ID_BYTES: Final = 4
 _HEAD_BYTES: Final = _KEY_ID_BYTES + 12
@@ -36,11 +40,21 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expires_at: float
     sealed: bytes = b""
     """At the dialler: the hub's own copy, to be shown to it."""
+    clock: HubClock | None = None
 
     @property
     def peer(self) -> Identity:
         name, serial, *rest = self.packed_peer
         return Identity(name, int.from_bytes(serial), *rest)  # type: ignore[arg-type]
+
+
+class Grant(msgspec.Struct, array_like=True, gc=False):
+    """What a hub seals into its DONE or RESUMED. Fields may only be appended."""
+
+    secret: bytes
+    sealed: bytes
+    reading: Reading = (0, 0)
+    verdict: Verdict = NO_VERDICT
 
 
 def _packed(peer: Identity) -> tuple[str, bytes, str, float, float, Role, bytes]:
@@ -78,7 +92,8 @@ class Tickets:
 
     def __init__(self, own: Identity, clock: Callable[[], float], saved: bytes = b"") -> None:
         self.on_unsaved: Callable[[], None] = lambda: None
-        """Not called for a resumption, since the ticket that was saved before it still works."""
+        """A resumption calls it only if the hub has restarted or a clock has moved. Otherwise the
+        ticket that was saved before it is as good."""
         self._clock = clock
         self._owner = ""
         self._keys: dict[bytes, _Key] = {}
@@ -104,7 +119,8 @@ class Tickets:
             self.on_unsaved()
 
     def save(self) -> bytes:
-        return msgspec.msgpack.encode((self._owner, self._keys, list(self._held.items())))
+        newest = list(self._held.items())[-MAX_SAVED:]
+        return msgspec.msgpack.encode((self._owner, self._keys, newest))
 
     def _timely(self, ticket: Ticket) -> bool:
         """A clock that was far ahead must not keep a ticket valid for ever."""
@@ -116,14 +132,14 @@ class Tickets:
         ticket = self._held.get(address)
         return ticket if ticket is not None and self._timely(ticket) else None
 
-    def hold(self, address: Address, hub: Identity, grant: bytes, used: Ticket | None) -> None:
-        """`grant` is what the hub's `issue` returned."""
+    def hold(self, address: Address, hub: Identity, grant: Grant, used: Ticket | None) -> None:
         self._held.pop(address, None)
         if len(self._held) >= MAX_HELD:
             del self._held[next(iter(self._held))]
-        secret, sealed = grant[:SECRET_BYTES], grant[SECRET_BYTES:]
-        self._held[address] = Ticket(_packed(hub), secret, self._expiry(used), sealed)
-        if used is None:
+        clock = hub_clock(grant.reading, self._clock(), used.clock if used else None)
+        expires_at = self._expiry(used)
+        self._held[address] = Ticket(_packed(hub), grant.secret, expires_at, grant.sealed, clock)
+        if used is None or clock != used.clock:
             self.on_unsaved()
 
     def drop(self, address: Address) -> None:
@@ -131,13 +147,13 @@ class Tickets:
 
     # At the hub
 
-    def issue(self, dialler: Identity, used: Ticket | None) -> bytes:
-        """A secret, then a sealed ticket. Each looks new, so onlookers cannot follow a phone."""
+    def issue(self, dialler: Identity, used: Ticket | None) -> Grant:
+        """Each looks new, so onlookers cannot follow a phone."""
         ticket = Ticket(_packed(dialler), secrets.token_bytes(SECRET_BYTES), self._expiry(used))
         key_id, nonce = self._todays_key(), secrets.token_bytes(12)
         cipher = AESGCM(self._keys[key_id].key)
         sealed = cipher.encrypt(nonce, msgspec.msgpack.encode(ticket), None)
-        return ticket.secret + key_id + nonce + sealed
+        return Grant(ticket.secret, key_id + nonce + sealed)
 
     def read(self, sealed: bytes) -> Ticket | None:
         key = self._keys.get(sealed[:_KEY_ID_BYTES])

@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Callable, Collection
+from enum import Enum
 from typing import Final, Protocol, TypeAlias
 
 from hivewise.pki.roles import Role
@@ -13,10 +14,25 @@ Address: TypeAlias = tuple[str, int]
 
 MAX_PACKET: Final = 1200
 MAX_PAYLOAD: Final = 1160
+MAX_EARLY: Final = 800
+"""The largest question that a dial's first packet can carry."""
 DIAL_TIMEOUT_S: Final = 3.0
 BRIEF_DIAL_S: Final = 0.6
 LATE_REPLY_S: Final = DIAL_TIMEOUT_S - 0.5
 """A dial ignores a reply that has waited longer, as in a freeze: its sender forgets the call."""
+
+
+class Early(Enum):
+    """What became of the question in a dial's first packet."""
+
+    NONE = 0
+    """There was none."""
+    TAKEN = 1
+    """The hub has it, on this session."""
+    DECLINED = 2
+    """Nobody has it, or ever will. So it may be sent again, to anyone."""
+    UNKNOWN = 3
+    """An earlier run or session of that hub may have had it. So too if the dial fails."""
 
 
 class Receiver(Protocol):
@@ -38,6 +54,7 @@ class Session(Protocol):
     """Where the peer's newest authentic packet came from."""
     dialled: bool
     """Whether this end made the call."""
+    early: Early
     receiver: Receiver | None
 
     def send(self, payload: bytes) -> None: ...
@@ -53,6 +70,17 @@ class Listener(Protocol):
         A dialler may send at once, and nothing that it sends is too early. It must send first:
         the other end of a resumed session opens on its first payload. That end may never open.
         """
+
+    def asked(self, session: Session, question: bytes) -> None:
+        """Follows `opened` at once, if the first packet had a question and it was taken.
+
+        It comes only once, but anyone on the path can have held it back for some seconds. So it
+        must change nothing. Until the dialler is next heard its address is unproven, and the
+        session drops what it is given beyond three times that packet.
+        """
+
+    def disowned(self, session: Session) -> None:
+        """The peer says that it has no such session. Anyone who sees its packets can forge that."""
 
     def dial_failed(self, address: Address) -> None: ...
 
@@ -84,6 +112,10 @@ class Revocations(Protocol):
 
 class Wire(Protocol):
     listener: Listener | None
+    disowns: bool
+    """Whether a hub says so when it is sent a packet of a session that it does not have. It is off
+    at first, since heartbeats show the same. A router that has links without them turns it on, and
+    then mends one in a tenth of a second, not 8 (journal/quiet-sessions.md)."""
 
     @property
     def turned_away(self) -> int:
@@ -98,6 +130,16 @@ class Wire(Protocol):
         A brief dial is for a peer that is probably away. It costs a few small packets, and fails
         after `BRIEF_DIAL_S` if nothing has come back.
         """
+
+    def ask(self, address: Address, question: bytes) -> str | None:
+        """A brief dial whose first packet carries a question. `Session.early` tells its fate.
+
+        Returns the hub's name. Does nothing and returns None if there is no ticket, if a dial there
+        is under way, or if the question is over `MAX_EARLY`.
+        """
+
+    def is_outdated(self, address: Address) -> bool:
+        """Whether the latest dial there met a later version of the wire. That is not authentic."""
 
     def is_barred(self, address: Address) -> bool:
         """Whether the latest dial there met a certificate that is lapsed, revoked or foreign."""

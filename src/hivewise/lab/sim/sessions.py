@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 from typing import Final, Protocol
 
 from hivewise.lab.sim.medium import Medium, Packet, Station
-from hivewise.links.session import WINDOW
-from hivewise.links.wire import MAX_PAYLOAD, Address, Receiver
+from hivewise.links.early import HubClock
+from hivewise.links.session import OVERHEAD_BYTES, PROVEN, WINDOW
+from hivewise.links.wire import MAX_PAYLOAD, Address, Early, Receiver
 
-OVERHEAD_BYTES: Final = 8 + 16  # the header and the tag
 _WINDOW_MASK: Final = (1 << WINDOW) - 1
 
 
@@ -23,6 +23,8 @@ class WireDisk:
     ticket_key: int = 0
     tickets: dict[Address, int] = field(default_factory=dict)
     """The `ticket_key` of each hub that this device has dialled."""
+    clocks: dict[Address, HubClock] = field(default_factory=dict)
+    names: dict[Address, str] = field(default_factory=dict)
     revoked: dict[str, bool] = field(default_factory=dict)
     """Names, and whether each was a hub's. A key's mark is in hex, after a space."""
 
@@ -86,51 +88,57 @@ class Carrier(Protocol):
 
 class SimSession:
     __slots__ = (
-        "_id",
         "_missing",
         "_newest",
         "_sent",
-        "_their_id",
         "_wire",
         "address",
         "alias_key",
+        "allowance",
         "dialled",
+        "early",
+        "id",
         "name",
         "receiver",
         "role",
+        "their_id",
     )
 
     def __init__(
         self, wire: Carrier, peer: Station, ids: tuple[int, int], address: Address, dialled: bool
     ) -> None:
         self._wire = wire
-        self._id, self._their_id = ids
+        self.id, self.their_id = ids
         self._sent = self._newest = 0
         self._missing = 0
         """Bit n is set if the packet n before the newest has yet to arrive."""
         self.name, self.role, self.alias_key = peer.name, peer.role, peer.alias_key
         self.address = address
-        self.dialled = dialled
+        self.dialled, self.early, self.allowance = dialled, Early.NONE, PROVEN
         self.receiver: Receiver | None = None
 
     def send(self, payload: bytes) -> None:
         size = len(payload)
         if size > MAX_PAYLOAD:
             raise ValueError(f"a payload of {size} bytes is over the limit of {MAX_PAYLOAD}")
-        wire = self._wire
-        if self._id in wire.sessions:
+        wire, size = self._wire, size + OVERHEAD_BYTES
+        if self.allowance != PROVEN:
+            if size > self.allowance:
+                return
+            self.allowance -= size
+        if self.id in wire.sessions:
             self._sent += 1
-            payload, size = bytes(payload), size + OVERHEAD_BYTES
-            wire.medium.send(wire.station, self.address, self._their_id, self._sent, payload, size)
+            payload = bytes(payload)
+            wire.medium.send(wire.station, self.address, self.their_id, self._sent, payload, size)
 
     def close(self) -> None:
-        self._wire.sessions.pop(self._id, None)
+        self._wire.sessions.pop(self.id, None)
         self.receiver = None
 
     def end(self, *, tell_peer: bool = True) -> None:
         wire, receiver = self._wire, self.receiver
-        if tell_peer and self._id in wire.sessions:
-            wire.medium.send(wire.station, self.address, self._their_id, 0, 0, OVERHEAD_BYTES)
+        if tell_peer and self.id in wire.sessions:
+            wire.medium.send(wire.station, self.address, self.their_id, 0, 0, OVERHEAD_BYTES)
         self.close()
         if receiver is not None:
             receiver.lost()
@@ -141,7 +149,7 @@ class SimSession:
             if ahead > 1 or self._missing:
                 self._missing = (self._missing << ahead | (1 << ahead) - 2) & _WINDOW_MASK
             self._newest = packet[4]
-            self.address = packet[6]
+            self.address, self.allowance = packet[6], PROVEN
         elif self._missing >> -ahead & 1:
             self._missing ^= 1 << -ahead
         else:
