@@ -14,7 +14,36 @@ from hivewise.links.tickets import Grant, Tickets
 from hivewise.links.wire import Early
 from tests.secure.harness import ONE_WAY_S
 
-SAMPLES = {}
+SAMPLES = {
+    "asking": (
+        "4857050a0001020304050607000102030405060708090a0b0c0d0e0f01c115112a708772e713eaf4e7a2170a"
+        "cbac2df61a03d608cdfc952073aa39f962cf427ff12bea237a555545d6a3d442194fc81f0354a36417fed8e9"
+        "4915c569d5fab7a86becd47f0ece9396ca184725d7dcf72414e028f69a480f060a1f509cfe4a760304697f8d"
+        "e08754c05cac46d7f331b223029bd582a1614b62e7ee6e1103b6ce2fc3e996566373413689195246cba679d9"
+        "525165864c7013110c20c939cd1a2243b3ad71377d072f5d88184c21d9689141c9173f3d2d00a64c6d25502b"
+        "1f456f65ed331fc8233fa23bf32a184e8e8a0a20aa3bed2e3da5790fb6fe70ce41bd32274913520b76cd48db"
+        "fdeab5637fe619272b23b54c25d14dc3b125489437d372ac623c63e22764091b695b38bdb802c26e3bbd0c34"
+        "ad639385a165a4beece15ed53db40607a008b5d180907d967fe1c4c90ec397ba7d39e961cb7053e23c56e0f7"
+        "4c6057dcefe3cade2f9acc10c7746f18ca25f110645c8f240364996335822fff39b1a82742693b16aff2bdf5"
+        "bc6f56cf428cb808ee624a1a532c875de35b8106f26fc4cc4c42604f75d463e9ba6f4d2eb8e057ade6c30471"
+        "afaf469a2900ad3493227c7ead95e36eb17abc2d9e0524edbb2b330d7b9fcc1ad6bbd4cda340897469636b65"
+        "74"
+    ),
+    "resumed": (
+        "4857050b0001020304050607000102030405060708090a0b0c0d0e0fe297f89d7d6f40b876f0c10114956b7f"
+        "1df87b394ee7fed2fdbe2a4b3f876e355f245442d52e2ad1a5af86b5ada361ff14"
+    ),
+    "data": "b7786a7600000001a38a770e3923458dcb050d711c64ad1766d5908f",
+    "gone": "4857051000000000b7786a76",
+    "knock": "48570101000000000000000005000000000000000000000000000000",
+    "cookie": "485705020000000000000000",
+    "resume": (
+        "4857050a0001020304050607000102030405060708090a0b0c0d0e0f0055e346fa1e555764159b54c56cdf78"
+        "5d53a2bb7ab70235c0872dec6ac17716dc169f31cb698f123f3bce53e7851c8e9a4132307013f189a9193232"
+        "faadb14cc8a9b397740a071b54ee2b0c522cf1f07a5f86efcf66b46e657874207469636b6574"
+    ),
+    "no_ticket": "4857050c0001020304050607",
+}
 SAMPLE = {name: bytes.fromhex(text) for name, text in SAMPLES.items()}
 
 
@@ -41,7 +70,7 @@ def sent(network):
 
 
 def test_these_are_the_bytes_of_this_version(network, phone, fog, fixed):
-    phone.answered = lambda address: None
+    phone.answered = phone.disowned = lambda _: None
     phone.wire.ask(fog.address, b"question " * 40)
     network.run(4)
     assert phone.sessions[0].early is Early.TAKEN

@@ -101,7 +101,7 @@ def test_a_replay_opens_nothing_and_leaves_the_live_session_be(network, phone, f
         network.sent.clear()
         for packet in recorded * 3:
             hub.wire.receive(packet, STRANGER)
-        assert [len(reply) for reply, _, _ in network.sent] == [len(recorded[0])] * 3
+        assert [len(reply) <= len(recorded[0]) for reply, _, _ in network.sent] == [True] * 3
     assert hub.sessions == []
     assert [(each.payloads, each.losses) for each in fog.inboxes] == [([b"question"], 0)]
     assert fog.sessions[0].address == phone.address

@@ -72,7 +72,7 @@ def test_a_caller_of_version_1_is_named_and_shown_this_version(network, fog):
     fog.wire.receive(its_knock, OLD_NODE)
     ((reply, _, _),) = network.sent
     assert reply[:3] == b"HW\x05" and len(reply) <= len(its_knock)
-    assert warned(fog, "it speaks 1, and this node 4")
+    assert warned(fog, "it speaks 1, and this node 5")
 
 
 def test_a_hub_of_version_1_is_named(network, phone):
