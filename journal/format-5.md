@@ -68,3 +68,12 @@ roads as they were: under a new map, a published step came back as waiting.
 
 A conversion cannot keep cells, since the model has changed. It keeps waiting counts, and works out again any cell that a past
 holiday had left as it was. It does not do the second for a road that is set aside at the time.
+
+## Exits and joins, after a first trial
+
+- **Exits only within one call** left the turn's queue at 183 s for 120, for an app that sends a leg at a time, and at 184 s for all that 0.6.0 had stored. A leg now gets
+  its exit from the rows stored just after it, and a conversion finds them too. That gives 123 and 124 s. The earlier leg was learned already, so its road is learned again
+  after three such legs, or one for each 256 of its rows. A leg that is sent so writes 28 to 44 kB, not 22. An app that gives `next_segment` avoids that.
+- **Scaling each piece of a joined road by its length** gave 219 s for 38 and 130, and 40 s for 32 and a short queue of 40. Adding up the legs that follow each other gives 170 and 74.
+- **Not mended:** when a road with a turn's queue is split, all riders leave its first piece by the same exit. That piece pools those who turn with those who do not:
+  153 s for 120. New observations would be pooled there too, since an exit looks only one road ahead.

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from hivewise.lab.run.cluster.site import write_history
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import mode_of, split
 from hivewise.model.observation import Observation
 from hivewise.model.publishing import Model
 from hivewise.node.store import cell_log, stored_model, trip_table
@@ -367,3 +368,12 @@ def test_a_running_store_is_called_damaged_only_if_it_reads_so_again(
     if not lasts:
         add(store, 55, segment=2)
         assert start().count == 451
+
+
+def test_rows_with_no_mode_follow_the_devices_default(start):
+    before = add(store := start(), 55, 60, 65)
+    store.add([[replace(trip(seconds, 2), mode="bus") for seconds in (55, 60, 65)]])
+    for _ in ("changed", "again"):
+        modes = {split(c)[0]: mode_of(split(c)[1]) for c in shown(start(mode="bike"))}
+        assert modes == {1: "bike", 2: "bus"}
+    assert shown(start())[ROAD] == before[ROAD]

@@ -69,7 +69,9 @@ class Archive:
             )
         worker = Worker("store")
         stamp = config.credentials / "controls-stamp"
-        opening = partial(Store, calendar=calendar, freshness=freshness, stamp=stamp, ids=ids)
+        opening = partial(
+            Store, calendar=calendar, freshness=freshness, stamp=stamp, ids=ids, mode=config.mode
+        )
         try:
             opened = worker.submit(opening, config.data, ids.city, config.today_by(calendar))
             return cls(worker, await asyncio.wrap_future(opened))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
-from hivewise.model.context import context_of, split
+from hivewise.model.context import Mode, context_of, split
 from hivewise.model.history import day_of
 from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS, Observation
 from hivewise.model.plausibility import is_possible
@@ -48,6 +48,7 @@ def samples_of(
     ends: TripEnds,
     calendar: Calendar,
     city: CityMap,
+    mode: Mode | None,
     only: int | None = None,
     as_sent: Mapping[int, Observation] = {},
 ) -> Samples:
@@ -55,7 +56,7 @@ def samples_of(
 
     A relearning wants `only` one segment's. It also leaves out times that are impossible for the
     road, which a store may hold from before a map had it. `as_sent` spares an import the work of
-    reading its own rows back.
+    reading its own rows back. `mode` is for those that have none.
     """
     found: Samples = []
     shifted = ends.found.shifted
@@ -72,6 +73,8 @@ def samples_of(
             o = replace(carried, next_segment=exit)
         elif not (o and o.segment == segment and o.next_segment == exit):
             o = trip.observation(exit)
+        if mode and not o.mode:
+            o = replace(o, mode=mode)
         if only is None or is_possible(city.segments[segment], o.seconds, o.mode):
             # The shift chooses its context. Its time stays, and keeps the legs in their order.
             context = shifted(o).context_in(calendar)

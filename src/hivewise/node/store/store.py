@@ -20,7 +20,15 @@ from hivewise.model.areas import Area
 from hivewise.model.calendar import USUAL, Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
-from hivewise.model.context import SLOTS, Context, context_of, slot_distance, slots_like, split
+from hivewise.model.context import (
+    SLOTS,
+    Context,
+    Mode,
+    context_of,
+    slot_distance,
+    slots_like,
+    split,
+)
 from hivewise.model.observation import Observation
 from hivewise.model.offsets import offsets_of
 from hivewise.model.publishing import Publication, Snapshot
@@ -60,11 +68,12 @@ class Store:
         freshness: Freshness | None = None,
         stamp: Path | None = None,
         ids: AppIds | None = None,
+        mode: Mode | None = None,
     ) -> None:
         """`today` is the city's date. Without `freshness`, no trip is held back or trimmed.
 
         `stamp` is a file outside the folder, by which a replaced folder is noticed.
-        Without `ids`, apps use those of `city`.
+        Without `ids`, apps use those of `city`. `mode` is that of stored rows that have none.
         """
         self.erased_ids: list[str] | None = None
         """If it is a list, the id of each erased trip is added to it."""
@@ -72,7 +81,7 @@ class Store:
         """Why an erasure has not yet left the disk, if so."""
         if zone is not UTC:
             calendar = replace(calendar, zone=str(zone), offsets=offsets_of(str(zone)))
-        self.ids, self._freshness = ids or AppIds(city, city), freshness
+        self.ids, self._freshness, self._mode = ids or AppIds(city, city), freshness, mode
         self._to_erase: set[int] | None = set()
         """The segments of erasures that are put off. None stands for all."""
         with explained(folder):
@@ -114,6 +123,7 @@ class Store:
         self._stored = stored = StoredModel(
             self._database, state, ids.city, today, calendar, private, self._freshness, ids
         )
+        stored.set_mode(self._mode)
         stored.adopt(on_disk)
         self._database.accept()
         # A phone goes through all its journeys for each slice, to find their ends anew.

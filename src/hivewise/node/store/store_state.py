@@ -8,6 +8,7 @@ from msgspec import msgpack
 from msgspec.structs import asdict, replace
 
 from hivewise.model.confidence import NO_PRIOR, Prior
+from hivewise.model.context import Mode
 from hivewise.model.holdback import HeldTrip
 from hivewise.node.store.cell_log import LogEnd
 from hivewise.node.store.database import Database, StoreDamaged, sealed, unsealed
@@ -42,6 +43,8 @@ class State(msgspec.Struct, frozen=True):
     """The model's, kept so that a restart does not move what is published."""
     owes_prior: bool = False
     """Whether that is to be renewed once every road has been learned again."""
+    mode: Mode | None = None
+    """As which the observations that have none were learned."""
     map_digest: str = ""
     log: LogEnd = LogEnd()
     shifts: int = 0

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from hivewise.model.calendar import Calendar
 from hivewise.model.citymap import CityMap
 from hivewise.model.confidence import NO_PRIOR
-from hivewise.model.context import Context, split
+from hivewise.model.context import Context, Mode, split
 from hivewise.model.ends import MOST_SHIFT_S
 from hivewise.model.holdback import HoldBack
 from hivewise.model.journeys import with_exits
@@ -274,6 +274,15 @@ class StoredModel:
         with suppress(StoreError):
             self.work()
 
+    def set_mode(self, mode: Mode | None) -> None:
+        """For observations that were stored with none. No row changes, so it can be undone."""
+        if mode != self.state.mode:
+            sql = "SELECT DISTINCT sent_as, generation FROM trips WHERE mode IS NULL"
+            untold = [(row[0], row[1]) for row in self._database.select(sql)]
+            self.state = replace(self.state, mode=mode)
+            self._cache.owe(self.roads.filed_under(untold), withdraw=True)
+            self.work()
+
     def _set_calendar(self, calendar: Calendar) -> None:
         if calendar == (old := self.calendar):
             return
@@ -351,7 +360,7 @@ class StoredModel:
             found = self.table.by_clock(calendar.clock).on_roads(self.roads.filed(segment))
             if calendar.offsets not in ends:
                 ends[calendar.offsets] = self._find_ends(self.state, calendar)
-            by = self.roads, ends[calendar.offsets], calendar, self.city, segment
+            by = self.roads, ends[calendar.offsets], calendar, self.city, self.state.mode, segment
             return (
                 samples_of((t for t in some if t.number < first_new and t.number not in held), *by)
                 for some in found
@@ -475,7 +484,8 @@ class StoredModel:
         self._commit(state, lesson)
 
     def _samples(self, trips: Iterable[Trip], sent: Mapping[int, Observation] = {}) -> Samples:
-        return samples_of(trips, self.roads, self.ends, self.calendar, self.city, as_sent=sent)
+        by = self.roads, self.ends, self.calendar, self.city, self.state.mode
+        return samples_of(trips, *by, as_sent=sent)
 
     def _lesson(self, new: Collection[Trip], sent: Mapping[int, Observation] = {}) -> Lesson:
         samples, segments = self._samples(new, sent), self.roads.filed_under({t.road for t in new})
