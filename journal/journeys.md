@@ -26,6 +26,9 @@ The same four riders, still with no names, now share as many roads after the thr
 `bench.privacy.homes --seed 211` gave the same figures before and after this change: 84.9% answered, and 3.6, 6.3 and
 10.9% of homes named. Its cities lose no legs, so that shows only that no real end was mistaken for a gap there.
 
+The first version also crossed the hole that an erase leaves, so the edges of what was shared gave the erased area exactly. An independent
+test found that. An erase knows that it made the hole, so it now notes the legs round it as ends.
+
 What is left: legs that all carry the time of departure have no order, so a gap among them still makes two ends.
 
 ## Under way

@@ -10,6 +10,7 @@ from hivewise.model.ends import Ends, driven
 from hivewise.model.journeys import with_exits
 from hivewise.node.store.freshness import Freshness
 from tests.store.commutes import STREET, drive, roads_of
+from tests.store.trips import erase
 
 ROUTE = range(5, 55)
 MORNING = datetime(2020, 1, 6, 8, 15)
@@ -69,6 +70,16 @@ def test_a_store_shares_as_much_after_rides_with_gaps_in_any_order(start, journe
         store.add([legs[first : first + 25]])
     assert set(range(10, 53)) <= before == roads_of(store)
     assert roads_of(start(city=STREET, freshness=Freshness(UTC))) == before
+
+
+def test_the_hole_that_an_erase_leaves_is_hidden_as_two_ends_are(start):
+    days = [MORNING - timedelta(7 * n) for n in range(6)]
+    store = start(city=STREET, freshness=Freshness(UTC))
+    store.add([[leg for day in days for leg in ride("commute", leaves=day)]])
+    erase(store, segments=[30])
+    sides = (ride(None, route=side) for side in (range(5, 30), range(31, 55)))
+    expected = set(ROUTE).difference([30], *(hidden(legs, store.wishes.secret) for legs in sides))
+    assert roads_of(store) == expected == roads_of(start(city=STREET, freshness=Freshness(UTC)))
 
 
 def exits(legs):

@@ -30,7 +30,7 @@ from hivewise.model.holdback import FEWEST_LEGS, HOUR_S, secret_share
 from hivewise.model.journeys import UNNAMED, find_journeys, journey_of
 from hivewise.model.loose_legs import Given, LooseLegs, Streets, away_m
 from hivewise.model.observation import Observation
-from hivewise.model.pieces import Driven, Piece
+from hivewise.model.pieces import Driven, Piece, find_pieces
 
 HOME_REACH_M: Final = 1000.0
 """The furthest that is hidden from a place that the rider leaves before noon, or reaches after."""
@@ -115,6 +115,11 @@ class Ends:
         """Those for whose sake the roads are hidden."""
         return _withheld({end for _, end in self._ends_of(self._pieces(self._legs))})
 
+    def legs_at_breaks(self) -> set[Driven]:
+        """Those that would be withheld if each gap in a journey made two ends."""
+        pieces = find_pieces(self._legs_in(self._legs), self._city.segments)
+        return _withheld({end for _, end in self._ends_of(pieces)})
+
     @property
     def digest(self) -> int:
         """Equal for two that shift the same observations alike, and 0 for one that shifts none."""
@@ -153,8 +158,10 @@ class Ends:
         return _shift_s(self._secret, int((wall_s - _SHIFT_CHANGES_S) // _DAY_S))
 
     def _pieces(self, hours: Iterable[int]) -> list[Piece]:
-        legs = chain.from_iterable(_LEG.iter_unpack(self._legs[hour]) for hour in hours)
-        return find_journeys(legs, self._city)
+        return find_journeys(self._legs_in(hours), self._city)
+
+    def _legs_in(self, hours: Iterable[int]) -> Iterator[Driven]:
+        return chain.from_iterable(_LEG.iter_unpack(self._legs[hour]) for hour in hours)
 
     def _ends_of(self, pieces: Sequence[Piece]) -> Iterator[tuple[int, _End]]:
         """With the hour of each. Two legs that join are a trip too, if they have lost a third."""

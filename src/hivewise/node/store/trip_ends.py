@@ -94,8 +94,13 @@ class TripEnds:
         return self._streets.on_map(self.found.moved(after.found))
 
     def cut_loose(self, after: Self, left: Iterable[Iterable[Trip]]) -> tuple[int, ...]:
-        """What to keep, of the trips that an erase has left, whose own ends are `after`."""
-        loose = self.found.withheld_legs() - after.found.withheld_legs()
+        """What to keep, of the trips that an erase has left, whose own ends are `after`.
+
+        A hole in a journey would pass for lost legs, and its edges would show just what was
+        erased. So the legs round a new hole are kept too.
+        """
+        round_holes = after.found.legs_at_breaks() - self.found.legs_at_breaks()
+        loose = (self.found.withheld_legs() | round_holes) - after.found.withheld_legs()
         legs = (pair for trips in left for pair in self._streets.legs(trips))
         return tuple(number for number, leg in legs if leg in loose or number in self._kept)
 
