@@ -80,6 +80,12 @@ def test_where_the_turn_makes_no_difference_a_few_trips_are_pooled_with_the_rest
     assert weigh([*experts, rider({AHEAD: trips(3, 42)})], AHEAD)[0].experts == 3
 
 
+def test_a_rider_who_took_the_turn_on_green_leaves_the_light_that_a_box_knows():
+    box = rider({None: trips(64, 4, 0.1) + trips(32, 44, 0.2)})
+    assert weigh([box, rider({AHEAD: trips(4, 4, 0.1)})], AHEAD)[0].stops.share > 0.25
+    assert not weigh([box, rider({AHEAD: trips(60, 4, 0.1)})], AHEAD)[0].stops
+
+
 def test_a_keeper_that_holds_those_worth_keeping_can_still_answer_for_a_rare_turn():
     experts = [rider({LEFT: trips(40, 100)})] * 100 + [rider({AHEAD: trips(3, 40)})]
     kept = [experts[place] for place in worth_keeping(experts)]

@@ -20,7 +20,7 @@ from hivewise.model.observation import MAX_SECONDS, MIN_SECONDS
 from hivewise.model.pooling import FEW_POOLED, Opinion, consensus_of, pooled, stopped_share
 from hivewise.model.posterior import STEP, USUAL_SPREAD
 from hivewise.model.sifting import median
-from hivewise.model.stops import expected_on, mean_s
+from hivewise.model.stops import delay_square, expected_on, mean_s
 
 # How far apart two experts must be to contradict each other: both in standard errors of their
 # difference and in log time. One expert alone must be much further off than each of two.
@@ -30,7 +30,7 @@ APART: Final[tuple[float, ...]] = (5.5, log(1.35))
 """The same, between the most confident and the middle of the rest, for it to lose the reply. Some
 honest rider is always unlucky, and on a busy road that rider's answer goes to thousands."""
 _SAME_TURN: Final[tuple[float, ...]] = (2.0, log(1.2))
-"""Within both of these of those who took a turn, another expert is pooled with them."""
+"""Within both of these of those who took a turn, one who took another is pooled with them."""
 _WIDER_IN_A_CROWD: Final = 1.08  # where even the pooled experts are the steadiest of many
 _ENOUGH_TRIPS: Final = 12  # for their being steady to be more than luck
 _LEAST_LUCK: Final = 0.002  # a chance that one of a busy road's hundreds of riders will have had
@@ -90,15 +90,27 @@ def _heard(estimates: Sequence[Estimate], exit: int | None) -> tuple[list[Opinio
     doubt = 1 / fsum([1 / o.doubt for o in nearest])
     time = doubt * fsum([_with_delay(o) / o.doubt for o in nearest])
     errors, most = _SAME_TURN
+    reach, trips = min(errors * sqrt(doubt), most), sum([o.count for o in nearest])
     return [
         o
         for o in every
-        if o in nearest or abs(_with_delay(o) - time) < min(errors * sqrt(doubt), most)
+        if o in nearest
+        or abs(_with_delay(o) - time) < reach
+        or (o in untold and not _is_of_another_turn(o, exp(time), doubt, trips))
     ], False
 
 
 def _with_delay(one: Opinion) -> float:
     return one.time if one.stops is None else log(mean_s(one.stops))
+
+
+def _is_of_another_turn(one: Opinion, turn_s: float, doubt: float, trips: int) -> bool:
+    """Of an expert that names no exit. The turn's few trips may just have missed its stops."""
+    own_s = exp(_with_delay(one))
+    variance = own_s**2 * one.doubt + turn_s**2 * doubt
+    if (stops := one.stops) is not None:
+        variance += max(delay_square(stops) - (stops.share * stops.wait_s) ** 2, 0.0) / trips
+    return abs(own_s - turn_s) > TWO_AGAINST[0] * sqrt(variance)
 
 
 def _voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, int, bool]:
