@@ -49,3 +49,14 @@ to come labels only its own date. Publishing ends all of that.
   A router now makes a large model's offers over many turns, but no gain could be shown: on a busier machine the slowest
   reply then took 1.1 to 1.2 s. The stalls that were left were the keeper's passes over its whole table, and a collection
   of 0.77 s that freed the old router's 429,000 objects. An edition has neither.
+## A large map
+
+With 500,000 segments in a CSV, on a busy machine, one run each. The box gains one road by a reload, with no edition.
+
+| | Box ready | Phone's memory | Slowest reply |
+| --- | ---: | ---: | ---: |
+| 0.6.0 | 10.2 s | 406 MB | 1.99 s |
+| The node builds an indexed copy once | 9.3 s | 86 MB | 0.57 s |
+| And the ring strides over its 20,000 zones at a join | 7.6 s | 81 MB | 0.16 s |
+
+Nearly all that is left of the first start is reading the CSV. Later starts of a phone take about a second.

@@ -3,12 +3,14 @@
 import asyncio
 import datetime as dt
 import shutil
+import threading
 from itertools import cycle
 
 import pytest
 
 from hivewise import BadRequest, embed
-from hivewise.node.editions.shelf import Shelf
+from hivewise.maps import mapfile
+from hivewise.node.editions import shelf
 from hivewise.pki.authority import Authority
 from hivewise.pki.edition import edition_in
 from tests.client.town import MONDAY, answered, eventually, trips
@@ -96,7 +98,7 @@ async def test_a_phone_that_cannot_take_an_edition_keeps_asking_and_answering(to
     await box.observe(trips(1, 40))
     await phone.observe(trips(2, 50) + trips(7))
     with monkeypatch.context() as patch:
-        patch.setattr(Shelf, "add_part", full_disk)
+        patch.setattr(shelf.Shelf, "add_part", full_disk)
         await publish(town, SPLIT)
         number = await hand_to(town, "box", box)
         await eventually(warns)
@@ -235,3 +237,30 @@ async def test_a_resting_phone_calls_for_the_edition_when_its_app_names_a_new_ro
         await ask(phone, 173)
     await all_hold(number, phone)
     assert (await ask(phone, 173)).outcome == "refusal"
+
+
+@pytest.mark.source
+async def test_a_csv_is_read_once_and_no_node_s_loop_goes_over_a_whole_map(town, monkeypatch):
+    """Either would make starts or replies late on a city's map."""
+
+    def noted(work):
+        def note(*args):
+            calls.append((work.__name__, threading.current_thread() is threading.main_thread()))
+            return work(*args)
+
+        return note
+
+    calls = []
+    async with embed(town.configure("box")) as box:
+        await box.observe(trips(1))
+    for owner, name in ((shelf, "import_map"), (shelf, "install"), (mapfile._Rows, "open_ids")):
+        monkeypatch.setattr(owner, name, noted(getattr(owner, name)))
+    _, box = await town.start("box")
+    assert not calls
+    write_map(town, "segments.csv", SPLIT)
+    await box.reload()
+    await publish(town, SPLIT | {500: (101, 102, 10100, 0, 100, 30)})
+    await hand_to(town, "box", box)
+    await answered(box)
+    assert {("import_map", False), ("install", False)} <= set(calls)
+    assert not any(on_the_loop for _, on_the_loop in calls)
