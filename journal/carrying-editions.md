@@ -58,5 +58,6 @@ With 500,000 segments in a CSV, on a busy machine, one run each. The box gains o
 | 0.6.0 | 10.2 s | 406 MB | 1.99 s |
 | The node builds an indexed copy once | 9.3 s | 86 MB | 0.57 s |
 | And the ring strides over its 20,000 zones at a join | 7.6 s | 81 MB | 0.16 s |
+| And bare rows of numbers skip the general reader (three runs, under less load) | 3.8 to 4.6 s | 80 to 85 MB | 0.07 s |
 
 Nearly all that is left of the first start is reading the CSV. Later starts of a phone take about a second.

@@ -83,6 +83,16 @@ async def test_a_road_that_the_network_lacks_is_no_other_road_and_counts_once_it
     assert (await ask(box, 1)).outcome == "refusal" and not (await phone.status()).warnings
 
 
+async def test_an_id_that_the_boxes_give_to_a_longer_road_gets_none_of_a_phone_s_trips(town):
+    box, phone = await two_maps(town, ROADS)
+    await phone.observe(trips(5, 20) + trips(9))
+    await answered(box, 5)
+    write_map(town, "segments.csv", ROADS | {5: (5, 6, 500, 0, 1000, 300)})
+    await box.reload()
+    await answered(box, 9)
+    assert (await ask(box, 5)).outcome == "refusal"
+
+
 async def test_an_app_on_the_map_from_before_a_split_in_the_boxes_csv(town):
     write_map(town, "segments.csv", SPLIT)
     box, phone = await two_maps(town, ROADS)

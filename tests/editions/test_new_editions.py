@@ -264,3 +264,16 @@ async def test_a_csv_is_read_once_and_no_node_s_loop_goes_over_a_whole_map(town,
     await answered(box)
     assert {("import_map", False), ("install", False)} <= set(calls)
     assert not any(on_the_loop for _, on_the_loop in calls)
+
+
+@pytest.mark.long
+async def test_wait_gives_up_on_a_box_whose_map_differs(town, box, monkeypatch):
+    async def met():
+        return (await other.status()).differs_from
+
+    monkeypatch.setattr("hivewise.cli.status.AGREE_WITHIN_S", 0.2)
+    own = write_map(town, "other.csv", SPLIT)
+    _, other = await town.start("other", seeds=(box[0].peer,), kind="fog", map=own)
+    await eventually(met)
+    with pytest.raises(AssertionError, match="error: not yet: box has another map"):
+        await hivewise("wait", "--config", town.folder / "other/node.toml")

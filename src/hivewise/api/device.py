@@ -144,6 +144,8 @@ class Status(msgspec.Struct, frozen=True):
     network_map: str = ""
     """The digest of the map in force. `map_digest` is that of `map`, whose ids the apps use."""
     calendar_digest: str = ""
+    differs_from: list[str] = []
+    """The neighbouring boxes whose own map or calendar is not this box's."""
     needs_restart: list[str] = []
     """The settings that the last reload found changed, and could not apply."""
     overruled: list[str] = []

@@ -21,6 +21,8 @@ from hivewise.cli.show import printable
 
 NEIGHBOURS_SHOWN: Final = 12
 _POLL_S: Final = 0.5
+AGREE_WITHIN_S: Final = 20.0
+"""Boxes that are reloaded together differ for as long as the slowest takes to read its map."""
 
 
 def status(
@@ -65,15 +67,19 @@ def wait(
 ) -> None:
     """Wait until a node is ready and adds no labels. A box must be a hub that vouches."""
     until, told = time.monotonic() + seconds, ""
+    agreed_at = time.monotonic()
     with errors_reported():
         while True:
             try:
                 with open_client(config, api, token) as client:
-                    why = _why_not_vouching(client.status())
+                    why = _why_not_vouching(now := client.status())
+                agreed_at = agreed_at if now.differs_from else time.monotonic()
             except Unavailable as error:  # it may still be starting
-                why = f"not yet: {error}"
+                why, agreed_at = f"not yet: {error}", time.monotonic()
             if not why:
                 return
+            if time.monotonic() > agreed_at + AGREE_WITHIN_S:  # waiting will not mend that
+                raise Unavailable(why)
             if time.monotonic() >= until:
                 raise Unavailable(f"after {seconds:g} s, {why}")
             if why != told:
@@ -83,6 +89,9 @@ def wait(
 
 def _why_not_vouching(now: Status) -> str:
     gauges = now.gauges
+    if now.differs_from:
+        other = printable(now.differs_from[0])
+        return f"not yet: {other} has another map or calendar; give every box the same"
     if not now.ready:
         return "not yet: it is not ready"
     if now.kind == "fog" and now.role == "leaf":

@@ -14,7 +14,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from hivewise.files.numbers import DecimalMark, integer, number
-from hivewise.files.table import FileError, read_header, read_table
+from hivewise.files.table import FileError, open_lines, read_header, read_table
 from hivewise.model.citymap import MAX_ROADS, CityMap, Segment, project
 from hivewise.model.context import MODES, Mode
 
@@ -25,6 +25,7 @@ _IN_DEGREES: Final = (*_IDS, "lon", "lat", *_SIZES)
 TRAITS: Final = ("signal", "crossing", "ferry", "modes")
 _MARKS: Final = dict.fromkeys(("1", "1.0", "true", "t", "yes", "y"), True)
 _MARKS.update(dict.fromkeys(("", "0", "0.0", "false", "f", "no", "n"), False))
+_BARE_ROW: Final = re.compile(r"(?:[-.0-9]++,){6}[-.0-9]++\r?\n")
 _BATCH: Final = 256
 
 
@@ -75,6 +76,8 @@ class SegmentTable:
             decimal=self._decimal,
             ragged=self._ragged,
         )
+        if self._decimal is None:
+            rows = _bare_first(path, columns, rows)
         spread, count = _Spread(), 0
         while batch := list(islice(rows, _BATCH)):
             lines, cells = zip(*batch, strict=True)
@@ -115,6 +118,23 @@ class SegmentTable:
 def _modes(cell: str) -> tuple[Mode, ...] | None:
     words = set(re.findall(r"\w+", cell)) or set(MODES)
     return tuple(mode for mode in MODES if mode in words) if words.issubset(MODES) else None
+
+
+def _bare_first(
+    path: Path, columns: Sequence[str], rows: Iterator[tuple[int, list[str]]]
+) -> Iterator[tuple[int, list[str]]]:
+    """The same as `rows`, but much quicker while the file is just as a program would write it."""
+    count = 0
+    with open_lines(path) as text:
+        if next(text, "").rstrip() == ",".join(columns):
+            for line in text:
+                if not _BARE_ROW.fullmatch(line):
+                    break
+                count += 1
+                yield count + 1, line.rstrip().split(",")
+            else:
+                return
+    yield from islice(rows, count, None)
 
 
 def _plain(rows: Sequence[list[str]], geographic: bool) -> list[Segment]:

@@ -100,8 +100,9 @@ def read_rows(
             try:
                 segment, time, weather, seconds = _trip(cells, zone)
                 told = _told(cells, mode, source)
-                if city is not None and (road := city.segments.get(segment)) is not None:
-                    check_possible(road, seconds, told[0])
+                own_mode, _, _, paused, _, _ = told
+                if city is not None and not paused and (road := city.segments.get(segment)):
+                    check_possible(road, seconds, own_mode)
                 id, repeat = cells[4] or None, 0
                 if id is None:
                     # A time with an offset counts as its moment, whatever the city's clock shows.

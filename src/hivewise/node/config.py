@@ -101,9 +101,6 @@ class Config(
     def today_by(self, calendar: Calendar) -> dt.date:
         return self.today or dt.datetime.now(calendar.clock).date()
 
-    def city_today(self) -> dt.date:
-        return self.today_by(self.calendar)
-
     def advertised(self) -> str | None:
         """A phone only dials out unless told otherwise. A fog box may use what it binds."""
         if self.advertise is None and self.kind == "fog":
@@ -118,8 +115,7 @@ class FileConfig(Config, frozen=True, kw_only=True):
 
 
 RELOADED: Final = (
-    "map", "map_decimal", "map_ragged", "time_zone", "weekend", "holidays", "mode", "seeds",
-    "relay",
+    "map", "map_decimal", "map_ragged", "time_zone", "weekend", "holidays", "seeds", "relay",
 )  # fmt: skip
 """The settings that a reload applies. Any other needs a restart."""
 

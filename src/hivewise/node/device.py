@@ -419,6 +419,7 @@ class Device:
             edition=self.editions.held.signed.edition.number,
             network_map=self.city.digest,
             calendar_digest=self.desk.calendar.digest,
+            differs_from=self.editions.rivals(),
             needs_restart=self._needs_restart,
             overruled=[name for name in self.editions.overruled() if name in self._reloaded],
         )

@@ -327,6 +327,9 @@ class Following:
 
     # For the operator
 
+    def rivals(self) -> list[str]:
+        return sorted(link.name for link, _ in self._notices.rivals())
+
     def overruled(self) -> dict[str, str]:
         """The config's settings that differ from the edition's, each with how."""
         held = self.held

@@ -137,7 +137,7 @@ async def _read_observations(
                 o = parse_observation(item, zone)
                 if (road := ids.road(o.segment)) is None:
                     unknown.add(o.segment)
-                else:
+                elif not o.paused:
                     check_possible(road, o.seconds, o.mode)
             except ValueError as error:
                 refuse(len(observations) + len(bad), str(error))
