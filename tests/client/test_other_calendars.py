@@ -168,6 +168,21 @@ async def test_boxes_that_are_away_have_no_say(town):
     assert (await answered(last, 2)).node == "last"
 
 
+async def test_a_relay_goes_by_its_own_calendar_once_the_last_box_is_retired(town):
+    async def leads():
+        return not any("holidays" in warning for warning in (await relay.status()).warnings)
+
+    async with serve(load_config(town.configure("box"))) as box:
+        relaying = {"seeds": (box.peer,), "advertise": "127.0.0.1:0", "relay": True}
+        _, relay = await town.start("relay", **relaying, holidays=(TUESDAY,))
+        await warned(relay, "holidays")
+    assert not await leads()
+    town.authority.retire("box", switched_off=True)
+    (town.folder / "relay/credentials/revoked.pem").write_bytes(town.authority.revocations())
+    await relay.reload()
+    await eventually(leads)
+
+
 async def test_a_phone_keeps_the_boxes_calendar_when_it_restarts_alone(town):
     async with serve(load_config(town.configure("box", holidays=(FRIDAY,)))) as box:
         config = town.configure("phone", seeds=(box.peer,), made_up_trips=True)
@@ -286,7 +301,10 @@ async def test_a_holiday_is_learned_before_a_trip_s_legs_are_asked(
 
 
 @pytest.mark.source
-async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(town, monkeypatch):
+@pytest.mark.parametrize("restarts", [pytest.param(False, marks=pytest.mark.long), True])
+async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(
+    town, monkeypatch, restarts
+):
     """As when an idle phone calls a box that has since been given a holiday."""
 
     def held_back(handle):
@@ -304,20 +322,28 @@ async def test_a_reply_that_overtakes_the_news_of_a_holiday_is_not_vouched_for(t
         while held:
             held.pop(0)()
 
+    async def rests():
+        return not node.device.status().neighbours
+
     held, replies, take = [], [None], Peer._on_reply
     monkeypatch.setattr(Links, "on_hello", held_back(Links.on_hello))
     monkeypatch.setattr(Notices, "on_notice", held_back(Notices.on_notice))
     monkeypatch.setattr(Peer, "_on_reply", on_reply)
     box, join = await boxes(town, 1)
-    config = town.configure("rider", **join)
-    async with embed(config) as rider:
-        await reply_that(is_vouched, rider, 2, TUESDAY)
-    town.configure("box", holidays=(TUESDAY,))
-    await box.reload()
-    replies.clear()
-    async with serve(load_config(config)) as node:
+    config = load_config(town.configure("rider", **join))
+    async with AsyncExitStack() as running:
+        node = await running.enter_async_context(serve(config))
+        await reply_that(is_vouched, await town.client(node.api, node.token), 2, TUESDAY)
+        if restarts:
+            await running.aclose()
+        else:
+            await eventually(rests, within_s=90)
+        town.configure("box", holidays=(TUESDAY,))
+        await box.reload()
+        replies.clear()
+        node = await running.enter_async_context(serve(config)) if restarts else node
         reply = await ask(await town.client(node.api, node.token), 2, TUESDAY)
-        assert replies and reply.reason == "catching_up"
+        assert replies and reply.reason in ("catching_up", "no_route")
 
 
 @pytest.mark.source

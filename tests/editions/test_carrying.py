@@ -156,6 +156,16 @@ def test_volunteers_keep_the_last_word_of_a_dead_box_and_pass_it_on(net):
     assert net.calendars("ann", "bob", "phone") == {HOLIDAY}
 
 
+def test_a_retired_box_s_word_lapses_at_relays_and_then_at_their_phones(net):
+    net.link("ann box", "bob ann", "phone ann")
+    net.unlink("ann box")
+    for name in ("ann", "bob"):
+        net.devices[name].router.notices.has_boxes = False
+        net.give(name, RELAY, LATER, since=1)
+    net.run(4)
+    assert net.calendars("ann", "bob", "phone") == {LATER}
+
+
 def test_the_later_word_wins_however_many_missed_it_and_however_it_came(net):
     net.link("ann box", "bob ann", "cat box", "phone cat")
     net.unlink("cat box")

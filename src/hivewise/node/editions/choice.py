@@ -70,10 +70,18 @@ class Held(msgspec.Struct, frozen=True):
         return self.number, self.standing, self.since
 
 
-def choose(own: Held, held: Held, heard: Sequence[Held]) -> Held:
+def choose(own: Held, held: Held, heard: Sequence[Held], has_boxes: bool = True) -> Held:
     """`own` is from this node's files, `held` is in force, and `heard` are its neighbours'."""
     newest = max([own, held, *heard], key=lambda each: each.number).signed
     own, held, *heard = (each.under(newest) for each in (own, held, *heard))
+    # A retired box's word lapses. Relays know that from the list of hubs, and phones from relays.
+    highest = BOX if has_boxes else LISTED_RELAY
+    if own.standing == PHONE:
+        highest = max([each.standing for each in heard], default=PHONE) or BOX
+    held, *heard = (
+        each if each.first_hand or each.standing <= highest else replace(each, standing=PHONE)
+        for each in (held, *heard)
+    )
     # Two boxes that differ each keep their own, and label: neither can know which is mistaken.
     leads = held.first_hand or own.rank > held.rank
     mine = own if leads else held

@@ -181,9 +181,10 @@ class Following:
             self._hold(before, self.held)
             raise
 
-    def set_standing(self, standing: int) -> None:
-        if (own := self._notices.own).standing != standing and own.first_hand:
-            own, held = replace(own, standing=standing), self._notices.held
+    def set_standing(self, standing: int, has_boxes: bool) -> None:
+        own, held = self._notices.own, self.held
+        if own.first_hand and (own.standing, self._notices.has_boxes) != (standing, has_boxes):
+            own, self._notices.has_boxes = replace(own, standing=standing), has_boxes
             self._hold(own, own if held.first_hand and held.name == own.name else held)
 
     # Adopting

@@ -51,6 +51,8 @@ class Notices:
         today: Callable[[], date],
     ) -> None:  # fmt: skip
         self.own, self.held = own, held
+        self.has_boxes = True
+        """False once the list of hubs shows that the network has none."""
         self.chosen = choose(own, held, [])
         """What this node should come to hold."""
         self._disputed: frozenset[int] = frozenset()
@@ -153,7 +155,9 @@ class Notices:
     # What follows from it
 
     def _reconsider(self) -> None:
-        self.chosen = choose(self.own, self.held, [held for _, held in self.heard()])
+        self.chosen = choose(
+            self.own, self.held, [held for _, held in self.heard()], self.has_boxes
+        )
         calendar, today = self.held.calendar, self._today()
         disputed: set[int] = set()
         doubted = set(disputed_days(calendar, self.chosen.calendar, today))

@@ -191,7 +191,7 @@ class Desk:
         """Where calendars differ, the network may have answered another question."""
         asked_as = asked_by.days_of(date or self.config.today_by(asked_by))
         if asked_as != self.calendar.days_of(date or self.today):
-            return Outcome(outcome.path, reason="catching_up", steps=outcome.steps)
+            return Outcome(outcome.path, reason="no_route", steps=outcome.steps)
         if outcome.reason not in (None, "unknown") or not self.doubts(date):
             return outcome
         best = None if outcome.answer is None else outcome.answer.estimate.confidence

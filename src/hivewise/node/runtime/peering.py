@@ -159,6 +159,7 @@ class Peering:
 
     async def reconfigure(self, config: Config) -> None:
         self._config = config
+        self._note_standing()
         await self._names.look_up(config.seeds)
 
     # Roles
@@ -181,13 +182,14 @@ class Peering:
 
     def _note_standing(self) -> None:
         """How far this node's own map and calendar count, until the authority signs some."""
+        hubs, standing = self._hubs.current, choice.PHONE
         if self._config.kind == "fog":
-            self._editions.set_standing(choice.BOX)
-        elif self.wire is None or not self.wire.answering:
-            self._editions.set_standing(choice.PHONE)
-        else:
-            is_listed = self.credentials.name in self._hubs.current.seat_of
-            self._editions.set_standing(choice.LISTED_RELAY if is_listed else choice.RELAY)
+            standing = choice.BOX
+        elif self.wire is not None and self.wire.answering:
+            is_listed = self.credentials.name in hubs.seat_of
+            standing = choice.LISTED_RELAY if is_listed else choice.RELAY
+        has_none = hubs.number and (hubs.contents.of_relays or not hubs.seat_of)
+        self._editions.set_standing(standing, has_boxes=not has_none)
 
     def _is_callable(self, relay: bool) -> bool:
         return self.may_relay and (relay or self._config.kind == "fog")

@@ -73,7 +73,7 @@ async def _plan(
         raise Unavailable("the map changed during this call; ask again with the new map's ids")
     # A new edition has come, by which the route is on other contexts. Replies that it dates
     # otherwise were refused, but the day before or after may need those contexts.
-    kept = {context: reply for context, reply in heard.items() if reply.reason != "catching_up"}
+    kept = {context: reply for context, reply in heard.items() if reply.reason != "no_route"}
     return await _plan(desk, route, arrived, by_rider, kept if same_ids and same_date else {})
 
 
