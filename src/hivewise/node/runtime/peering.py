@@ -182,7 +182,9 @@ class Peering:
 
     def _note_standing(self) -> None:
         """How far this node's own map and calendar count, until the authority signs some."""
-        hubs, standing = self._hubs.current, choice.PHONE
+        # A relay that has never been a hub has a list only in its credentials.
+        hubs = max(self._hubs.current, self.credentials.hubs, key=lambda each: each.number)
+        standing = choice.PHONE
         if self._config.kind == "fog":
             standing = choice.BOX
         elif self.wire is not None and self.wire.answering:
