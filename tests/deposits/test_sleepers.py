@@ -107,7 +107,6 @@ def test_a_phone_is_at_home_with_a_keeper_of_its_own_roads():
 def test_in_a_grid_of_boxes_an_entry_soon_sends_straight_to_the_keeper():
     town = Town(140)
     roads = [town.context(segment) for segment in range(0, 256, 16)]
-    first = [len(town.ask("f139", road).visits) - 1 for road in roads]
-    town.run(2)
-    assert max(first) == 2
+    town.run(10)
+    assert town.status("f139").gauges["direct_links"] > 0
     assert max(len(town.ask("f139", road).visits) - 1 for road in roads) == 1

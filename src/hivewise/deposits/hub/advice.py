@@ -27,28 +27,32 @@ class Advice:
         self._host, self._mesh, self._keepers, self._ways = host, mesh, keepers, ways
 
     def homes(self, phone: str, known: list[int]) -> list[tuple[int, Address]]:
-        luck, zones, seats = crc32(phone.encode()), self._host.city.zones, list[int]()
+        """The best first. A live phone needs several, since a question may have visited one."""
+        luck, zones = crc32(phone.encode()), self._host.city.zones
         wanted = [*known[:HOMES], *[zones[luck * n % len(zones)] for n in (1, 7, 49)]]
-        covers = self._host.settings.kind != "fog"
-        if covers:
-            first = zones.index(wanted[0])
-            wanted = [*zones[first:], *zones[:first]]
-        for place, zone in enumerate(wanted):
-            fit = self._fit(zone)
-            others = [seat for seat in fit if seat not in seats]
-            if covers and fit and others == fit:
-                seats.append(max(fit, key=partial(self._reach, wanted[place:])))
-            elif not covers and others and len(seats) < HOMES:
-                seats.append(max(others, key=partial(self._draw, luck)))
+        seats = [] if self._host.settings.kind == "fog" else self._cover(zones.index(wanted[0]))
+        for zone in wanted:
+            if len(seats) < HOMES and (fit := self._fit(zone, seats)):
+                seats.append(max(fit, key=partial(self._draw, luck)))
         seats.sort(key=lambda seat: not self._ways.may_vouch(seat))
         members = self._mesh.directory.members
         return [(seat, members[seat].address) for seat in seats[:MOST_HOMES] or [self._mesh.seat]]
 
-    def _fit(self, zone: int) -> list[int]:
-        """Its keepers that are there. If some are neither young nor full, then only those."""
+    def _cover(self, first: int) -> list[int]:
+        """Few hubs that keep every zone between them, going round from the `first`."""
+        zones, seats = self._host.city.zones, list[int]()
+        zones = [*zones[first:], *zones[:first]]
+        for place, zone in enumerate(zones):
+            kept = any(seat in seats for seat in self._keepers.of(zone))
+            if not kept and (fit := self._fit(zone, seats)):
+                seats.append(max(fit, key=partial(self._reach, zones[place:])))
+        return seats
+
+    def _fit(self, zone: int, taken: list[int]) -> list[int]:
+        """Its other keepers that are there. If some are neither young nor full, only those."""
         mesh, now, choice = self._mesh, self._host.agenda.now, []
         seats = [seat for seat in self._keepers.of(zone) if seat in mesh.directory.members]
-        seats = [seat for seat in seats if not mesh.is_late(seat)]
+        seats = [seat for seat in seats if seat not in taken and not mesh.is_late(seat)]
         for seat in seats:
             link = self._ways.link_to(seat)
             load = mesh.load if seat == mesh.seat else 0 if link is None else load_of(link, now)

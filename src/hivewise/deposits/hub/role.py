@@ -31,7 +31,7 @@ from hivewise.routing.hub.membership.mesh import TICK_S, Mesh
 from hivewise.routing.hub.membership.presence import marks_of
 from hivewise.routing.messages import Heartbeat, Member, Members, Sync, encode
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import EPOCH_S, HEARTBEAT_S, PRESENT_S
+from hivewise.routing.params import EPOCH_S, FULL_MESH, HEARTBEAT_S, PRESENT_S
 from hivewise.routing.pressure import Door
 from hivewise.routing.ring import FIRST_LISTED, seats_in
 from hivewise.routing.rosters import better_roster
@@ -302,6 +302,8 @@ class Hub:
             self.tables.review()
             self._intake.confirm_unsaved()
             self._merging.tick()
+            if mesh.directory.seating.count > FULL_MESH and mesh.linking.complete:
+                self._ways.link_ahead(self._parts.host.city.zones)
             # It spreads to every hub, and they label, as they do while any has another map.
             mesh.presence.epochs[0].other_maps |= bool(self._of_other_protocols())
             self._remember()

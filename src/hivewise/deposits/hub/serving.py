@@ -9,15 +9,17 @@ from hivewise.deposits.calls import Calls, Visits, refusal
 from hivewise.deposits.hub.consulting import Consulting
 from hivewise.deposits.hub.messages import Passed
 from hivewise.deposits.hub.query import Query
+from hivewise.deposits.hub.table import Table
 from hivewise.deposits.hub.tables import Tables
 from hivewise.deposits.hub.ways import Ways
 from hivewise.deposits.messages import Question, Reply
-from hivewise.deposits.records import confidence_of, is_near, register_of
+from hivewise.deposits.records import register_of
 from hivewise.model.context import SLOTS
 from hivewise.routing.calls import is_sound
 from hivewise.routing.hub.membership.mesh import Mesh
 from hivewise.routing.interface import Host
 from hivewise.routing.neighbour import Neighbour
+from hivewise.routing.params import GRACE_S
 from hivewise.routing.pressure import NEW, PASSED_ON
 
 LEAST_TO_ASK: Final = 1
@@ -69,12 +71,16 @@ class Serving:
             return
         passed.known = [answer for answer in passed.known if is_sound(answer)]
         query = Query(passed, zone, self._expert.name_in(zone), own, deadline, done)
-        table = self._tables.kept(zone)
-        chosen = bool(passed.seats) and passed.to == own
-        if table is not None and (chosen or table.standing.is_whole(self._agenda.now)):
+        table, chosen = self._tables.kept(zone), bool(passed.seats) and passed.to == own
+        if table is not None and (chosen or not self._is_filling(table)):
             self._consulting.consult(query)
         else:
             self._pass_on(query, passed.to, "no_route")
+
+    def _is_filling(self, table: Table) -> bool:
+        """Whether it is so new that a fellow's table probably has more."""
+        now, standing = self._agenda.now, table.standing
+        return now < standing.kept_at + GRACE_S and not standing.is_whole(now)
 
     def _pass_on(self, query: Query, to: int, otherwise: str) -> None:
         ways, zone = self._ways, query.zone
@@ -109,15 +115,5 @@ class Serving:
             query.path, query.seats = [*query.path, name], [*query.seats, link.member.seat]
             query.hops_left -= 1
             self._pass_on(query, self._mesh.seat, reply.reason)
-        elif reply.reason == "catching_up" and self._holds_better(query, reply):
-            query.reached, query.hops_left = [*query.reached, *reply.reached], 0
-            self._consulting.consult(query)
         else:
             query.finish(reply)
-
-    def _holds_better(self, query: Query, reply: Reply) -> bool:
-        """Where no table is whole, this hub's may have more than the one that it turned to."""
-        table = self._tables.kept(query.zone)
-        ranking = [] if table is None else table.ranking(query.context, self._agenda.now)
-        best = max([offer.confidence for offer in ranking if offer.deposited], default=0)
-        return not is_near(confidence_of(reply.answer), best)

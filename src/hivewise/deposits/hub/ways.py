@@ -1,6 +1,6 @@
 """How a hub reaches another, and which of a zone's keepers it turns to.
 
-On a long list most hubs are not neighbours. A hub then dials the keepers that it needs, and keeps
+On a long list most hubs are not neighbours. A hub then dials a keeper of each zone, and keeps
 those *direct* links with no heartbeats. Until one is open, or if it fails, the grid is the way.
 """
 
@@ -24,6 +24,7 @@ from hivewise.routing.params import PRESENT_S
 
 _DIALS: Final = 2
 """Direct links being opened at once. The rest of the budget is for the mesh."""
+_LOOKED_AT: Final = 8
 _REDIAL_S: Final = 30.0
 _UNSURE_S: Final = 5.0
 """A keeper that could not vouch for a zone is passed over for this long."""
@@ -80,6 +81,13 @@ class Ways:
         if room and now >= self._dialled_at.get(member.address, -inf) + _REDIAL_S:
             self._dialled_at[member.address] = now
             self._links.dial(member.address, brief=True)
+
+    def link_ahead(self, zones: list[int]) -> None:
+        """Looks at a few zones, and dials a keeper of one that it has no link toward."""
+        for zone in self._random.choices(zones, k=_LOOKED_AT):
+            if not any(self.link_to(seat) for seat in self._keepers.listed(zone)):
+                self.want_direct(self.keeper_for(zone, [self._mesh.seat]))
+                return
 
     def dialled_direct(self, link: Neighbour) -> bool:
         at = self._dialled_at.pop(link.session.address, -inf) if link.session.dialled else -inf

@@ -17,7 +17,7 @@ from hivewise.deposits.saved import Memory
 from hivewise.links.wire import Address
 from hivewise.routing.neighbour import Neighbour
 from hivewise.routing.next_hop import FULL, load_of
-from hivewise.routing.params import PRESENT_S, TRUST_S
+from hivewise.routing.params import HOMES, PRESENT_S, TRUST_S
 from hivewise.routing.ring import FIRST_LISTED, holds
 from hivewise.routing.rosters import better_roster, roster_of
 
@@ -140,7 +140,7 @@ class Homes:
         kept = self.kept(live) or [home]
         have = {one.link.session.address for one in kept if one.view is None or one.view.steady}
         wanted = set(self._wanted(live))
-        return home is kept[0] and (not wanted or bool(wanted - have))
+        return home is kept[0] and (len(wanted) < (HOMES if live else 1) or bool(wanted - have))
 
     def on_view(self, home: Home, view: View, live: bool) -> None:
         now, sent_at, old = self._agenda.now, view.stamp / 1000, home.view
