@@ -43,7 +43,6 @@ SAMPLES = [
     m.KeeperSilent(1),
     m.Route(1, 300, 1, 99, [(7, 288, 9)], 8, 3, 2, 739990, [(34, 6, 5)], [(0, ANSWER)], ATTEMPT),
     m.Replies([REPLY]),
-    m.Early(5000, QUESTION, bytes(4)),
     m.Copy(1, 5, 2, 3, [(RECORD, 1000)], 4, True),
     m.WantCopy(1, [(5, 2)]),
     m.Appoint([5]),

@@ -196,6 +196,8 @@ class Attempt(Part, frozen=True):
 
 
 class Question(Request, tag=68):
+    """It needs no earlier message, so a woken phone can put it in its first packet."""
+
     level: Count
     register: Count
     """A checksum of the register that the ids belong to."""
@@ -299,17 +301,7 @@ class Replies(Message, tag=75):
     replies: list[Reply]
 
 
-class Early(Message, tag=76):
-    """What a woken phone seals into its resumption. The hub takes it only if the ticket's age is
-    fresh and the nonce new, and replies with at most three times the packet's size.
-    """
-
-    ticket_age_ms: Milliseconds
-    request: Question | Route
-    padding: bytes = b""
-
-
-class Copy(Message, tag=77):
+class Copy(Message, tag=76):
     """A hot zone's records, for an entry or a volunteer that has sent `WantCopy`."""
 
     stamp: Reading
@@ -323,19 +315,19 @@ class Copy(Message, tag=77):
     vouches: bool = False
 
 
-class WantCopy(Message, tag=78):
+class WantCopy(Message, tag=77):
     stamp: Reading
     zones: list[tuple[Zone, Count]]
     """Each with the generation that the sender has."""
 
 
-class Appoint(Message, tag=79):
+class Appoint(Message, tag=78):
     """Asks a willing phone to serve copies of these zones. With none, it ends that."""
 
     zones: list[Zone]
 
 
-class Refer(Message, tag=80):
+class Refer(Message, tag=79):
     """Questions in these zones may go to a volunteer for so long."""
 
     zones: list[Zone]
@@ -345,5 +337,5 @@ class Refer(Message, tag=80):
 
 FROZEN: Final[tuple[type[Message], ...]] = (
     CheckIn, View, Deposit, Receipts, Question, Reply, Ask, Ping, Pong, KeeperSilent, Route,
-    Replies, Early, Copy, WantCopy, Appoint, Refer,
+    Replies, Copy, WantCopy, Appoint, Refer,
 )  # fmt: skip

@@ -61,6 +61,7 @@ class Peer:
         self._shelved = host.shelf.read()
         self.parts = Parts(host, self._shelved, protocol)
         self._asking = Asking(host, self.parts.expert)
+        host.wire.disowns = True  # most links have no heartbeats to show that a hub has restarted
         self._ready = False
         self._last_memory: bytes | None = None
         self._be_phone(_recall(host))
@@ -213,7 +214,7 @@ class Peer:
     def status(self) -> Status:
         host, parts, role = self._host, self.parts, self.role
         depositing, links = parts.depositing, parts.links.all.values()
-        knows = role.joined or (isinstance(role, Phone) and role.knows_the_hubs)
+        knows = role.joined or role.knows_the_hubs
         alone = isinstance(role, Phone) and host.settings.founder and not role.homes.search.roster
         overdue = host.agenda.now > self._started_at + _READY_S
         self._ready |= alone or (role.joined and depositing.spread) or (knows and overdue)

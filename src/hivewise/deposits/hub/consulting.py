@@ -27,7 +27,7 @@ from hivewise.routing.messages import in_ms
 from hivewise.routing.params import LEASE_S, OPINION_S
 
 _OPINIONS: Final = 6
-"""Of the most confident offers, so many are asked for if they are live."""
+"""So many of the most confident live experts are asked, for the consensus."""
 _SLOW_S: Final = 0.11
 """An expert that has not answered by then has its runner-up asked too."""
 _SPARE_S: Final = 0.12
@@ -103,7 +103,7 @@ class Consulting:
         have = 0 if leader is None else leader.confidence
         best = max(have, unheard[0].confidence if unheard else 0)
         again_at = self._ask_better(query, unheard, have)
-        again_at = min(again_at, self._ask_opinions(query, table, ranking[:_OPINIONS], unheard))
+        again_at = min(again_at, self._ask_opinions(query, table, ranking, unheard))
         if self._waits(query, again_at):
             return None
         reply = Reply(0, keeper=query.name, best=best, edition=self._host.city.edition)
@@ -195,10 +195,11 @@ class Consulting:
         return again_at
 
     def _ask_opinions(
-        self, query: Query, table: Table, leading: list[Offer], unheard: list[Offer]
+        self, query: Query, table: Table, ranking: list[Offer], unheard: list[Offer]
     ) -> float:
         now, again_at = self._agenda.now, inf
-        for offer in leading if unheard and not self._agenda.behind else ():
+        live = [offer for offer in ranking if not offer.deposited] if unheard else []
+        for offer in () if self._agenda.behind else live[:_OPINIONS]:
             if offer in unheard and not (self._stands(table, offer) or self._is_lost(query, offer)):
                 self._fetch_aside(query, offer)
                 if (fetching := self._live.fetching.get(offer)) is not None:

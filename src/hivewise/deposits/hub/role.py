@@ -139,6 +139,10 @@ class Hub:
 
     @property
     def joined(self) -> bool:
+        return self.hearing.spell.lasts(self._agenda.now)
+
+    @property
+    def knows_the_hubs(self) -> bool:
         settings = self._parts.host.settings
         first = settings.founder or settings.address in settings.seeds
         return first or len(self.mesh.directory.members) > 1

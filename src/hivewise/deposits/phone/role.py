@@ -119,7 +119,9 @@ class Phone:
         waiting, self._waiting = self._waiting, []
         for one in waiting:
             if self._agenda.now >= one.deadline:
-                one.done(refusal("no_route"))
+                wire = self._parts.host.wire
+                outdated = any(wire.is_outdated(address) for _, address in self.homes.advised)
+                one.done(refusal("upgrade_required" if outdated else "no_route"))
             elif not self._send(one):
                 self._waiting.append(one)
         return min([one.deadline for one in self._waiting], default=inf)
