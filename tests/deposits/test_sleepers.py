@@ -87,7 +87,7 @@ def test_a_deposit_lapses_with_its_lease_unless_its_phone_runs():
     assert town.status("f0").gauges["records_kept"] == 1
 
 
-def test_three_newer_riders_outvote_a_surer_sleeper():
+def test_three_riders_outvote_a_lone_surer_sleeper():
     town = Town(4)
     town.publish("bob", {ROAD: 0})
     town.pause("ann")

@@ -335,7 +335,6 @@ class Hub:
         now = self._agenda.now
         self._remember()
         self._sweep_at = now + _SWEEP_S
-        self._ways.sweep()
         self._riders.sweep()
         self._riders.name_standbys()
         for link in self._of_other_protocols():

@@ -108,8 +108,9 @@ class Serving:
             return
         name = link.public(query.zone)
         query.reached.append(name)
-        if reply.reason == "catching_up" or not (reply.keeper or reply.best):
-            self._ways.was_unsure(to, query.zone)
+        unsure = reply.reason == "catching_up" and not query.question.witnesses
+        if unsure or not (reply.keeper or reply.best):
+            self._ways.was_unsure(to)
         went_nowhere = reply.reason in ("busy", "no_route") and not (reply.reached or reply.best)
         if went_nowhere and link.member is not None:
             query.path, query.seats = [*query.path, name], [*query.seats, link.member.seat]

@@ -27,7 +27,7 @@ _DIALS: Final = 2
 _LOOKED_AT: Final = 8
 _REDIAL_S: Final = 30.0
 _UNSURE_S: Final = 5.0
-"""A keeper that could not vouch for a zone is passed over for this long."""
+"""A keeper that could not vouch is passed over for this long."""
 
 # What each doubt about a keeper costs, on a scale where a second's delay costs 1.
 _SILENT: Final = 2.0
@@ -49,7 +49,7 @@ class Ways:
         self.direct: dict[int, Neighbour] = {}
         self.deliver: Callable[[int, Letter], None] = lambda origin, letter: None
         self._dialled_at: dict[Address, float] = {}
-        self._unsure_until: dict[tuple[int, int], float] = {}
+        self._unsure_until: dict[int, float] = {}
 
     # Links
 
@@ -141,7 +141,7 @@ class Ways:
     def _cost(self, seat: int, zone: int) -> float:
         now, link = self._agenda.now, self.link_to(seat)
         cost = _AFFINITY * (crc32(b"%d %d" % (seat, zone)) * 2654435761 % 1021) / 1021
-        unsure = now < self._unsure_until.get((seat, zone), -inf)
+        unsure = now < self._unsure_until.get(seat, -inf)
         cost += _LABELS * (unsure + (not self.may_vouch(seat)))
         if self._mesh.is_late(seat):
             cost += _SILENT
@@ -159,9 +159,5 @@ class Ways:
             return hearing.is_steady(now)
         return hearing.has_been_with(seat, now)
 
-    def was_unsure(self, seat: int, zone: int) -> None:
-        self._unsure_until[seat, zone] = self._agenda.now + _UNSURE_S
-
-    def sweep(self) -> None:
-        now = self._agenda.now
-        self._unsure_until = {key: at for key, at in self._unsure_until.items() if at > now}
+    def was_unsure(self, seat: int) -> None:
+        self._unsure_until[seat] = self._agenda.now + _UNSURE_S
