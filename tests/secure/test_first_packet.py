@@ -122,6 +122,15 @@ def test_a_full_memory_falls_back_and_still_refuses_replays(rig, monkeypatch):
     assert rig.delivered == list(range(1, 21))
 
 
+def test_a_declined_question_stays_barred_when_there_is_no_room_to_remember_it(rig, monkeypatch):
+    monkeypatch.setattr(early, "MAX_BARRED", 0)
+    rig.wall_ahead_s["phone"] += 40
+    assert rig.ask() == 2
+    rig.run(36)
+    rig.deliver(rig.sent[0])
+    assert (rig.ask(), rig.delivered) == (1, [1, 2])
+
+
 def test_the_memory_is_bounded_whatever_the_stamps(monkeypatch):
     monkeypatch.setattr(early, "MAX_TAKEN", 10)
     monkeypatch.setattr(early, "MAX_BARRED", 10)
