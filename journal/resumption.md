@@ -53,6 +53,7 @@ Dropping a phone's OpenSSL context after every dial, to save memory, was a mista
 - **No question in the first packet.** It would save a round trip, but could be replayed, and only a record
   of every nonce, kept through restarts, would stop that. Here the hub's nonce goes into the keys, and the
   hub opens on the first payload. A replay costs it one small reply and 3 s of a session's memory.
+  That was later shown to be wrong: see [first-packet.md](first-packet.md).
 - **Ticket keys are random, not derived from the hub's own key.** Deriving them would need no file, but
   whoever later stole that key could read every resumed session ever recorded.
 - **Each resumption brings a new ticket with the old expiry.** A repeated ticket would let an onlooker

@@ -115,7 +115,7 @@ class Wire(Protocol):
     disowns: bool
     """Whether a hub says so when it is sent a packet of a session that it does not have. It is off
     at first, since heartbeats show the same. A router that has links without them turns it on, and
-    then mends one in a tenth of a second, not 8 (journal/quiet-sessions.md)."""
+    then mends one in a tenth of a second, not 10 (journal/quiet-sessions.md)."""
 
     @property
     def turned_away(self) -> int:

@@ -213,6 +213,7 @@ class Network(Medium):
             shelf=_Shelf(self, device),
             wall=lambda: _UNIX_S + self.time_on(device) + device.wall_ahead_s,
         )
+        device.wire.wall = host.wall
         if device.processor is not None:
             device.processor.begin(self.now)
         device.router = (router or self._router)(host)
