@@ -16,6 +16,7 @@ from hivewise.lab.check.run import CLOCK_ERROR_S, DEADLINE_S, NEWS_S, Run
 from hivewise.lab.check.scoring import Scores
 from hivewise.lab.check.timeline import STABLE_AFTER_S
 from hivewise.lab.world import CUTS, Floats, Ints
+from hivewise.model.choosing import MOST_POOLED
 
 NO_OFFERS: Final = "no recorded offers give them"
 _TELLING_S: Final = 1.0
@@ -226,7 +227,7 @@ class News:
 
     def _may_pool(self, reply: int, offer: int) -> bool:
         if (devices := self._pooled_devices.get(reply)) is not None:
-            return self._offers.device[offer] in devices
+            return len(devices) >= MOST_POOLED or self._offers.device[offer] in devices
         answer, scores = int(self._answers[reply]), self._scores
         pooled = tuple(scores.replies[column][reply] for column in _POOLED)
         rows = self._others(answer, reply)
