@@ -155,7 +155,7 @@ def test_standbys_with_another_map_cost_no_labels_after_a_cut(
     assert story.ask("rider", road("p2")).node == relays[-1]
     story.run(GRACE_S)
     assert {story.status(name).role for name in relays} == {"leaf" if boxes > 1 else "volunteer"}
-    assert story.ask("rider" if boxes > 1 else "f0", road("p1")).vouched
+    assert story.ask("rider", road("p1")).vouched
 
 
 def vouched_after_cuts_of_relays_with_two_other_maps(seed, cut_s):
