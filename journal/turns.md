@@ -1,45 +1,41 @@
-# A crowd of callers at a slow hub
-
-## Honest handshakes logged as untrusted
-
-A hub forgets a dial after 3 s. With a longer queue, a second `HELLO` of that dial was taken for a new
-one and got new TLS state. The `FINISH` behind it answered the first `WELCOME`, so it did not decrypt.
-A test replays just that order, and failed. `FINISH` now begins with a hash of its `WELCOME`, and a
-mismatch is counted as stale. This was the only such path found; the fault was not caught on real sockets.
+# A route uses the times of its own turn
 
 ## The problem
 
-4,000 boxes start together and dial one to three seeds. `python -m bench.node.stampede` runs the real
-wire on imaginary processors: 35 µs a packet and 0.9 ms a handshake at each end, on a whole core. A seed
-with 1/31 of a core can refuse 460 callers a second, and they sent 8,000. Its queue was 7.6 s long, so
-every `BUSY` came after its dial had ended, and nobody ever got in.
+A road took 40 s straight on, and 100 s for those who queued to turn. Three riders turned and two did not, so the straight route came to 183 s for 120, with no label.
 
-## Rules, and what each gains
+## The exit in the key, or in the estimate
 
-Seed 1, 31 boxes to a core. A step is one of the four pieces of public-key work in a handshake.
+On `rush-hour`'s history (1,000 devices, seed 53), where 88% of observations have an exit. An offer is three observations of one device under one key.
 
-| | 4,000 dial 3 seeds | Steps a link | 201 dial each other | Steps a link |
-| --- | ---: | ---: | ---: | ---: |
-| 0.4.0's rules | 6 links in 200 s | | 14.9 s | 8.10 |
-| **All of the rules** | 86 s | 5.19 | 12.4 s | 4.26 |
-| Without turns, which a caller keeps even if it hears of one late | 6 links in 200 s | | 15.6 s | 4.72 |
-| Without slower resends to a hub that has named a turn | 92 s | 5.20 | 13.0 s | 4.30 |
-| Without skipping callers who know their turn | 91 s | 5.26 | 12.4 s | 4.26 |
-| Without giving up a dial that has no time left | 91 s | 5.33 | 12.6 s | 4.47 |
-| Without the window of 16 `HELLO`s | 86 s | 5.19 | 12.5 s | 5.14 |
+| | Exit in the estimate | Exit in the key |
+| --- | --- | --- |
+| Offers | 125,863 | 131,320 (+4%) |
+| Rows in the keepers' tables | 48,554 | 58,987 (+21%) |
+| Offers lost, as no exit has three observations | 0 | 2,284 (1.8%) |
+| Rows with a sole expert | 58% | 64% |
 
-With one such seed it takes 210 s, and without the slower resends nobody is linked in 400 s. The price is
-at a fast seed, with a whole core: 9.0 s against 6.2, though with 4.9 steps a link against 6.0.
+These commuters hardly vary their routes, so real riders would lose more. In the estimate, exits and `jam` take it from 58 to 65 bytes, and 0.5% of estimates have a turn with figures of its own.
 
-The hub names the wait, since it knows the size of the crowd. A caller's own backoff would grow with the
-length of an overload, however few were waiting. The hub also knows when the last turn is, and tells
-routing that it is keeping callers out until then.
+## Privacy
 
-## Wrong guesses
+An exit is named only from three trips, and one into a withheld road looks like no exit. It has figures of its own only against three other trips, or the whole less that turn would show
+the one or two left. Those figures use the turn's oldest trips up to a multiple of three, since a step of the context may bring it just one.
 
-- That turns would do alone. Each caller whose turn came met a long queue and knocked 7 times a dial,
-  which kept the queue long.
-- That turns could be at most 15 ms apart. At 100 boxes to a core nobody was linked. The gap is now ten
-  times what a refusal is measured to take.
-- That a round trip counts from the first try. With 19% loss, crossed dials then both failed in 16 of
-  2,000 simulated runs, against 4. It now does so only at a hub that has named a turn.
+[The reader of single trips](sketch.md#what-a-device-publishes) was given two answers a step apart, where the step had one trip by the slow turn. It timed that trip within 2%:
+
+| Trips before, straight and turning | 3, 3 | 6, 3 | 12, 6 | 4, 5 |
+| --- | --- | --- | --- | --- |
+| From the figures of all trips | 9.8% | 8.1% | 8.3% | 7.8% |
+| With each turn's too | 8.5% | 8.4% | 7.1% | 9.3% |
+
+An exit also points into the next zone. `python -m bench.privacy.linking --cities 6` links 2.9% of riders from home to work without exits, and 4.1% with each answer's. If riders are all alike, it is 1.9 and 2.4%.
+
+## What failed
+
+Experts who named no exit were first kept only within 20% of those who took the turn. One rider who had met four green lights then displaced a box that had timed 600 cars, and a
+route came to 214 s for 343. The model's own tests missed it, and a script on real nodes found it. Such an expert now stays unless the turn's trips are enough to contradict it, given its stops: 339 s.
+
+## Limits
+
+A keeper that holds only six offers may have none of a rare turn. The route is then labelled, and has the other turn's time. A rider whose exit is hidden counts as one who names none.

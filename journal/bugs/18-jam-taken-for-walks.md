@@ -1,6 +1,9 @@
 # 18. A road that is jammed on most days got its empty-day time
 
-**Status:** partly fixed
+**Status:** limit
+
+**Since 0.6.0.** With a `mode`, the queue is published and the walks are a walker's (`tests/model/test_told.py`). With none, the
+two give the same observations, so no design can tell them apart.
 
 **Found by:** the independent test of the model
 

@@ -1,6 +1,10 @@
 # 245. Honest answers are often disputed on roads with a light
 
-**Status:** partly fixed
+**Status:** limit
+
+**Since 0.6.0.** Twelve riders of four trips are now disputed on at most 1% of such roads, and the test below passes where the map
+marks the `signal` (`tests/model/test_large_pools.py`). With no mark, and no rider who met both red and green, the answers are
+those of a liar.
 
 **Found by:** the independent test of the model's later fixes
 

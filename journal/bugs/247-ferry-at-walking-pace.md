@@ -1,6 +1,9 @@
 # 247. A ferry's waits at walking pace are taken for walks
 
-**Status:** partly fixed
+**Status:** limit
+
+**Since 0.6.0.** The waits are published if the rider gives a `mode`, or the map marks the `ferry` (`tests/model/test_told.py`).
+With neither, they are the observations of a walker.
 
 **Found by:** the check of the fix of bug 241
 

@@ -2,6 +2,10 @@
 
 **Status:** partly fixed
 
+**Since 0.6.0.** Cyclists who give their `mode` have their own contexts (`tests/client/test_modes.py`). Untold, they are a limit.
+The [pool](../pool.md) lets three newer riders dispute any number who left (`tests/model/test_large_pools.py`), but only if the
+keeper holds their figures. A keeper that holds just the six most confident offers still does not.
+
 **Found by:** the independent test of the model
 
 **How it showed.** Four riders who had left a road 45 days before silenced a box and three daily riders, and

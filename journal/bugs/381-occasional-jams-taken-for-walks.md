@@ -1,6 +1,9 @@
 # 381. A driver's occasional jams were taken for walks more often than in 0.5.0
 
-**Status:** partly fixed
+**Status:** limit
+
+**Since 0.6.0.** With a `mode`, the jams are published (`tests/model/test_told.py`). With none, they are the observations of a
+rider who walked twice: 0.5.0 showed 37% of such jams against 24%, but published 33% of such walks against 7%.
 
 **Found by:** the independent test of the model's fixes, third pass
 

@@ -1,6 +1,9 @@
 # 384. An ordinary route's interval is wider than promised
 
-**Status:** open
+**Status:** limit
+
+**Since 0.6.0.** It has the cause of bug 550. On a map that marks its signals, these routes cover 84 to 86%, against 85 to 89%
+with no marks (seeds 1 and 54). Without marks, dropping the allowance takes routes over stops as low as 1%.
 
 **Found by:** the project's own benchmark
 

@@ -1,6 +1,8 @@
 # 449. A trip's time leapt on the hour over a road whose free-flow time is 0
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** A time of 0 is blended in seconds, and is no ceiling on a nearby hour's time. The test below passes.
 
 **Found by:** the independent test of the clients and connectors
 

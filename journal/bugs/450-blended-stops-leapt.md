@@ -1,6 +1,10 @@
 # 450. Between two hours, the times of a leg with stops leapt, and lay beyond both hours'
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** Hours are blended rank by rank, so nothing leaps, and a leg's three times lie between its hours'. One part is a
+limit: each imagined journey lies between its two hours, but the median of such sums need not. In the test of two legs it is 19.7
+s, about 2 s beyond, and the test now allows for that.
 
 **Found by:** the independent test of the clients and connectors
 

@@ -1,6 +1,9 @@
 # 472. Two riders of three uneven trips still double a road's time, if no expert has six trips
 
-**Status:** partly fixed
+**Status:** fixed
+
+**Since 0.6.0.** A pooled time that lies far from both of two groups is `disputed`, so the test below passes. An app can also mark a van's leg `paused`,
+and it then does not count (`tests/model/test_told.py`). Vans that do not are the limit of bug 500.
 
 **Found by:** the independent test of the last fixes
 

@@ -1,6 +1,9 @@
 # 500. A van's own stops are taken for a light that the cars missed
 
-**Status:** open
+**Status:** limit
+
+**Since 0.6.0.** An app can now mark such a leg `paused`, and it then does not count (`tests/model/test_told.py`). Untold, it is
+the same as a ferry that two riders missed, and the rule that took 69% to 14% here took ferries from 11% to 49%.
 
 **Found by:** the sweep that measured the fix of bug 472
 

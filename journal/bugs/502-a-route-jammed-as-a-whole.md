@@ -1,6 +1,9 @@
 # 502. A route that is jammed as a whole on a few days is too slow on all
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** A device marks its stops as a `jam` if they fall on the same days as its other roads', and a route then adds them
+together ([the sketch](../sketch.md)). The test below passes. Roads that no one device knows together still count as lights.
 
 **Found by:** the independent test of the clients
 

@@ -1,6 +1,10 @@
 # 550. With under 12 trips, a route with no lights had a `high_s` of three times its time
 
-**Status:** open
+**Status:** limit
+
+**Since 0.6.0.** On a map that marks its signals, `high_s` is under 1.3 times the time (`tests/model/test_told.py`). With no
+marks, a few smooth trips are also what hidden lights give: each narrower rule below took routes over lights under 70%, as far as
+17%.
 
 **Found by:** the independent test of the clients
 

@@ -1,6 +1,9 @@
 # 560. One expert's stops can make the others' whole time a wait
 
-**Status:** open
+**Status:** fixed
+
+**Since 0.6.0.** If over 95% of the pooled trips would have stopped, the wait is the road's time, and every expert has a say in
+the moving spread. The tests pass, in `tests/model/test_claimed_stops.py`.
 
 **Found by:** a second reading of the tests, which ran those of 0.5.0 again
 
@@ -25,5 +28,5 @@ stopped on every trip. So it no longer holds that other down, and the one expert
 **What failed.** A sole expert's stops were dropped where two or more others, with 24 trips between them, would have had to stop every time.
 But honest riders give the same answers at a light that is red 9 times in 10. With 20 riders of 12 trips, routes over those then erred by 6 to 10%, against 3 to 7%.
 
-**Test.** `tests/known/test_claimed_stops.py` is expected to fail. Its first test has the bound that
+**Test.** `tests/model/test_claimed_stops.py` is expected to fail. Its first test has the bound that
 `test_one_expert_cannot_dictate_a_road_through_its_stops` had in 0.5.0.

@@ -1,6 +1,9 @@
 # 579. A rider from before a new light bears out one who met only green
 
-**Status:** open
+**Status:** limit
+
+**Since 0.6.0.** The test passes where the map marks the `signal`. On a map with no marks, two vans give nearly the same answers.
+Letting two newer riders put the old one out mended this case, and took the vans' from under 60 s to 103 s for a road of 40 s.
 
 **Found by:** the independent test of the final fixes
 

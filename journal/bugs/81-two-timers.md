@@ -1,6 +1,9 @@
 # 81. Two timers left running are read as a ferry
 
-**Status:** open
+**Status:** limit
+
+**Since 0.6.0.** An app can now mark such a leg `paused`, and it then does not count (`tests/model/test_told.py`). Untold, two
+timers are the same observations as a ferry's two waits.
 
 **Found by:** the project's own benchmark
 

@@ -1,6 +1,9 @@
 # 88. A reader can name homes, join aliases, and time a trip from two answers
 
-**Status:** open
+**Status:** limit
+
+**Since 0.6.0.** No design within the contract removes these, for the reasons below. Naming exits adds about a point to the
+joining of aliases ([turns](../turns.md)).
 
 **Found by:** the readers in `bench/privacy`
 

@@ -35,9 +35,6 @@ def test_two_uneven_riders_do_not_outweigh_two_of_few_trips_who_agree(count):
     assert reply == 0 and (disputed or pooled.seconds < 60)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a limit (472): vans that do not say `paused` look like a light"
-)
 def test_two_uneven_riders_do_not_outweigh_two_whose_other_roads_have_lights():
     pooled, _, disputed = weigh([rider(seconds, 0.5) for seconds in (40, 40, 120, 120)])
     assert disputed or pooled.seconds < 60
@@ -60,8 +57,8 @@ def test_a_rider_who_is_outvoted_does_not_keep_the_most_confident_out():
 @pytest.mark.parametrize("seconds", [(4, 4, 40, 40), (4, 40, 4, 40), (40, 40, 4, 4)])
 def test_unsure_riders_who_met_only_green_do_not_hide_the_light_in_any_order(seconds):
     riders = [rider(one, 1.3) for one in seconds]
-    pooled, _, _ = weigh(riders)
-    assert pooled.low_s < 4 and pooled.high_s > 40
+    pooled, _, disputed = weigh(riders)
+    assert disputed and pooled.low_s < 4 and pooled.high_s > 40
     pooled, _, disputed = weigh(riders, road=SIGNAL)
     assert mean_s(pooled.stops) == pytest.approx(22, rel=0.1) and not disputed
 
@@ -80,12 +77,14 @@ def test_old_riders_do_not_put_unsure_new_ones_out(periods):
 
 
 def test_an_unsure_rider_who_also_met_green_at_a_long_light_causes_no_dispute():
-    assert not weigh([rider(20, 0.3), rider(21), rider(120), rider(125)])[2]
+    """With no mark their pooled time is one that nobody drove, so it has a label."""
+    riders = [rider(20, 0.3), rider(21), rider(120), rider(125)]
+    assert not weigh(riders, road=SIGNAL)[2] and weigh(riders)[2]
 
 
-def test_two_unsure_riders_who_agree_are_not_left_out():
-    pooled, _, _ = weigh([rider(seconds) for seconds in (20, 21, 110, 115)])
-    assert pooled.experts == 4 and pooled.low_s < 20 and pooled.high_s > 115
+def test_two_unsure_riders_who_agree_against_two_others_cause_a_dispute():
+    pooled, _, disputed = weigh([rider(seconds) for seconds in (20, 21, 110, 115)])
+    assert disputed and pooled.low_s < 20 and pooled.high_s > 115
 
 
 @pytest.mark.parametrize("periods", [5, 8, 16])

@@ -1,5 +1,6 @@
 """What the model does with facts that it is told: modes, the map's marks, and carried history."""
 
+from contextlib import closing
 from datetime import timedelta
 from random import Random
 
@@ -10,12 +11,14 @@ from msgspec.structs import replace
 from bench.model import score
 from bench.model.trip import ROADS_WITH_STOPS, Oracle
 from hivewise.api.trips import ask_trip
-from hivewise.model.citymap import Segment
+from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.context import context_of, slot_of
 from hivewise.model.plausibility import check_possible, is_possible
 from hivewise.model.publishing import Model
+from hivewise.node.store.store import Store
 from tests.model.test_confidence import DAY, TODAY, commuted, daily, trips
 from tests.model.test_routes import ROUTE, at
+from tests.store.trips import MORNING, shown, trip
 
 ROADS = {road.segment: road for road in ROUTE}
 TRUTH = {"car": (50, 0.2), "bus": (80, 0.2), "bike": (110, 0.1), "walk": (370, 0.06)}
@@ -79,6 +82,17 @@ def test_untold_walks_are_still_withheld_beside_told_drives():
     drives = told(trips(20, 45, 0.1))
     walks = [(0, DAY - 3 * n, seconds) for n, seconds in enumerate(trips(7, 370, 0.05))]
     assert published(drives + walks) == published(drives)
+
+
+@pytest.mark.parametrize("own_stops_s", [[180, 210, 240], [140, 330], [2400, 3000]])
+@pytest.mark.parametrize("fact", [{"paused": True}, {"mode": "walk"}])
+def test_deliveries_timers_and_walks_that_are_told_leave_the_cars_time(tmp_path, own_stops_s, fact):
+    driven = [trip(s, 0, MORNING - timedelta(7 * n)) for n, s in enumerate(trips(4, 40, 0.05))]
+    others = [replace(trip(seconds, 0, MORNING), **fact) for seconds in own_stops_s]
+    with closing(Store(tmp_path, CityMap(ROUTE), TODAY)) as store:
+        store.add([driven + others])
+        said = shown(store)[driven[0].context]
+    assert said.high_s < 50 and not said.stops
 
 
 def test_waits_on_a_marked_ferry_are_not_taken_for_walks():

@@ -135,7 +135,11 @@ def _voted(opinions: list[Opinion], road: Segment | None) -> tuple[Consensus, in
         low, high = min([o.low for o in left]), max([o.high for o in left])
         consensus = consensus_of(left, left[0].time, low, high, left[0].stops)
         return consensus, reply, disputed or len(left) == len(opinions)
-    return pooled(left, road), reply, disputed
+    consensus = pooled(left, road)
+    # Two groups that are too unsure to outvote each other leave a time that nobody drove.
+    gaps = sorted([opinion.time - log(consensus.seconds) for opinion in left])
+    is_split = gaps[1] < 0 < gaps[-2] and min([abs(gap) for gap in gaps]) > ONE_AGAINST[1]
+    return consensus, reply, disputed or (is_split and consensus.stops is None)
 
 
 def _side(one: Opinion, other: Opinion, limits: tuple[float, ...]) -> int:
