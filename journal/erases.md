@@ -1,0 +1,41 @@
+# Erases: in slices, and by permanent ids
+
+## The problem
+
+In 0.6.0 an erase was one commit, which also learned its roads again. With 10 million rows, erasing a road took 18 s and a day 137 s, and
+every observation waited as long. An erase that had to wait also followed its roads from map to map, and three known issues were left of that.
+
+## Slices
+
+An erase is saved among the controls, and its roads are withheld. Rows then go 5,000 to a commit, the roads are learned again in slices, and last
+the model's cache is written anew and the file is blanked.
+
+FIGURES
+
+| Question | Answer |
+| --- | --- |
+| Which rows does it take, if more arrive meanwhile? | Those up to the last row's number when it began. The store keeps that number, since a copy of the store numbers its rows in its own way. |
+| What if a row is sent again before its slice? | It passes for a repeat, and is then erased. That is right only while the erase's call is still open. So once a caller may have been told, as after a full disk or a restart, observations wait until the rows are gone. |
+| Why is the blanking not in slices? | Between two of them SQLite may renumber pages, and so move stale bytes into a part that is done. |
+| Why does a phone delete in one commit? | Each commit must know the ends of all journeys that are left, and finding them reads every row. |
+
+## Which roads
+
+| Option | Verdict |
+| --- | --- |
+| Describe each road, and compare maps when the erase is carried out, as before | A second user of the comparison, where a wrong match destroys data and nobody reviews it. |
+| List the store's own rows of roads | Means nothing to another copy of the store. |
+| **List permanent ids** | Exact through any editions. An area is listed too, when it is given. |
+
+A network that edits a plain CSV has a new register each time. For that, the list has a checksum of each road's junctions, midpoint and length,
+and the store remembers its roads' earlier ids. Neither needs geometry. They miss a road that only the erase's own map redrew, while the store was away.
+0.6.0 found that one, so it is a real cost. It fails closed, and `map build --after` avoids it.
+
+We first let those checksums count within a register too. The [state machine](store-machine.md) showed that they then take a later road of the same shape.
+
+In a CSV one id may name a road that is set aside and another that is open. 0.6.0 guessed from their overlap whether they were one road rebuilt,
+and so took a fork (546). Now they are one only between the same junctions. Otherwise the rider says which with an area, and the reply names what it spared.
+
+## What stays a limit
+
+A device whose store was ever away keeps each erase's filter, sealed (361). Rows that are away leave no fingerprints, so only something that decides the filter can find them later.
