@@ -10,7 +10,16 @@ every observation waited as long. An erase that had to wait also followed its ro
 An erase is saved among the controls, and its roads are withheld. Rows then go 5,000 to a commit, the roads are learned again in slices, and last
 the model's cache is written anew and the file is blanked.
 
-FIGURES
+| 10 million rows on 1,000 roads | Rows | In force after | Longest wait of an observation | Over after |
+| --- | ---: | ---: | ---: | ---: |
+| One road | 10,000 | 0.2 s | 6.7 s for the last slice, and 0.5 s otherwise | 9 s |
+| Then one day | 99,914 | 1.5 s | 1.8 s | 299 s |
+
+These are single runs of `python -m bench.node.erases --observations 10000000` at `e6fc2aa9`, uncompiled, on a busy 32-core AMD EPYC. The study's rows were others.
+
+**The price is silence.** 0.6.0 went on answering from the erased trips until its commit. Now a road is withheld until it is learned again, and a day touches every road.
+With 600,000 rows, a real box left 99 of 209 questions unanswered for 20 s, where 0.6.0 answered all and took 7 s. The whole road is learned again, and 0.6.0 took only
+the contexts that lost a row. Keeping debts by context would shorten that, and was not built.
 
 | Question | Answer |
 | --- | --- |
@@ -28,8 +37,9 @@ FIGURES
 | **List permanent ids** | Exact through any editions. An area is listed too, when it is given. |
 
 A network that edits a plain CSV has a new register each time. For that, the list has a checksum of each road's junctions, midpoint and length,
-and the store remembers its roads' earlier ids. Neither needs geometry. They miss a road that only the erase's own map redrew, while the store was away.
-0.6.0 found that one, so it is a real cost. It fails closed, and `map build --after` avoids it.
+and the store remembers its roads' earlier ids. We first left it at that, and so missed a road that the erase's own map had redrawn by a metre,
+which 0.6.0 found. So a sealed erase still describes up to 10 roads, and takes the one road between the same junctions in that place. A redrawn road
+of a longer list is still missed. That fails closed, and `map build --after` avoids it.
 
 We first let those checksums count within a register too. The [state machine](store-machine.md) showed that they then take a later road of the same shape.
 

@@ -1,6 +1,6 @@
 """An erase takes effect at once, is carried out in slices, and keeps to its roads on any map."""
 
-from datetime import timedelta
+from datetime import UTC, timedelta
 
 import pytest
 from msgspec import json
@@ -13,7 +13,9 @@ from hivewise.model.context import split
 from hivewise.model.revising import revise
 from hivewise.node.store import erased_roads, erasing
 from hivewise.node.store.database import FILE_NAME, stored_ids
+from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.wishes import Pinned
+from tests.store.commutes import STREET, drive
 from tests.store.trips import (
     MORNING,
     add,
@@ -155,14 +157,14 @@ def test_a_missed_erase_spares_a_road_that_was_joined_to_its_own_later(store, ci
     assert returns(city, joined, area=Area(1000, 0, 10)).count == 3
 
 
-def test_a_missed_erase_of_a_road_that_a_plain_csv_redrew_shares_nothing(
+def test_a_missed_erase_of_a_road_that_a_plain_csv_rebuilt_shares_nothing(
     store, start, stop, city, data
 ):
     first, *others = city.segments.values()
     stop()
     copy = (data / FILE_NAME).read_bytes()
     replace_store(data)
-    erase(start(city=CityMap([replace(first, length_m=201.0), *others])), segments=[1])
+    erase(start(city=CityMap([replace(first, length_m=400.0), *others])), segments=[1])
     stop()
     replace_store(data, copy)
     assert not shown(store := start()) and "erasures; make those again" in store.warnings[0]
@@ -206,3 +208,16 @@ def test_an_erase_that_a_kill_kept_from_the_controls_is_not_kept_sealed(
     [sealed] = data.glob("erasure.*")
     start()
     assert not sealed.exists()
+
+
+def test_the_legs_round_a_hole_that_an_earlier_format_erased_stay_withheld(start):
+    def phone():
+        return start(city=STREET, freshness=Freshness(UTC))
+
+    mornings = (MORNING - timedelta(weeks=52 + week) for week in range(6))
+    (store := phone()).add([[leg for morning in mornings for leg in drive(range(10, 40), morning)]])
+    erase(store, segments=[25])
+    before, stored = offered(store), store._stored
+    stored.state = replace(stored.state, cut_loose=(), has_old_holes=True)  # as it is converted
+    stored.save()
+    assert offered(phone()) == offered(phone()) == before and not before & {24, 26}

@@ -308,7 +308,8 @@ def test_a_missed_erase_waits_only_for_the_store_that_missed_it(
 
 
 @pytest.mark.parametrize("filters", [{"segments": [1]}, {"area": HOME}], ids=str)
-@pytest.mark.parametrize(("length_m", "is_built"), [(200.0, False), (200.0, True), (201.0, True)])
+@pytest.mark.parametrize("length_m", [200.0, 201.0])
+@pytest.mark.parametrize("is_built", [False, True])
 def test_a_missed_erase_outlasts_new_maps_before_and_after_it(
     phone, start, stop, data, city, tmp_path, filters, length_m, is_built
 ):

@@ -170,6 +170,7 @@ def _from_later_format(old: Database, new: Database) -> None:
             calendar = replace(calendar, zone=zone, offsets=offsets_of(zone))
     log = convert_log(new, former_log(old, state.log), roads, last, calendar, more.by_old_calendar)
     (held := HoldBack(b"")).add((leg for legs, *_ in more.held for leg in legs), uptime_s())
+    state = replace(state, has_old_holes=state.erased > 0)
     replace(state, revision=0, log=log, held=state.held + held.trips).save(new)
 
 

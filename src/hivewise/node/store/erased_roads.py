@@ -1,7 +1,7 @@
 """Which of a store's roads an erasure names.
 
 Within one register that is a plain list of ids. No maps are compared here. Under another register,
-an erasure takes only the roads that the store knew by those ids, or that have exactly their shape.
+an erasure takes only the roads that the store knew by those ids, or that have their shape.
 """
 
 import struct
@@ -17,12 +17,15 @@ from msgspec.structs import asdict, replace
 
 from hivewise.api.device import Erasure
 from hivewise.model.areas import Area, Landmarks
+from hivewise.model.carrying import apart_m, reach_of, with_its_junctions
 from hivewise.model.citymap import Segment, distance_m, junctions
 from hivewise.node.ids import AppIds
 from hivewise.node.store.roads import Described, RoadKey, Roads
-from hivewise.node.store.wishes import Pinned
+from hivewise.node.store.wishes import Pinned, Place
 
 _SHAPE: Final = struct.Struct("<2q3d")
+_MOST_PLACES: Final = 10
+"""Roads that a sealed erasure describes in full. More would show in its size."""
 
 
 def check(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> None:
@@ -103,7 +106,9 @@ def for_any_store(erasure: Pinned, ids: AppIds) -> Pinned:
     """A store that is away may have observations on any road that it names."""
     lists = [set(some) for some in (erasure.permanent, erasure.inside) if some is not None]
     named = set.intersection(*lists) if lists else ()
-    return _marked(erasure, filter(None, map(ids.city.segments.get, named)))
+    roads = list(filter(None, map(ids.city.segments.get, sorted(named))))
+    places = (Place(ids.city.geographic, road) for road in roads[:_MOST_PLACES])
+    return _marked(replace(erasure, places=() if erasure.area else tuple(places)), roads)
 
 
 def is_told(erasure: Pinned, ids: AppIds) -> bool:
@@ -126,6 +131,10 @@ def roads_of(erasure: Pinned, ids: AppIds, roads: Roads) -> set[RoadKey] | None:
     marks = {*erasure.marks, *(_mark(place.road) for place in erasure.places if not erasure.area)}
     listed = {(sent_as, generation): crc for sent_as, generation, crc in erasure.roads or ()}
     told = is_told(erasure, ids)
+    for place in () if told or erasure.area else erasure.places:  # a survey may have redrawn it
+        joining = with_its_junctions(ids.city, road := place.road)
+        if len(joining) == 1 and apart_m(ids.city, road, joining[0]) <= reach_of(road):
+            keys |= roads.filed(joining[0].segment)
     for key, row in roads.described().items() if marks or listed else ():
         if key in listed and (not row or listed[key] in (0, crc32(msgpack.encode(row.road)))):
             keys.add(key)

@@ -53,6 +53,8 @@ class State(msgspec.Struct, frozen=True):
     scrub_due: bool = False
     cut_loose: tuple[int, ...] = ()
     """The numbers of legs that stay withheld as a trip's end, though an erase has cut the trip."""
+    has_old_holes: bool = False
+    """Whether an earlier format erased legs, and those round the holes have yet to join them."""
     line: int = 0
     """Copies of a store share it for as long as one only continues the other."""
     set_backs: SetBacks = ()

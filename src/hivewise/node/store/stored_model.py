@@ -97,6 +97,10 @@ class StoredModel:
             logged = Changes()
         logged.calendars = logged.calendars or [calendar]
         self.table = TripTable(self._database, self.roads, logged.calendars[-1].clock)
+        if state.has_old_holes and self._freshness is not None:  # so every gap counts as one
+            none = TripEnds(self._secret, self.roads, self.table.zone, state.cut_loose)
+            kept = none.cut_loose(none.plus(self.table.scan()), self.table.scan())
+            self.state = state = replace(state, cut_loose=kept, has_old_holes=False)
         self.ends = self._find_ends(state)
         if not (is_whole := is_whole and state.shifts == self._shifts):
             logged = without_cells(logged, state.log, self.roads.filed_under())

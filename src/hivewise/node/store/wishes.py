@@ -35,7 +35,7 @@ class Key(msgspec.Struct, frozen=True):
         return Key(blake2b(self.value, digest_size=32, person=b"erasures").digest(), self.step + 1)
 
 
-class _Place(msgspec.Struct, frozen=True, array_like=True):
+class Place(msgspec.Struct, frozen=True, array_like=True):
     geographic: bool
     road: Segment
 
@@ -54,6 +54,8 @@ class Pinned(Erasure, frozen=True, omit_defaults=True, forbid_unknown_fields=Fal
     marks: tuple[int, ...] = ()
     """Checksums of its roads' shapes, for a store whose ids are of another register."""
     has_all_marks: bool = False
+    places: tuple[Place, ...] = ()
+    """A few of those shapes in full."""
     landmarks: Landmarks | None = None
     """They show whether a later map has moved its area."""
     zone: str = ""
@@ -64,8 +66,7 @@ class Pinned(Erasure, frozen=True, omit_defaults=True, forbid_unknown_fields=Fal
     """The serial at which a store was found to have missed it. Other copies go by their keys."""
     map_digest: str = ""
     roads: list[tuple[int, int, int]] | None = None
-    places: tuple[_Place, ...] = ()
-    """Release 0.6.0 wrote these three: its map, its roads' keys and checksums, and some shapes."""
+    """Release 0.6.0 wrote these two: its map, and its roads' keys and checksums."""
 
 
 class Wishes(msgspec.Struct, frozen=True):
