@@ -73,3 +73,6 @@ Still open:
 
 A second reader found the excuses no wider than before, and gave the story of two maps a floor: 75% of its stable answers near the
 best, of 83% measured.
+
+With [permanent ids](../editions-in-routing.md), the excuse for hubs on different maps is gone, and so is all that another map explained
+to the checker. Phones with nobody to dial remain a limit.
