@@ -38,8 +38,8 @@ the contexts that lost a row. Keeping debts by context would shorten that, and w
 
 A network that edits a plain CSV has a new register each time. For that, the list has a checksum of each road's junctions, midpoint and length,
 and the store remembers its roads' earlier ids. We first left it at that, and so missed a road that the erase's own map had redrawn by a metre,
-which 0.6.0 found. So a sealed erase still describes up to 10 roads, and takes the one road between the same junctions in that place. A redrawn road
-of a longer list is still missed. That fails closed, and `map build --after` avoids it.
+which 0.6.0 found. So a sealed erase still describes its roads, however many, and takes the one road between the same junctions in that place.
+A road that was rebuilt there is another road. Nothing is shared after such an erase until the rider says so.
 
 We first let those checksums count within a register too. The [state machine](store-machine.md) showed that they then take a later road of the same shape.
 

@@ -24,8 +24,8 @@ later.
 **What failed.** Nothing.
 
 **The rest.** A missed erase is now a list of any number of permanent ids, with a checksum of each road's shape. It holds through
-every edition, and through a plain CSV's new ids, new origin and closed roads. Two limits stay: the sealed filter, and a road of a
-list of over 10 that only an unpublished CSV redrew while the store was away. Nothing is shared then. See [erases](../erases.md).
+every edition, and through a plain CSV's new ids, new origin, surveys and closed roads. The limit that stays is the sealed filter.
+See [erases](../erases.md).
 
 **Test.** `tests/store/test_erasing.py::test_a_missed_erase_of_many_roads_outlasts_new_ids` and the tests after it.
 `tests/store/test_restores.py::test_an_erase_on_a_restored_device_leaves_no_filter` is expected to fail.

@@ -132,10 +132,12 @@ def returns(start, stop, data):
     return returns
 
 
-def test_a_missed_erase_of_many_roads_outlasts_new_ids(start, returns):
+@pytest.mark.parametrize("redrawn_m", [0.0, 0.01])
+def test_a_missed_erase_of_many_roads_outlasts_new_ids(start, returns, redrawn_m):
     def numbered_from(first):
+        length_m = 200.0 + redrawn_m * first
         return CityMap(
-            Segment(first + n, n, n + 1, 1000.0 * n, 0.0, 200.0, 20.0) for n in range(20)
+            Segment(first + n, n, n + 1, 1000.0 * n, 0.0, length_m, 20.0) for n in range(20)
         )
 
     add(store := start(city=numbered_from(1)), 55, 60, 65)

@@ -24,8 +24,6 @@ from hivewise.node.store.roads import Described, RoadKey, Roads
 from hivewise.node.store.wishes import Pinned, Place
 
 _SHAPE: Final = struct.Struct("<2q3d")
-_MOST_PLACES: Final = 10
-"""Roads that a sealed erasure describes in full. More would show in its size."""
 
 
 def check(erasure: Erasure, ids: AppIds, roads: Roads, zone: tzinfo) -> None:
@@ -107,7 +105,7 @@ def for_any_store(erasure: Pinned, ids: AppIds) -> Pinned:
     lists = [set(some) for some in (erasure.permanent, erasure.inside) if some is not None]
     named = set.intersection(*lists) if lists else ()
     roads = list(filter(None, map(ids.city.segments.get, sorted(named))))
-    places = (Place(ids.city.geographic, road) for road in roads[:_MOST_PLACES])
+    places = (Place(ids.city.geographic, road) for road in roads)
     return _marked(replace(erasure, places=() if erasure.area else tuple(places)), roads)
 
 

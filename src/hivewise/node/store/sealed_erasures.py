@@ -21,7 +21,7 @@ from hivewise.pki.disk import write_over
 
 _NONCE_BYTES: Final = 12
 _PADDED_BYTES: Final = 4000
-"""So that the size tells nothing of a filter, unless it names hundreds of roads or ids."""
+"""So that the size tells nothing of a filter, unless it names dozens of roads or ids."""
 
 
 class _Missed(msgspec.Struct, frozen=True):
