@@ -137,3 +137,17 @@ def test_a_retired_box_that_runs_on_is_not_taken_for_another_side():
     town.run(10)
     town.retire(town.others()[0], via=town.keepers()[0])
     assert town.said_for(20) == {("ann", None)}
+
+
+def test_doubt_ends_for_a_rider_whose_app_always_starts_cold_and_never_runs_for_long():
+    town, reasons = Town(2), []
+    town.run(10)
+    town.wipe("cat")
+    for _ in range(4):
+        town.run(1)
+        reasons.append(town.says()[1])
+        town.run(10)
+        town.kill("cat")
+        town.run(40)
+        town.start("cat")
+    assert reasons == ["catching_up"] * 3 + [None]

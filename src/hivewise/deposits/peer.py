@@ -50,7 +50,7 @@ def _recall(host: Host) -> saved.Memory:
     memory = saved.read(host.memory, saved.Memory)
     if memory is None:  # what another release wrote still shows that the network has a past
         return saved.Memory(not host.settings.newcomer, initialised=bool(host.memory))
-    return replace(memory, doubtful=True) if host.settings.restored else memory
+    return replace(memory, doubtful=True, doubted_by=None) if host.settings.restored else memory
 
 
 class Peer:

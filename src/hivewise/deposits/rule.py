@@ -230,5 +230,13 @@ class Whereabouts:
         return _matters(self._doubt_at, self.born_at, now)
 
     def is_doubtful(self, now: float) -> bool:
-        """For the disk. A restart forgets the witnesses, and cannot tell how long it took."""
+        """For the disk, since a restart forgets the witnesses."""
         return self.is_lost(now) or bool(self.witnesses(now))
+
+    def doubted_at(self) -> float:
+        return max([self._doubt_at, *[until for _, until in self._witnesses.values()]])
+
+    def backdate(self, started_at: float, at: float) -> None:
+        """The doubt that it started with is now known to be no later than `at`."""
+        if self._doubt_at == started_at:
+            self._doubt_at = min(at, started_at)

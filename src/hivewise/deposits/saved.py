@@ -25,6 +25,8 @@ class Memory(Part, frozen=True):
     homes: list[tuple[Seat, Dialable]] = []
     roster: bytes = b""
     members: list[Member] = []
+    doubted_by: float | None = None
+    """A time by the hubs' common clock that the doubt is no later than, if it can tell."""
 
 
 class Header(Part, frozen=True):

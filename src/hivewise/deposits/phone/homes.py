@@ -24,6 +24,8 @@ from hivewise.routing.rosters import better_roster, roster_of
 _ADVICE_S: Final = 5.0
 """Between requests for better homes, while those that it has are lacking."""
 _MOVE_S: Final = 0.8
+_FAULTY: Final = 0.15
+"""A home that has lately left this share of questions unanswered ranks after the others."""
 _FORMER: Final = 8
 
 
@@ -66,7 +68,7 @@ class Homes:
         view, link = home.view, home.link
         addresses = [address for _, address in self.advised]
         place = [*addresses, link.session.address].index(link.session.address)
-        poor = load_of(link, self._agenda.now) >= FULL or link.fault > 0.15
+        poor = load_of(link, self._agenda.now) >= FULL or link.fault > _FAULTY
         if view is None:
             return 2, True, poor, place
         side = 0 if view.most_ms is not None else 1 if view.seat >= FIRST_LISTED else 3

@@ -25,7 +25,7 @@ from hivewise.model.context import context_of
 from hivewise.routing.interface import Step
 from hivewise.routing.messages import Sync, encode, in_ms
 from hivewise.routing.neighbour import Neighbour
-from hivewise.routing.params import PRESENT_S, SOONEST_S
+from hivewise.routing.params import GRACE_S, PRESENT_S, SOONEST_S
 from hivewise.routing.rosters import roster_of
 
 _TOUCH_S: Final = 2.0
@@ -63,7 +63,9 @@ class Phone:
         self._entries: list[Home] = []
         """The homes that deposits last went to."""
         self.joined = False
-        self._memory = memory
+        self._memory, self._started_at = memory, now
+        self._ahead_s: float | None = None
+        """Of the hubs' common clock, once a steady hub has told it."""
         self._lease_s = parts.depositing.longest_s
         self._waiting: list[Waiting] = []
         self._timer: Timer | None = self._agenda.at(now, self._tick)
@@ -135,6 +137,10 @@ class Phone:
         self._notice_pause()
         self.joined, self._check_in_at = True, self._agenda.now + _CHECK_IN_S
         self.homes.on_view(home, view, self._live)
+        if view.steady:
+            self._ahead_s = home.ahead_s
+            if self._memory.doubted_by is not None:
+                self._where.backdate(self._started_at, self._memory.doubted_by - home.ahead_s)
         self._soon()
 
     def _deposit(self) -> None:
@@ -264,8 +270,17 @@ class Phone:
     def memory(self) -> Memory:
         now, where, old = self._agenda.now, self._where, self._memory
         doubtful, asking = where.is_doubtful(min(now, self._due_at)), now <= where.active_until
-        roster = self.homes.search.roster
-        return Memory(doubtful, asking, old.initialised, self.homes.advised, roster, old.members)
+        homes, roster = self.homes.advised, self.homes.search.roster
+        by = self._doubted_by() if doubtful else None
+        return Memory(doubtful, asking, old.initialised, homes, roster, old.members, by)
+
+    def _doubted_by(self) -> float | None:
+        """Without a date, an app that never runs for two minutes would doubt for ever."""
+        at, saved = self._where.doubted_at(), self._memory.doubted_by
+        if self._ahead_s is None:
+            return saved if at <= self._started_at else None
+        holds = saved is not None and at <= saved - self._ahead_s + _TICK_S
+        return saved if holds else at + self._ahead_s + GRACE_S  # ahead, so that it is seldom saved
 
     def _remember(self) -> None:
         if (memory := self.memory()) != self._memory:
