@@ -10,6 +10,7 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [main-job](main-job.md) | The good share as the number to chase | |
 | [worlds](worlds.md) | Workloads that are hard in the right way | |
 | [baseline](baseline.md) | The first commit that did the job, and its figures | |
+| [fleet-share](fleet-share.md) | Measuring a city that sleeps | |
 | **Routing** | | |
 | [list](list.md) | The authority's list of hubs, presence, stand-ins and volunteers | |
 | [repair](repair.md) | Pressure, and repair that is bounded | |
@@ -35,6 +36,8 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [slow-hubs](slow-hubs.md) | Probes for a slow hub | By repair |
 | [swamped](swamped.md) | Hubs that cannot keep up with their callers | By repair and turns |
 | [newcomers](newcomers.md) | Linking to hubs that return together | By overlay and repair |
+| [editions-in-routing](editions-in-routing.md) | Routing while the map changes | |
+| [receipts](receipts.md) | Receipts, watermarks and labels, when keepers answer for sleepers | |
 | **Links and certificates** | | |
 | [transport](transport.md) | UDP, a TLS handshake, then bare AES-GCM | In part, by resumption |
 | [packets](packets.md) | The cost of a packet, a handshake and an idle hub | |
@@ -44,22 +47,34 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [enrolment](enrolment.md) | How the list of hubs is signed and handed out | |
 | [revocation](revocation.md) | Revocations that spread | In part, by revoked-keys |
 | [revoked-keys](revoked-keys.md) | Revocations that outlast restores and wrong clocks | |
+| [first-packet](first-packet.md) | A question in the first packet | |
+| [quiet-sessions](quiet-sessions.md) | Sessions with no heartbeats | |
+| **Maps and editions** | | |
+| [comparing-maps](comparing-maps.md) | One strict comparison of two maps | |
+| [map-file](map-file.md) | A map that is read in part | |
+| [carrying-editions](carrying-editions.md) | How editions travel, and what replaced the vote on calendars | |
+| [app-ids](app-ids.md) | Translating the ids that apps use | |
 | **The model** | | |
 | [confidence](confidence.md) | What the confidence score means | In part, by history |
 | [history](history.md) | A model that depends only on its trips | |
-| [stops](stops.md) | Red lights, ferries and walkers | |
-| [consensus](consensus.md) | Second opinions: who replies, their age, and a crowd | |
+| [stops](stops.md) | Red lights, ferries and walkers | In part, by sketch |
+| [consensus](consensus.md) | Second opinions: who replies, their age, and a crowd | In part, by pool |
 | [filling](filling.md) | Filling a leg from another hour | |
+| [sketch](sketch.md) | One sketch of a road's stops, and why equal slices lost | |
+| [pool](pool.md) | A pool of 16, chosen by count and age | |
+| [turns](turns.md) | Exits in the estimate, and not in the context | |
 | **Privacy** | | |
 | [publishing](publishing.md) | Publishing without giving away a trip | |
 | [hold-back](hold-back.md) | Holding fresh trips back | |
 | [linking](linking.md) | Fields that link a phone's aliases | Its aim, by trip-ends |
 | [trip-ends](trip-ends.md) | Hiding the ends of trips, and the rider's own questions | In part, by bug 39 |
 | [restores](restores.md) | Controls after a restore or a new map | |
+| [journeys](journeys.md) | Journeys with gaps, and journeys under way | |
+| [erases](erases.md) | Erases in slices, and by permanent ids | |
 | **The node** | | |
 | [store](store.md) | The store, and controls that fail closed | In part, by losses and restores |
 | [losses](losses.md) | The write-ahead log, and converting a store | In part, by bugs 1 to 3 |
-| [map-changes](map-changes.md) | Trips and a map that changes | In part, by bugs 4, 7 and 13 |
+| [map-changes](map-changes.md) | Trips and a map that changes | By comparing-maps and format-5 |
 | [rollout](rollout.md) | Restarting every box, and a new map | |
 | [input](input.md) | Files, bodies and connections | In part, by installs |
 | [client](client.md) | The client, its stream and its throttle | In part, by lag |
@@ -69,6 +84,12 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [installs](installs.md) | The node alone, and faults on other machines | |
 | [processor](processor.md) | What a question costs, and why | |
 | [hub](hub.md) | One hub on one core | |
+| [format-5](format-5.md) | The model as a cache | |
+| [identity](identity.md) | Telling a repeat from a new observation | |
+| [commits](commits.md) | What one commit writes, and what SQLite promises | |
+| [store-machine](store-machine.md) | A state machine over the real store | |
+| [csv-rows](csv-rows.md) | A CSV row is judged by itself | |
+| [half-closed](half-closed.md) | Callers that stop sending, and headers that only trace | |
 | **The lab** | | |
 | [cluster](cluster.md) | A thousand processes on one machine | |
 | [packed](packed.md) | Many devices to a process, on real sockets | Its pacing of joins and its estimate for the city; in part, by runner |
@@ -83,3 +104,4 @@ Its figures and words are those of its time. [The docs](../README.md#docs) descr
 | [console](console.md) | The console's effect on what it shows | |
 | [rivals](rivals.md) | Giving other designs a fair try | |
 | [runs](runs.md) | Every run on 1,000 processes | |
+| [gate](gate.md) | A gate for merges, and compiling only what changed | |

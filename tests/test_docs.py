@@ -59,6 +59,9 @@ def test_each_bug_is_listed_with_its_status_and_an_open_one_is_a_known_issue():
     assert {
         int(name.split("-")[0]) for name in listed if listed[name] not in ("fixed", "limit")
     } == named
+    limits = prose(ROOT / "README.md").partition("## Limits")[2].partition("## Known issues")[0]
+    named = set(map(int, re.findall(r"\((\d+)\)", limits)))
+    assert {int(name.split("-")[0]) for name in listed if listed[name] == "limit"} == named
 
 
 def test_the_changelog_starts_with_this_version():

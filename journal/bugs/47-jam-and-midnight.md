@@ -1,6 +1,6 @@
 # 47. A jam showed a trip under way, and midnight placed one
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the independent test of the model
 
@@ -24,8 +24,8 @@ whose legs up to 08:00 each complete a step, some of them over 1,000 m from eith
 ends at 08:00. In the other the next road takes until 08:50. Until then the node has had the same calls at the
 same moments, so it does the same in both, whatever it draws at random. In the first it must offer those steps
 by 08:20. So it does in the second, 30 minutes or more before the trip ends, which promise 3 forbids. Only the
-app can tell the two apart, by sending the trip on arrival.
+app can tell the two apart. It now does, by marking legs [`ongoing`](../journeys.md#under-way), or by sending the trip on arrival.
 
 **Test.** `tests/store/test_trip_ends.py`: `test_the_hour_changes_once_in_a_trip_across_midnight`.
-`tests/store/test_held_trips.py`: `test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over`, which is
-expected to fail.
+`tests/store/test_held_trips.py`: `test_a_jam_on_a_daily_route_shows_nothing_until_the_trip_is_over`, whose legs
+are so marked.

@@ -2,7 +2,7 @@
 
 One file for each bug found in 0.5.0 or in its fixes: who found it, how it showed, its cause, the fix, what that
 cost, what failed, and its test. A bug with several causes may have a file for each. Those that are still open are
-among the [known issues](../../README.md#known-issues).
+among the [known issues](../../README.md#known-issues), and those that no design can mend among the [limits](../../README.md#limits).
 
 A *script* is an independent tester's own reproduction on real processes. The scripts are not part of the project.
 
@@ -29,7 +29,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [16](16-silent-misreads.md) | `1_5` was read as 15, and rows under a second header by the first | fixed |
 | [17](17-retry-gets-a-conflict.md) | A retry got 409 if its time had over six decimals | fixed |
 | [17](17-twice-after-new-ids.md) | After new ids, a longer export counted every trip twice | fixed |
-| [18](18-jam-taken-for-walks.md) | A road that is jammed on most days got its empty-day time | partly fixed |
+| [18](18-jam-taken-for-walks.md) | A road that is jammed on most days got its empty-day time | limit |
 | [19](19-no-stops-taken-for-none.md) | An expert or an hour with no `stops` was taken to have seen none | fixed |
 | [20](20-clock-was-ahead.md) | Trips stored while the clock was ahead outweighed all others for good | fixed |
 | [21](21-equal-trips-one-draw.md) | Equal trips shared one draw in the sample | fixed |
@@ -62,7 +62,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [45](45-opinions-outlive-a-restart.md) | Erased opinions shaped replies for up to 47 s after a quick restart | fixed |
 | [46](46-new-ids-publish-one-trip.md) | A map with new ids published the one trip that was waiting | fixed |
 | [46](46-walks-make-up-steps.md) | Two walks let one drive move an answer, and walks swelled `count` | fixed |
-| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | partly fixed |
+| [47](47-jam-and-midnight.md) | A jam showed a trip under way, and midnight placed one | fixed |
 | [48](48-suspend-waits.md) | `--suspend` waited behind another control | fixed |
 | [49](49-signs-of-a-proxy.md) | A proxy was known by only two headers | fixed |
 | [50](50-revoke-after-recover.md) | After a restore, `ca revoke NAME` said "Revoked" and revoked nothing | fixed |
@@ -96,16 +96,16 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [78](78-console-misleads.md) | The console misled | fixed |
 | [79](79-failing-schedules.md) | Four random schedules failed, and nobody had traced them | partly fixed |
 | [80](80-erased-trips-in-the-spread.md) | Erased trips stayed in the usual spread until midnight | fixed |
-| [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | partly fixed |
+| [80](80-routes-of-few-trips.md) | A route's interval held few trips where its riders had few | limit |
 | [81](81-restore-forgets-suspension.md) | A restore forgot a suspension | fixed |
-| [81](81-two-timers.md) | Two timers left running are read as a ferry | open |
+| [81](81-two-timers.md) | Two timers left running are read as a ferry | limit |
 | [82](82-untraced-findings.md) | Findings that nobody had traced | partly fixed |
 | [83](83-busy-and-labels-linger.md) | Refusals outlast a flood, and labels outlast a few quick restarts | partly fixed |
 | [84](84-loosened-checks.md) | The schedules hid breaches, and tests were loosened after they failed | partly fixed |
 | [85](85-labels-assumed-away.md) | Labels go missing in the cases that the model check assumes away | open |
 | [86](86-box-never-heard-of.md) | A phone cannot find a box that was added or moved while it was cut off | partly fixed |
 | [87](87-late-in-a-stall.md) | A process that gets no processor time replies late | open |
-| [88](88-what-a-reader-works-out.md) | A reader can name homes, join aliases, and time a trip from two answers | open |
+| [88](88-what-a-reader-works-out.md) | A reader can name homes, join aliases, and time a trip from two answers | limit |
 | [89](89-documents-disagree.md) | The documents disagreed with each other and with the product | partly fixed |
 | [90](90-backend-signs-with-old-key.md) | A running backend went on signing with the old key after the authority was replaced | fixed |
 | [91](91-restore-undoes-lapsed-revocation.md) | A restore undid a revocation whose certificate had since expired | fixed |
@@ -125,14 +125,14 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [105](105-cancelled-close.md) | A cancelled close let two stores use one folder | fixed |
 | [106](106-comments-misread.md) | Rows that were commented out were stored, and a quote in a comment stopped the import | fixed |
 | [107](107-rows-between-quotes.md) | Two ditto marks dropped the rows between them | fixed |
-| [108](108-half-written-line.md) | A log's half-written last line was stored | partly fixed |
+| [108](108-half-written-line.md) | A log's half-written last line was stored | limit |
 | [109](109-walks-and-a-drive.md) | A few walks and one or two drives published a time that nobody drives | fixed |
 | [110](110-long-erase.md) | The client gave up on an erase after 300 s | fixed |
 | [111](111-root-makes-the-token.md) | A command run as root made the token, and the node could not start | fixed |
 | [112](112-other-calendar-or-zone.md) | Nothing noticed a node with another `time_zone`, `weekend` or `holidays` | fixed |
-| [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | partly fixed |
+| [113](113-corrected-time-zone.md) | After `time_zone` is corrected, trips stay in the wrong hour | limit |
 | [114](114-past-holiday.md) | A past holiday moved two answers by one trip | fixed |
-| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | open |
+| [115](115-erased-trips-imported-again.md) | Erased trips come back with a longer export | limit |
 | [116](116-short-row.md) | A row that lacked a cell took the next column's | fixed |
 | [117](117-map-on-disk.md) | `observe` judged rows by a map that the node had not loaded | fixed |
 | [118](118-long-cell.md) | A cell of over 131,072 characters stopped an import | fixed |
@@ -156,7 +156,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [136](136-hole-in-the-fingerprints.md) | A later erase hid that earlier fingerprints were gone | fixed |
 | [137](137-failed-read-called-damage.md) | One failed read had a sound store called damaged | fixed |
 | [138](138-journal-bit-flip.md) | A bad bit in the journal, after a kill inside a commit, can stop the store from opening | fixed |
-| [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | open |
+| [139](139-first-id-after-the-upgrade.md) | An erase by its first id misses a trip that 0.5.0 gave a source | limit |
 | [140](140-doubted-roads-vouched-past.md) | Offers for roads in doubt were dropped in silence, and hubs vouched past them | fixed |
 | [141](141-one-way-road-match.md) | A road matched from the old map to the new but not back, and hubs vouched past its expert | fixed |
 | [142](142-lengths-rollout-hides-experts.md) | A map that corrected lengths hid experts while it rolled out | fixed |
@@ -193,7 +193,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [174](174-larger-copy-hides-a-loss.md) | Trips that were lost to an older, larger copy of the store drew no warning | fixed |
 | [175](175-moved-onto-a-full-disk.md) | A folder that was moved onto a full disk stopped sharing after an erase had waited | fixed |
 | [176](176-erase-with-no-stamp.md) | With a new folder and new credentials, an old store undid an erase | fixed |
-| [177](177-upgrade-with-a-new-map.md) | An upgrade that came with a new map set every trip aside | partly fixed |
+| [177](177-upgrade-with-a-new-map.md) | An upgrade that came with a new map set every trip aside | limit |
 | [178](178-two-maps-on-a-full-disk.md) | Two maps on a full disk, and then a restart, set every trip aside | fixed |
 | [180](180-queue-in-a-long-history.md) | A queue was taken for walks once a device had 65 days of trips | fixed |
 | [181](181-clock-weeks-ahead.md) | Trips from a clock that was weeks ahead hid a change | fixed |
@@ -201,8 +201,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [183](183-uneven-waits-taken-for-walks.md) | A crossing with very uneven waits was dropped as walks | fixed |
 | [184](184-walks-off-the-map.md) | Walks made up a step while their road was off the map | fixed |
 | [185](185-commented-header-again.md) | Rows were still read by a header that was commented out | fixed |
-| [186](186-long-routes-in-aarhus.md) | Routes of ten legs in Aarhus erred more than in 0.5.0 | partly fixed |
-| [190](190-moved-road-hidden-in-rollout.md) | While a map that moves a road rolls out, its old experts can hide a new one | open |
+| [186](186-long-routes-in-aarhus.md) | Routes of ten legs in Aarhus erred more than in 0.5.0 | limit |
+| [190](190-moved-road-hidden-in-rollout.md) | While a map that moves a road rolls out, its old experts can hide a new one | fixed |
 | [191](191-rebuilt-road-withheld-from-its-keeper.md) | While new lengths rolled out, an agent withdrew an offer from a keeper that it had no link to | fixed |
 | [192](192-rollout-drops-offer-under-older-ids.md) | While new lengths rolled out, offers under older ids were dropped | fixed |
 | [193](193-overtaken-reply-stands.md) | An expert's reply that a newer one had overtaken stood as its opinion | fixed |
@@ -239,21 +239,21 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [241](241-one-walk-is-a-ferry.md) | One walk was published as a long wait | fixed |
 | [242](242-first-row-refuses-a-log.md) | A sound log was refused if its first row filled a seldom filled column | fixed |
 | [243](243-other-comment-marks.md) | Rows were read by a header that was commented out with another mark | fixed |
-| [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | partly fixed |
-| [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | partly fixed |
-| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | open |
-| [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | partly fixed |
-| [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | partly fixed |
+| [244](244-misdated-trips-come-back.md) | Trips from a clock that was ahead turn an answer back when their dates come | limit |
+| [245](245-disputed-at-lights.md) | Honest answers are often disputed on roads with a light | limit |
+| [246](246-upgrade-forgets-a-waiting-trip.md) | One trip moves an answer when a road that 0.5.0 set aside returns | limit |
+| [247](247-ferry-at-walking-pace.md) | A ferry's waits at walking pace are taken for walks | limit |
+| [250](250-refusals-bring-more.md) | One refused row got most of a sound log refused | fixed |
 | [251](251-comment-after-a-byte-order-mark.md) | Rows were read by a header that was commented out after a byte-order mark, or with a word | fixed |
 | [252](252-walker-with-long-waits.md) | Walks are published if the walker's waits average over 2 minutes | fixed |
 | [253](253-second-calendar-and-new-map.md) | A future holiday that comes with an added road moves answers by one trip | fixed |
 | [260](260-junction-ids-shift-by-a-block.md) | Shifted junction ids gave the next street's time | fixed |
-| [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | partly fixed |
+| [261](261-junctions-trade-ids.md) | A street whose two junctions traded ids got the other direction's time | limit |
 | [262](262-reload-forgets-an-absent-box.md) | A new map forgot the absent box that broke a tie of calendars | fixed |
 | [263](263-only-box-restored-before-late-boxes.md) | A restore of the only box undid the fix for boxes that are installed late | fixed |
 | [270](270-new-origin-and-new-junction-ids.md) | A new origin with new junction ids lost every road | fixed |
 | [271](271-service-road-taken-for-the-main-one.md) | A service road between the same junctions was taken for the main one | fixed |
-| [272](272-a-map-with-no-id-or-origin-in-common.md) | Offers from a map with no id or origin in common were dropped, and poorer answers had no label | partly fixed |
+| [272](272-a-map-with-no-id-or-origin-in-common.md) | Offers from a map with no id or origin in common were dropped, and poorer answers had no label | fixed |
 | [273](273-a-survey-turned-a-short-street.md) | A survey gave a short street's two directions each other's trips | fixed |
 | [274](274-a-closed-road-set-a-crescent-aside.md) | Under new ids, closing a road set aside the crescent beside it | fixed |
 | [275](275-a-map-in-doubt-stalled-a-box.md) | One phone whose map was in doubt stalled a box for 7 to 13 s | fixed |
@@ -262,18 +262,18 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [278](278-a-loose-fit-filed-offers-anywhere.md) | A fit that was out by kilometres filed offers under roads that nobody had driven | fixed |
 | [285](285-a-receipt-had-a-field-that-apps-did-not-expect.md) | A receipt had a field that apps did not expect | fixed |
 | [286](286-an-erase-damaged-a-store-with-auto-vacuum.md) | An erase damaged a store on which `auto_vacuum` was set | fixed |
-| [287](287-rows-were-taken-for-another-roads-trips.md) | After new ids, a road's rows were dropped as repeats of another road's trips | partly fixed |
+| [287](287-rows-were-taken-for-another-roads-trips.md) | After new ids, a road's rows were dropped as repeats of another road's trips | fixed |
 | [288](288-a-source-given-between-two-maps-counted-twice.md) | A log that got its source between two maps with new ids counted twice | fixed |
 | [289](289-a-large-commit-was-held-whole-in-memory.md) | A large commit was held whole in memory | fixed |
 | [290](290-a-column-of-text-was-taken-for-a-measure.md) | Short rows were refused under a column named `district` or `account` | fixed |
 | [291](291-ids-written-as-fractions-counted-twice.md) | An export that wrote its ids as `1.0` counted every trip twice | fixed |
 | [292](292-one-road-under-two-maps-made-a-trip.md) | After a new map, passes of one road were taken for a trip | fixed |
-| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | partly fixed |
+| [293](293-controls-outgrow-their-room.md) | On a full disk, controls outgrew the room kept for them | limit |
 | [294](294-erase-on-a-locked-store.md) | An erase on a locked store failed, and was carried out later | fixed |
-| [295](295-commented-row-stored.md) | A row that was commented out with no space was stored | partly fixed |
+| [295](295-commented-row-stored.md) | A row that was commented out with no space was stored | fixed |
 | [296](296-missed-erase-takes-later-trips.md) | An erase that a store had missed took the trips that it got later | fixed |
 | [297](297-old-copy-erases-a-newer-ones-trips.md) | An erase that an old copy caught up on took a newer copy's trips | fixed |
-| [298](298-rows-in-two-maps-ids-count-twice.md) | Rows in the ids of two maps were stored again, on other roads | partly fixed |
+| [298](298-rows-in-two-maps-ids-count-twice.md) | Rows in the ids of two maps were stored again, on other roads | fixed |
 | [299](299-erase-needs-twice-the-store.md) | Erasing one road needed twice the store's size free | fixed |
 | [315](315-late-copy-of-an-ask.md) | A copy of an ask that was held up for over 5 s visited its expert again | fixed |
 | [316](316-one-chunk-a-resend.md) | At heavy loss, a few small messages crossed a link one resend at a time | fixed |
@@ -296,7 +296,7 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [358](358-odd-calendar-stalls-a-box.md) | A box whose calendar differed stalled on each large publication | fixed |
 | [359](359-new-authority-during-the-upgrade.md) | The upgrade's steps did not say to leave the authority alone | fixed |
 | [360](360-two-forms-of-an-id-in-one-call.md) | Ids `1` and `1.0` counted twice if they came in one call | fixed |
-| [361](361-missed-erase-between-two-maps.md) | A missed erase was dropped if the map changed before it and after | partly fixed |
+| [361](361-missed-erase-between-two-maps.md) | A missed erase was dropped if the map changed before it and after | limit |
 | [362](362-suspension-after-a-wipe.md) | A suspension given after a wipe did not outlast a restore | fixed |
 | [370](370-relay-with-another-map-steps-up.md) | A relay with another map stepped up in a short cut, and every answer was then labelled for minutes | fixed |
 | [371](371-retired-boxes-go-on-voting.md) | Retired boxes went on voting at the one box that was left | fixed |
@@ -306,18 +306,18 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [376](376-box-outside-the-roster.md) | A phone that can reach only a box outside its roster is missed, with no label | open |
 | [377](377-a-relay-stayed-a-hub-by-itself.md) | A relay with an old map stayed a hub by itself, or made every volunteer retire | fixed |
 | [380](380-lights-on-unknown-legs.md) | Unknown short legs made a route's interval far too wide | fixed |
-| [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | partly fixed |
+| [381](381-occasional-jams-taken-for-walks.md) | A driver's occasional jams were taken for walks more often than in 0.5.0 | limit |
 | [382](382-filled-legs-leap-on-the-hour.md) | A trip's time leapt on the hour if some legs were filled from the map | fixed |
 | [383](383-lights-of-four-trips.md) | Routes over lights known from four trips were quicker than in 0.5.0 | fixed |
-| [384](384-ordinary-routes-too-wide.md) | An ordinary route's interval is wider than promised | open |
+| [384](384-ordinary-routes-too-wide.md) | An ordinary route's interval is wider than promised | limit |
 | [390](390-a-wiped-box-keeps-its-place-in-the-consensus.md) | A wiped box kept its place in the consensus | fixed |
 | [391](391-a-restarted-hub-clears-a-suspicion.md) | A hub restarted as the keepers came back from a short cut, and poor answers had no label | fixed |
 | [392](392-relays-with-another-map-are-no-standbys.md) | A relay with another map was no standby, so it never took over | fixed |
 | [393](393-a-slow-expert-is-given-up-early.md) | An expert on a slow link was given up long before the deadline | partly fixed |
 | [394](394-a-volunteer-drops-the-boxes-calendar.md) | A volunteer that could not reach a box dropped the city's calendar | fixed |
-| [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | open |
+| [395](395-a-rolled-back-box-keeps-its-vote.md) | A box that was rolled back to 0.5.0 kept its vote on the calendar | fixed |
 | [396](396-a-first-question-about-the-wrong-today.md) | A phone with another time zone got the wrong day's answer to its first question | fixed |
-| [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | partly fixed |
+| [397](397-relays-with-several-other-maps.md) | Relays with other maps still made all answers labelled after a cut | fixed |
 | [398](398-opinions-that-could-not-be-demanded.md) | After a cut, rare questions can go on leaving a new offer out of the consensus | fixed |
 | [399](399-a-lost-run-hides-an-opinion.md) | An ask of a device's lost run hid the opinion of its present one | fixed |
 | [400](400-homes-that-die-in-a-short-cut.md) | A poor answer can lack its label after a short cut in which the homes die | fixed |
@@ -328,33 +328,33 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [405](405-a-backups-waiting-erase-took-later-trips.md) | A backup's waiting erase took the later trips of a newer store | fixed |
 | [406](406-rows-taken-for-a-closed-roads-trips.md) | A road's rows were dropped as repeats of a closed road's trips | fixed |
 | [407](407-a-log-in-whole-minutes-was-dropped.md) | After new ids, most of a log in whole minutes was dropped | fixed |
-| [408](408-a-source-that-ends-with-anothers-name.md) | Two sources shared trips if one's name ended with the other's | partly fixed |
+| [408](408-a-source-that-ends-with-anothers-name.md) | Two sources shared trips if one's name ended with the other's | fixed |
 | [409](409-an-erase-by-id-took-a-newer-copys-equal-trips.md) | An erase by id took equal trips from a newer copy of the store | fixed |
 | [410](410-an-erase-that-waited-lost-the-usual-spread.md) | An erase on a tight disk threw away the usual spread | fixed |
 | [411](411-a-start-waited-for-an-erase-in-pieces.md) | A node did not start until an erase in pieces had ended | fixed |
 | [412](412-a-former-installations-suspension-came-back.md) | A former installation's suspension came back at a restore | fixed |
 | [413](413-a-newer-store-could-not-read-a-missed-erase.md) | After a restore, a newer store could not read an erase that it had missed | fixed |
-| [414](414-a-clock-that-is-behind-turned-an-answer-back.md) | A clock that is behind turned a changed road's answer back | partly fixed |
+| [414](414-a-clock-that-is-behind-turned-an-answer-back.md) | A clock that is behind turned a changed road's answer back | fixed |
 | [415](415-a-log-that-got-its-source-under-new-ids.md) | A log that got its source under new ids counted twice once the first map was back | fixed |
-| [416](416-autumns-hour-counted-twice-under-an-equal-offset.md) | Equal rows of autumn's repeated hour counted twice under a corrected zone | partly fixed |
+| [416](416-autumns-hour-counted-twice-under-an-equal-offset.md) | Equal rows of autumn's repeated hour counted twice under a corrected zone | fixed |
 | [417](417-a-waiting-erase-of-everything-was-dropped.md) | An erase of everything that had to wait was dropped at the next start | fixed |
 | [418](418-a-longer-export-lost-its-new-rows.md) | After new ids, a longer export in whole minutes lost most of its new rows | fixed |
 | [419](419-an-id-like-a-made-one-counted-twice.md) | A log with ids like `van7/9f86d081884c7d65/1` counted twice once it got a source | fixed |
 | [420](420-a-retry-with-such-an-id-was-refused.md) | An exact retry got 409 if its id was like `van7/9f86d081884c7d65/1` | fixed |
 | [421](421-a-missed-erase-after-a-new-origin.md) | A missed erase of a segment was dropped after a new origin | fixed |
 | [422](422-gevent-clients-opened-together.md) | Under gevent, clients that were opened at the same time said that they were closed | fixed |
-| [423](423-a-corrected-old-log-was-stored-twice.md) | An old log with corrected rows was stored twice after new ids | partly fixed |
+| [423](423-a-corrected-old-log-was-stored-twice.md) | An old log with corrected rows was stored twice after new ids | fixed |
 | [425](425-a-volunteer-forgot-the-boxes-map.md) | A volunteer forgot the boxes' map | fixed |
 | [426](426-a-quoted-row-that-was-commented-out.md) | A commented-out row was stored if its first cell was quoted | fixed |
-| [427](427-a-service-road-got-the-main-road-s-time.md) | A main road and its service road got each other's time | partly fixed |
-| [428](428-a-split-cell-shifted-a-row.md) | A row with a split cell was stored with its columns shifted | partly fixed |
-| [429](429-a-map-s-short-row-was-shifted.md) | A map's row that lacked a cell was loaded with its columns shifted | partly fixed |
+| [427](427-a-service-road-got-the-main-road-s-time.md) | A main road and its service road got each other's time | fixed |
+| [428](428-a-split-cell-shifted-a-row.md) | A row with a split cell was stored with its columns shifted | fixed |
+| [429](429-a-map-s-short-row-was-shifted.md) | A map's row that lacked a cell was loaded with its columns shifted | fixed |
 | [430](430-a-header-within-a-line.md) | A further header with no line break before it was missed | fixed |
 | [431](431-an-interrupted-blocking-call-went-on.md) | An interrupted blocking call went on, and undid a later erase | fixed |
 | [432](432-an-empty-notice-echoed-for-ever.md) | An empty notice of new runs was echoed for ever | fixed |
-| [433](433-a-grid-that-fits-one-block-on.md) | A grid that also fits one block further on has its trips set aside | open |
+| [433](433-a-grid-that-fits-one-block-on.md) | A grid that also fits one block further on has its trips set aside | fixed |
 | [434](434-many-editions-stalled-a-box.md) | With over 8 editions of the map among its phones, a box stalled again and again | fixed |
-| [435](435-an-alias-that-the-phone-does-not-list.md) | A phone with another map answers under an alias that it does not list | open |
+| [435](435-an-alias-that-the-phone-does-not-list.md) | A phone with another map answers under an alias that it does not list | fixed |
 | [436](436-one-narrow-row-had-sound-ones-refused.md) | One row with no spare delimiter had thousands of sound rows refused | fixed |
 | [437](437-a-map-with-sparse-short-rows-was-refused.md) | A map whose unnamed roads left out the last cell was refused | fixed |
 | [438](438-two-roads-of-one-length.md) | Trips went to an equally long road between the same junctions | fixed |
@@ -364,8 +364,8 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [446](446-many-roads-at-one-time.md) | A phone took minutes to import many roads at one time, and to start again | partly fixed |
 | [447](447-observe-with-an-unusable-map.md) | `observe` stored nothing while an unusable map lay on the disk | fixed |
 | [448](448-a-second-client-under-gevent.md) | Under gevent, a second `BlockingClient` said that it was closed | fixed |
-| [449](449-a-leap-over-a-road-of-no-time.md) | A trip's time leapt on the hour over a road whose free-flow time is 0 | open |
-| [450](450-blended-stops-leapt.md) | Between two hours, the times of a leg with stops leapt, and lay beyond both hours' | open |
+| [449](449-a-leap-over-a-road-of-no-time.md) | A trip's time leapt on the hour over a road whose free-flow time is 0 | fixed |
+| [450](450-blended-stops-leapt.md) | Between two hours, the times of a leg with stops leapt, and lay beyond both hours' | fixed |
 | [451](451-large-trips-over-lights.md) | Large trips over roads with lights were admitted, and failed at their deadline | partly fixed |
 | [452](452-trip-quicker-than-a-leg.md) | Between two hours, a trip took half as long as one of its own legs | fixed |
 | [453](453-nearby-blended-with-no-time.md) | A ferry with no free-flow time and a nearby answer of 520 s was given 2 s | fixed |
@@ -373,12 +373,12 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [455](455-uneven-riders-outweigh-a-box.md) | Two riders of three uneven trips doubled a road's time | fixed |
 | [456](456-trip-drops-at-half-past.md) | A trip's time dropped when a later leg passed half past | fixed |
 | [460](460-gevent-timeout-in-a-close-froze-the-app.md) | Under gevent, a timeout during a client's close froze the app at the next open | fixed |
-| [461](461-a-joined-log-was-stored-again.md) | Of two stored logs that were joined, one was stored again on another road | partly fixed |
+| [461](461-a-joined-log-was-stored-again.md) | Of two stored logs that were joined, one was stored again on another road | fixed |
 | [462](462-rows-with-ids-taken-for-another-roads.md) | After new ids, rows with ids of their own were taken for another road's trips | fixed |
 | [463](463-a-feed-of-many-roads-lost-its-rows.md) | After new ids, a feed of many roads in whole minutes lost most of its rows | fixed |
-| [470](470-feed-in-half-minutes.md) | After new ids, a feed of many roads in half minutes loses most of its rows | partly fixed |
-| [471](471-log-that-goes-on-in-new-ids.md) | A van's log that goes on in the new ids has its old rows stored again | partly fixed |
-| [472](472-uneven-riders-and-five-trips.md) | Two riders of three uneven trips still double a road's time, if no expert has six trips | partly fixed |
+| [470](470-feed-in-half-minutes.md) | After new ids, a feed of many roads in half minutes loses most of its rows | fixed |
+| [471](471-log-that-goes-on-in-new-ids.md) | A van's log that goes on in the new ids has its old rows stored again | fixed |
+| [472](472-uneven-riders-and-five-trips.md) | Two riders of three uneven trips still double a road's time, if no expert has six trips | fixed |
 | [473](473-an-id-that-begins-like-a-made-one.md) | A log with ids like `9f86d081884c7d65/1` counted twice | fixed |
 | [485](485-a-lost-reopen-recalls-nobody.md) | A resting phone is not recalled if one packet to its agent is lost | partly fixed |
 | [486](486-no-nearby-after-the-last-expert.md) | Refusals lacked `nearby` for minutes after a context's last expert left | fixed |
@@ -387,51 +387,51 @@ A *script* is an independent tester's own reproduction on real processes. The sc
 | [490](490-a-trip-beside-a-holiday.md) | A first trip on the day beside a newly learned holiday lost its answers | fixed |
 | [491](491-two-woken-volunteers.md) | Two woken volunteers spread an older calendar | fixed |
 | [492](492-a-break-dated-late.md) | A break was dated from an idle phone's next question | fixed |
-| [493](493-a-former-relay-s-vote.md) | A listed relay that had stopped relaying kept its old calendar vote | partly fixed |
+| [493](493-a-former-relay-s-vote.md) | A listed relay that had stopped relaying kept its old calendar vote | fixed |
 | [494](494-a-lone-relay-s-restart.md) | A lone listed relay did not count its saved votes after a restart | fixed |
 | [495](495-no-stand-in-of-one-s-own.md) | A device's own published knowledge was never its own `nearby` | partly fixed |
-| [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | open |
-| [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | partly fixed |
-| [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | open |
+| [500](500-a-vans-own-stops.md) | A van's own stops are taken for a light that the cars missed | limit |
+| [501](501-an-odd-week.md) | After an odd week, a road's return to normal was not seen in time | limit |
+| [502](502-a-route-jammed-as-a-whole.md) | A route that is jammed as a whole on a few days is too slow on all | fixed |
 | [503](503-old-riders-put-new-ones-out.md) | Riders of half a year ago put this week's out of the consensus | fixed |
 | [504](504-disputes-at-a-long-light.md) | Honest riders at a long light were disputed twice as often as in 0.5.0 | fixed |
-| [515](515-erase-by-an-id-of-two-roads.md) | Erasing a closed road by its old id also erased the road that has the id now | partly fixed |
+| [515](515-erase-by-an-id-of-two-roads.md) | Erasing a closed road by its old id also erased the road that has the id now | fixed |
 | [516](516-usual-spread-lost-while-not-sharing.md) | A restore, or any pause in sharing, threw away the usual spread | fixed |
 | [517](517-waiting-erase-after-a-second-start.md) | A backup's waiting erase took a newer store's later trips, if the node had run in between | fixed |
-| [518](518-missed-erase-after-the-upgrades-backup.md) | After a backup of 0.5.0 is restored, a newer store cannot read an erase that it missed | open |
+| [518](518-missed-erase-after-the-upgrades-backup.md) | After a backup of 0.5.0 is restored, a newer store cannot read an erase that it missed | limit |
 | [519](519-one-relay-sets-the-calendar.md) | With no box, one relay with wrong settings set the city's calendar | fixed |
 | [520](520-half-made-successor.md) | A successor that failed on a full disk signed revoked keys | fixed |
-| [521](521-new-ids-for-roads-and-junctions.md) | New ids for roads and junctions at once set every trip aside | open |
+| [521](521-new-ids-for-roads-and-junctions.md) | New ids for roads and junctions at once set every trip aside | fixed |
 | [540](540-comment-before-a-time.md) | A row that was commented out was stored, if the log's first column is the time | fixed |
 | [541](541-many-bad-rows-while-a-map-waits.md) | While a new map waited for its reload, over 100 bad rows stopped an import | fixed |
 | [542](542-row-taken-for-a-header.md) | A sound map's row was taken for a header | fixed |
 | [543](543-a-pause-ended-roadworks.md) | A pause of four days in roadworks dropped their trips | fixed |
-| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | open |
+| [544](544-other-comment-marks.md) | A row that `//`, `--`, `%` or `;` comments out is stored, if its first cell is text | limit |
 | [545](545-smooth-legs-ruled-out-lights.md) | Smooth legs ruled out lights on legs that nobody knew | fixed |
-| [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | partly fixed |
+| [546](546-an-area-round-one-road-took-two.md) | The erase that a refusal advised took both roads, if they meet | fixed |
 | [547](547-a-waiting-erase-set-the-usual-spread.md) | An erase that waited for room set the usual spread on a device's first day | fixed |
 | [548](548-a-named-successor-was-removed.md) | After a failed `ca create --replaces`, the old authority refused to revoke | fixed |
 | [549](549-a-power-cut-kept-erase-filters.md) | After a power cut in a write of the controls, an erase left its filter on the disk | fixed |
-| [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | open |
-| [560](560-one-expert-s-stops-dictate-a-route.md) | One expert's stops can make the others' whole time a wait | open |
-| [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | partly fixed |
-| [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | open |
+| [550](550-smooth-routes-of-few-trips.md) | With under 12 trips, a route with no lights had a `high_s` of three times its time | limit |
+| [560](560-one-expert-s-stops-dictate-a-route.md) | One expert's stops can make the others' whole time a wait | fixed |
+| [565](565-a-service-road-with-the-main-road-s-id.md) | An unchanged service road got the main road's trips along with its id | fixed |
+| [566](566-late-replies-while-a-map-is-loaded.md) | Loading a new city-sized map makes replies late | partly fixed |
 | [567](567-three-roads-between-two-junctions.md) | Beside a third road, an unchanged service road still got the main road's trips | fixed |
 | [568](568-a-resend-reached-a-rival.md) | A query went past its hop limit when a volunteer's seat changed hands | fixed |
-| [569](569-three-roads-move-by-their-spacing.md) | Three like roads that move by their spacing lose or pool trips | open |
+| [569](569-three-roads-move-by-their-spacing.md) | Three like roads that move by their spacing lose or pool trips | fixed |
 | [570](570-labels-after-experts-restart-with-less.md) | After three experts restart with less confidence, labels last for over seven minutes | open |
 | [575](575-older-rider-bore-nobody-out.md) | An older rider no longer bore a new one out against two vans | fixed |
 | [576](576-second-plan-kept-refusals.md) | A trip that was planned again kept refusals that the old calendar had caused | fixed |
 | [577](577-own-stand-in-lost-to-a-poorer-one.md) | A rider's own stand-in lost to a poorer one, and was missing after a box's restart | fixed |
 | [578](578-own-stand-in-slowed-trips.md) | The search for a device's own stand-in made trips over unknown roads run out of time | fixed |
-| [579](579-a-rider-from-before-a-new-light.md) | A rider from before a new light bears out one who met only green | open |
+| [579](579-a-rider-from-before-a-new-light.md) | A rider from before a new light bears out one who met only green | limit |
 | [580](580-a-restore-by-rsync-went-unseen.md) | A restore by rsync went unseen, and an erased road came back on offer | fixed |
 | [581](581-an-unnamed-successor-signed-revoked-keys.md) | A failed `ca create --replaces` left a successor that missed later revocations | fixed |
-| [582](582-a-restore-by-checksum-goes-unseen.md) | A restore that skips equal files and keeps no times goes unseen | open |
+| [582](582-a-restore-by-checksum-goes-unseen.md) | A restore that skips equal files and keeps no times goes unseen | fixed |
 | [585](585-a-moment-between-cuts-tells-of-no-new-box.md) | A phone is not told of a new box in the moments between cuts | open |
-| [586](586-the-checker-stops-at-a-road-of-another-map.md) | The checker stops at a road that only another map has | open |
+| [586](586-the-checker-stops-at-a-road-of-another-map.md) | The checker stops at a road that only another map has | fixed |
 | [590](590-paused-agent-pools-a-wiped-phone.md) | An agent that is back from a pause pools a phone that was wiped meanwhile | fixed |
 | [591](591-checker-counts-from-a-hub-out-of-reach.md) | The checker takes a phone with no hub in reach to have told one | open |
 | [592](592-a-low-opinion-taken-for-an-old-one.md) | The checker took an opinion from far down a row for an outdated one | open |
-| [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | open |
-| [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | open |
+| [595](595-a-calendar-heard-through-another-volunteer-seems-too-old.md) | A calendar heard through another volunteer seems older than it is | fixed |
+| [596](596-a-relay-that-relays-again-drops-its-calendar.md) | A listed relay that relays again drops the calendar that it followed as a leaf | fixed |

@@ -3,7 +3,7 @@
 The low bits are the *slot*: mode, days, hour and weather. The rest is the segment. A segment id may
 use all of 64 bits, so files and messages carry segment and slot apart.
 
-The turn that a rider takes at the road's end is no part of a context. See journal/contexts.md.
+The turn that a rider takes at the road's end is no part of a context. See journal/turns.md.
 """
 
 from typing import Final, Literal, TypeAlias
