@@ -1,6 +1,6 @@
 # 501. After an odd week, a road's return to normal was not seen in time
 
-**Status:** limit
+**Status:** partly fixed
 
 **Since 0.6.0.** For its first days, a return to normal gives the same observations as a pause in a lasting change, or a run of
 green at a new light. A quicker rule for one is a wrong rule for the others, as the costs below show. That is a trade-off, and no

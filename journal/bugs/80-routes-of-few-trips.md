@@ -1,10 +1,11 @@
 # 80. A route's interval held few trips where its riders had few
 
-**Status:** limit
+**Status:** partly fixed
 
 **Since 0.6.0.** Four trips now show two stops, and the pool adds back lone ones ([the sketch](../sketch.md)). With modes told,
 none of the 72 routes over stops covers under 70%. What is left is a sole rider of four trips over one or five unmarked ferries,
-which covers 62 to 68%, since a lone long wait must not show. The case of five passed in 0.6.0.
+which covers 60 to 68%, since a lone long wait must not show. The case of five passed in 0.6.0, so it is no limit. Letting each leg of few
+trips allow for a wait as long as the other legs show took it from 60 to 66%, and gained nothing in the score. That was undone.
 
 **Found by:** the project's own benchmark
 
