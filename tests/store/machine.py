@@ -31,7 +31,7 @@ from hivewise.model.citymap import CityMap, Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.observation import Observation
 from hivewise.model.revising import revise
-from hivewise.node.store import erasing
+from hivewise.node.store import cache, erasing
 from hivewise.node.store.database import FILE_NAME
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.store import Store, StoreUnwritable
@@ -440,7 +440,7 @@ class Machine:
 
 
 def play(home, seed, steps):
-    with patch.object(erasing, "SLICE", 7):
+    with patch.object(erasing, "SLICE", 7), patch.object(cache, "_READING_COST", cache.SLICE):
         machine = Machine(home, seed)
         try:
             for _ in range(steps):

@@ -11,7 +11,7 @@ from hivewise.model.areas import Area
 from hivewise.model.citymap import CityMap, Segment, Successor
 from hivewise.model.context import split
 from hivewise.model.revising import revise
-from hivewise.node.store import erased_roads, erasing
+from hivewise.node.store import cache, erased_roads, erasing
 from hivewise.node.store.database import FILE_NAME, stored_ids
 from hivewise.node.store.freshness import Freshness
 from hivewise.node.store.wishes import Pinned
@@ -223,3 +223,29 @@ def test_the_legs_round_a_hole_that_an_earlier_format_erased_stay_withheld(start
     stored.state = replace(stored.state, cut_loose=(), has_old_holes=True)  # as it is converted
     stored.save()
     assert offered(phone()) == offered(phone()) == before and not before & {24, 26}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_contexts_that_lose_no_trip_go_on_answering_and_learning(
+    start, monkeypatch, tmp_path, restarts
+):
+    def filled(store, *first):
+        for segment in range(1, 10):
+            add(store, *first, 55, 60, 65, segment=segment)
+            add(store, 75, 80, 85, segment=segment, time=MORNING + timedelta(hours=3))
+        return store
+
+    def more(store):
+        for segment in range(1, 10):
+            add(store, 56, 57, 58, segment=segment)
+            add(store, 95, 96, 97, segment=segment, time=MORNING + timedelta(hours=3))
+        return store
+
+    expected = shown(more(filled(start(tmp_path / "never had them"))))
+    store = filled(start(), 40)
+    later = {context: e for context, e in shown(store).items() if e.seconds > 70}
+    monkeypatch.setattr(cache, "SLICE", 1)
+    store.begin_erase(Erasure(ids=[trip(40, segment).id for segment in range(1, 10)]))
+    store = start() if restarts else store
+    assert store.is_busy and len(later) == 9 and later.items() <= shown(store).items()
+    assert shown(settled(more(store))) == shown(start()) == expected

@@ -28,10 +28,11 @@ SLICE: Final = 10_000
 """Observations that one call of `work` learns."""
 _ROAD_COST: Final = 20
 """What a road takes besides its observations, counted in those."""
+_READING_COST: Final = 500
 
 Kept: TypeAlias = Entry[Cell | None]
-Reader: TypeAlias = Callable[[int, Calendar], Iterator[Samples]]
-"""A road's samples under a calendar, of the observations that are stored when it is called."""
+Reader: TypeAlias = Callable[[int, Calendar, frozenset[int] | None], Iterator[Samples]]
+"""A road's samples under a calendar, in some slots or all, of what is stored when it is called."""
 
 
 class Lesson(NamedTuple):
@@ -69,7 +70,7 @@ class Cache:
         self._job: _Job | None = None
         cells: dict[Context, Cell] = {}
         for entry in logged.entries:
-            if entry.segment in self._withdrawn:
+            if self._is_withdrawn(entry.segment, entry.slot):
                 self._withdrawn[entry.segment][entry.slot] = entry
             elif entry.cell:
                 cells[context := context_of(entry.segment, entry.slot)] = entry.cell
@@ -83,10 +84,13 @@ class Cache:
     def is_busy(self) -> bool:
         return bool(self._payable)
 
+    def _is_withdrawn(self, segment: int, slot: int) -> bool:
+        return segment in self._withdrawn and self._debts[segment].covers(slot)
+
     def lesson(self, samples: Samples, version: int) -> Lesson:
         live = [sample for _, sample in samples]
         if self._withdrawn:
-            live = [sample for sample in live if split(sample[0])[0] not in self._withdrawn]
+            live = [sample for sample in live if not self._is_withdrawn(*split(sample[0]))]
         return Lesson(self.model.learn(live, version), samples)
 
     def take(self, lesson: Lesson) -> None:
@@ -95,7 +99,9 @@ class Cache:
         self._relearn_on |= self._ahead(lesson)
         self._unsaved.update(lesson.publication.cells)
         if job := self._job:
-            job.later.extend(one for one in lesson.samples if split(one[1][0])[0] == job.segment)
+            places = ((one, *split(one[1][0])) for one in lesson.samples)
+            covers = self._debts[job.segment].covers
+            job.later.extend(one for one, on, slot in places if on == job.segment and covers(slot))
 
     def note_reviewed(self, publication: Publication) -> None:
         """A review of the whole model may change a few cells too."""
@@ -111,7 +117,7 @@ class Cache:
         counts = Counter(s[0] for _, s in lesson.samples) if self._withdrawn else {}
         for context, count in counts.items():
             segment, slot = split(context)
-            if segment in self._withdrawn:
+            if self._is_withdrawn(segment, slot):
                 slots = roads.get(segment) or roads.setdefault(
                     segment, {**self._withdrawn[segment]}
                 )
@@ -123,15 +129,23 @@ class Cache:
         """Has these roads learned again."""
         digest = self.calendar.digest if segments else ""
         shown = [segment for segment in segments if segment not in self._withdrawn]
-        for segment, contexts in self._contexts(shown if withdraw else ()).items():
-            self._withdrawn[segment] = {e.slot: e for e in self._entries(contexts)}
-            self._put(dict.fromkeys(contexts), {}, ())
+        in_part = [s for s in segments if s in self._debts and self._debts[s].slots is not None]
+        for segment, contexts in self._contexts(in_part + shown * withdraw).items():
+            self._withdraw(segment, contexts)
+        for segment in in_part:
+            self._debts[segment] = replace(self._debts[segment], slots=None)
         for segment in shown:
             self._debts[segment] = Debt(withdraw, digest)
         self._payable.update(segment for segment in shown if segment < SET_ASIDE)
         self._unsaved_roads.update(shown)
         if self._job and self._job.segment in segments:
             self._job = None
+
+    def _withdraw(self, segment: int, contexts: Collection[Context]) -> None:
+        entries = {entry.slot: entry for entry in self._entries(contexts)}
+        self._withdrawn[segment] = self._withdrawn.get(segment, {}) | entries
+        self._put(dict.fromkeys(contexts), {}, ())
+        self._unsaved_roads.add(segment)
 
     def owe_dates(self) -> None:
         """For observations whose dates have come, or have shown themselves false."""
@@ -140,9 +154,25 @@ class Cache:
         self._guarded -= due
         self.owe({split(context)[0] for context in due} - self._debts.keys(), withdraw=False)
 
-    def erase(self, segments: Collection[int], numbers: Mapping[Context, list[int]]) -> None:
-        """Drops those roads' cells. `numbers` are of the learned observations that go."""
-        self.owe(segments, withdraw=True)
+    def erase(self, whole: Collection[int], numbers: Mapping[Context, list[int]]) -> None:
+        """Drops the cells that lose the learned observations with those numbers.
+
+        So it does all cells of the `whole` roads, and of those whose cells may be sorted otherwise.
+        """
+        touched: dict[int, set[int]] = {}
+        for segment, slot in map(split, numbers):
+            touched.setdefault(segment, set()).add(slot)
+        unsure = {split(context)[0] for context in self._guarded}
+        unsure.update(segment for segment, debt in self._debts.items() if debt.slots is None)
+        self.owe(whole := {*whole, *(unsure & touched.keys())}, withdraw=True)
+        segments, digest, self._job = whole | touched.keys(), self.calendar.digest, None
+        for segment in segments - whole:
+            before = self._debts[segment].slots if segment in self._debts else None
+            self._withdraw(segment, [context_of(segment, slot) for slot in touched[segment]])
+            self._debts[segment] = Debt(
+                True, digest, frozenset(touched[segment].union(before or ()))
+            )
+            self._payable.add(segment)
         self._unsaved_roads.update(segments)
         for segment in segments:
             self._withdrawn[segment] = {
@@ -183,7 +213,8 @@ class Cache:
 
     def set_calendar(self, calendar: Calendar, redated: set[int], retimed: set[int]) -> None:
         """Some observations of those roads get another kind of day, or another hour."""
-        self.owe(retimed, withdraw=True)
+        in_part = {segment for segment, debt in self._debts.items() if debt.slots is not None}
+        self.owe(retimed | in_part, withdraw=True)
         self.calendar = self._calendars[calendar.digest] = calendar
         self._job = None
         self.owe(redated, withdraw=False)
@@ -201,16 +232,19 @@ class Cache:
             job, self._job = self._job, None
             if (size := next(job.steps, None)) is not None:
                 self._job = job
-            left -= _ROAD_COST if size is None else size
+            # Few of a road's rows may be in the slots that it owes, but all are read.
+            in_part = size is not None and self._debts[job.segment].slots is not None
+            left -= _ROAD_COST if size is None else size + in_part * _READING_COST
 
     def _relearn(
         self, segment: int, read: Reader, later: Samples, set_backs: SetBacks
     ) -> Generator[int, None, None]:
-        was, now = self._calendars[self._debts[segment].calendar], self.calendar
+        debt = self._debts[segment]
+        was, now = self._calendars[debt.calendar], self.calendar
         kept = {context_of(segment, s): e for s, e in self._withdrawn.get(segment, {}).items()}
         erased, shift = {context: e.erased for context, e in kept.items()}, Counter[Context]()
         former = {c: e.cell for c, e in kept.items() if e.cell and (e.is_guarded or was != now)}
-        parts = read(segment, now)
+        parts = read(segment, now, debt.slots)
 
         def waiting(context: Context) -> int:
             """As it is by now, since observations may come between two slices."""
@@ -219,16 +253,18 @@ class Cache:
 
         if was != now and not former:  # what was published, as far as it can be known
             old = self._empty_model()
-            yield from relearn(old, read(segment, was), waiting, erased, set_backs)
+            yield from relearn(old, read(segment, was, debt.slots), waiting, erased, set_backs)
             former = old.cells
         if was.offsets != now.offsets:
             counts = {context: waiting(context) for context in kept}
-            shift = yield from refiled(read(segment, was), read(segment, now), counts)
+            shift = yield from refiled(
+                read(segment, was, debt.slots), read(segment, now, debt.slots), counts
+            )
             shift.subtract(counts)
         fresh = self._empty_model()
         steps = relearn(fresh, _drained(parts, later), waiting, erased, set_backs)
         ahead = yield from steps
-        shown = self._contexts([segment])[segment]
+        shown = {c for c in self._contexts([segment])[segment] if debt.covers(split(c)[1])}
         former |= {c: cell for c in self._guarded & shown if (cell := self._cell(c))}
         guarded = {c: cell for c, cell in former.items() if too_like(cell, fresh.cells.get(c))}
         self._put(dict.fromkeys(shown) | fresh.cells | guarded, ahead, guarded)

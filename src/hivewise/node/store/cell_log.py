@@ -42,6 +42,11 @@ class Debt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_withdrawn: bool
     calendar: str
     """The digest of the one by which its entries were sorted into slots."""
+    slots: frozenset[int] | None = None
+    """If only these have lost observations, the others go on answering."""
+
+    def covers(self, slot: int) -> bool:
+        return self.slots is None or slot in self.slots
 
 
 class Changes(msgspec.Struct, Generic[_Cell], omit_defaults=True):
@@ -97,7 +102,9 @@ def without_cells(
 ) -> Changes[Cell | None]:
     """All of those roads are to be learned again. Only what guards their steps is kept."""
     usual = Debt(True, logged.calendars[-1].digest)
-    debts = {s: replace(logged.replaced.get(s) or usual, is_withdrawn=True) for s in segments}
+    debts = {
+        s: replace(logged.replaced.get(s) or usual, is_withdrawn=True, slots=None) for s in segments
+    }
     entries = {
         (e.segment, e.slot): e if e.is_guarded else replace(e, cell=None) for e in logged.entries
     }

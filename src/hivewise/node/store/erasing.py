@@ -247,8 +247,15 @@ class Eraser:
         def record(trips: list[Trip]) -> int:
             if trips:
                 # They must spare an equal row that stays, or that the filter would have spared.
-                stay = self._stored.table.contents_like(trips)
-                by_label = erasure.ids or erasure.sources or erasure.journeys
+                by_label, roads = (
+                    erasure.ids or erasure.sources or erasure.journeys,
+                    self._stored.roads,
+                )
+                may_differ = by_label or any(
+                    len(roads.described([id])) > 1 or len(roads.clocks(id)) > 1
+                    for id in {trip.sent_as for trip in trips}
+                )
+                stay = self._stored.table.contents_like(trips) if may_differ else set()
                 alone = Trip.counted_content if by_label else Trip.content
                 names = [t.numbered_content() if t.content() in stay else alone(t) for t in trips]
                 # Those of a missed erasure only count: a later copy may have these rows anew.

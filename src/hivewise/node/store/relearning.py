@@ -33,7 +33,7 @@ def relearn(
         if step:
             model.apply(model.learn(step, model.version))
 
-    for part in filter(None, parts):
+    for part in parts:
         early: list[Timed] = []
         for context, kept in latest.items():
             surplus = max(0, len(kept) - waiting(context) - 1)

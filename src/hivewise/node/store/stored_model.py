@@ -35,7 +35,7 @@ from hivewise.node.store.identity import Arrival
 from hivewise.node.store.placing import SET_ASIDE
 from hivewise.node.store.relearning import Samples
 from hivewise.node.store.roads import AppIds, RoadKey, Roads
-from hivewise.node.store.sampling import samples_of
+from hivewise.node.store.sampling import in_hours_of, samples_of
 from hivewise.node.store.store_state import State
 from hivewise.node.store.trip import on_clock
 from hivewise.node.store.trip_ends import TripEnds
@@ -360,15 +360,20 @@ class StoredModel:
     def _work_and_review(self, redrawn: Collection[int] = (), first_new: float = inf) -> None:
         held = self._held().keys()
 
-        def read(segment: int, calendar: Calendar) -> Iterator[Samples]:
+        def read(
+            segment: int, calendar: Calendar, slots: frozenset[int] | None
+        ) -> Iterator[Samples]:
             found = self.table.by_clock(calendar.clock).on_roads(self.roads.filed(segment))
             if calendar.offsets not in ends:
                 ends[calendar.offsets] = self._find_ends(self.state, calendar)
             by = self.roads, ends[calendar.offsets], calendar, self.city, self.state.mode, segment
-            return (
-                samples_of((t for t in some if t.number < first_new and t.number not in held), *by)
-                for some in found
+            parts = (
+                [t for t in some if t.number < first_new and t.number not in held] for some in found
             )
+            if slots is None:
+                return (samples_of(trips, *by) for trips in parts)
+            near = (samples_of(in_hours_of(slots, trips), *by) for trips in parts)
+            return ([one for one in some if split(one[1][0])[1] in slots] for some in near)
 
         ends = {self.calendar.offsets: self.ends}
         try:
@@ -413,7 +418,7 @@ class StoredModel:
                     state = self._without(state, count, whole)
                     if is_damaged:  # that row may have counted on any road
                         ways.update((key, None) for key in self.roads.in_use())
-                    self._forget(ways, numbers)
+                    self._forget(ways, numbers, is_damaged)
                 state = self._write(state, lesson := self._lesson(()))
             self._commit(state, lesson)
         except BaseException:
@@ -438,10 +443,18 @@ class StoredModel:
         return state
 
     def _forget(
-        self, ways: set[tuple[RoadKey, int | None]], numbers: dict[Context, list[int]]
+        self,
+        ways: set[tuple[RoadKey, int | None]],
+        numbers: dict[Context, list[int]],
+        is_damaged: bool,
     ) -> None:
         """`ways` are the roads and exits of the erased rows."""
-        segments = self.roads.filed_under(key for key, _ in ways)
+        # A leg's context may depend on others: by a journey's shift, or on a road that was joined.
+        is_unsure = is_damaged or self._freshness is not None
+        rows = ((key, row) for key, _ in ways if (row := self.roads.row(key)))
+        segments = self.roads.filed_under(
+            key for key, row in rows if is_unsure or row.heirs != ((row.segment, 1.0),)
+        )
         untaken = {way for way in ways if not self.table.has_any(*way)}
         leading = self.roads.drop({k for k, _ in untaken if not self.table.has_any(k)}, untaken)
         self._cache.erase(segments | self.roads.filed_under(leading), numbers)
