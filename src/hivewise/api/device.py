@@ -150,3 +150,5 @@ class Status(msgspec.Struct, frozen=True):
     """The settings that the last reload found changed, and could not apply."""
     overruled: list[str] = []
     """Those that it found changed, and that the network's calendar overrules."""
+    shared_until: dt.datetime | None = None
+    """While a change has no receipt: until when keepers may serve the answers that it replaces."""

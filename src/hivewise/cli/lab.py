@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Final, Literal
 import typer
 
 from hivewise.lab.run.options import ClusterError, Options
+from hivewise.node.config import MAX_DEPOSIT_S
 
 if TYPE_CHECKING:
     from hivewise.lab.run.plan import Packing
@@ -29,7 +30,10 @@ Links = Annotated[
 ]
 LeaseMs = Annotated[int, typer.Option(min=0, max=1000, help="How long a relay may repeat answers.")]
 DepositS = Annotated[
-    int, typer.Option(min=0, max=0, help="The lease of deposits. Nodes take none yet, so it is 0.")
+    int,
+    typer.Option(
+        min=0, max=MAX_DEPOSIT_S, help="Over 0, keepers answer for sleeping phones for so long."
+    ),
 ]
 Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
 HoldBack = Annotated[
@@ -160,7 +164,7 @@ def up(
     from hivewise.lab import console
     from hivewise.lab.run.cluster.cluster import Cluster
 
-    options = Options(links, lease_ms, hold_back=hold_back, progress=progress)
+    options = Options(links, lease_ms, hold_back, deposit_s, progress=progress)
 
     async def stay_up() -> None:
         async with (
@@ -192,7 +196,7 @@ def replay(
     """Start the devices, play the world in real time, and stop."""
     from hivewise.lab.run import runner
 
-    options = Options(links, lease_ms, hold_back=hold_back, settle_s=settle, progress=progress)
+    options = Options(links, lease_ms, hold_back, deposit_s, settle_s=settle, progress=progress)
     with _stoppable():
         runner.replay(world, out, options, _packing(processes, hub_processes, phones_over))
     typer.echo(f"Judge it with: hivewise lab check {out}")
@@ -211,6 +215,7 @@ def simulate(
 ) -> None:
     """Play the world in virtual time, on the same routing code."""
     from hivewise.lab.sim.simulate import simulate
+    from hivewise.node.runtime.assembly import router_for
 
     with errors_reported():
         simulate(
@@ -219,6 +224,8 @@ def simulate(
             seed=seed,
             links=links,
             lease_ms=lease_ms,
+            deposit_s=deposit_s,
+            router=router_for(deposit_s),
             processes=processes,
             hold_back=hold_back,
             progress=progress,
@@ -259,7 +266,7 @@ def plan(
     from hivewise.lab.run.plan import write_plan
 
     packing = _packing(processes, hub_processes, phones_over)
-    options, ports = Options(links, lease_ms, hold_back=hold_back), range(first_port, 65_536)
+    options, ports = Options(links, lease_ms, hold_back, deposit_s), range(first_port, 65_536)
     with errors_reported():
         made = write_plan(world, out, hosts.replace(",", " ").split(), ports, options, packing)
     for machine, host in enumerate(made.hosts):

@@ -239,12 +239,11 @@ class ReplyLog:
         self._write, self.flush, self.close = file.write, file.flush, file.close
         self._encode = msgspec.json.Encoder().encode
 
-    def reply(self, question: int, replied_s: float, r: Reply, deposited: bool = False) -> None:
+    def reply(self, question: int, replied_s: float, r: Reply) -> None:
         row = ReplyRow(
             question, replied_s, r.id, r.outcome, " ".join(r.path), r.seconds, r.low_s, r.high_s,
             r.node, r.model_version, r.confidence, r.degraded, r.age_ms, r.reason, r.vouched_by,
-            r.best_confidence, r.count, r.variance, r.entropy,
-            None if r.node is None else deposited,
+            r.best_confidence, r.count, r.variance, r.entropy, r.deposited,
         )  # fmt: skip
         if (pooled := r.consensus) is not None:
             row.consensus_seconds, row.consensus_experts = pooled.seconds, pooled.experts
@@ -256,7 +255,7 @@ class ReplyLog:
 
     def outcome(self, question: int, replied_s: float, query_id: int, outcome: Outcome) -> None:
         """The same, straight from a router."""
-        self.reply(question, replied_s, reply_to(query_id, outcome), outcome.deposited)
+        self.reply(question, replied_s, reply_to(query_id, outcome))
 
 
 def stalls_part(run: Path, part: str | int) -> Path:

@@ -12,10 +12,13 @@ from urllib.parse import urlsplit
 import msgspec
 
 from hivewise.api.errors import HivewiseError
+from hivewise.deposits.records import LONGEST_LEASE_S
 from hivewise.files.numbers import DecimalMark
 from hivewise.model.calendar import Calendar
 from hivewise.model.context import Mode
 from hivewise.routing.interface import Kind
+
+MAX_DEPOSIT_S: Final = int(LONGEST_LEASE_S)
 
 
 class ConfigError(HivewiseError, ValueError):
@@ -72,6 +75,11 @@ class Config(
     public_api: PublicApi | None = None
     mode: Mode | None = None
     """Of the observations that name none. Without it they are a car's, unless they look walked."""
+    deposit_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_DEPOSIT_S)] = 0
+    """For the lab. Over 0, the node runs the router whose keepers answer for sleeping phones, with
+    this lease. That router has its own protocol, so every node of a network must choose alike."""
+    live: bool = False
+    """With `deposit_s`: whether this phone is asked live all the same, and deposits nothing."""
 
     def __post_init__(self) -> None:
         try:

@@ -422,6 +422,7 @@ class Device:
             differs_from=self.editions.rivals(),
             needs_restart=self._needs_restart,
             overruled=[name for name in self.editions.overruled() if name in self._reloaded],
+            shared_until=self.peering.shared_until(routed),
         )
 
     async def _join(self) -> None:

@@ -32,6 +32,8 @@ class Options:
     lease_ms: int = 1000
     hold_back: bool = False
     """Whether phones wait 5 to 20 minutes before they publish a trip, as deployed ones do."""
+    deposit_s: int = 0
+    """Over 0, nodes run the router that answers for sleeping phones, with this lease."""
     router: RouterFactory | None = None
     """Runs in place of the shipped router."""
     node_cpus: frozenset[int] | None = None

@@ -56,6 +56,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     links: Links
     lease_ms: int
     hold_back: bool
+    deposit_s: int = 0
     packing: Packing | None = None
     machine_of: dict[str, int] = {}
     """Unless they are packed: for each device, in the world's order, an index into `hosts`."""
@@ -126,6 +127,8 @@ def write_plan(
     """Takes as many of the ports as it needs, from the first."""
     if not hosts:
         raise ClusterError("give at least one host")
+    if packing and options.deposit_s:
+        raise ClusterError("packed devices have no disks for deposits: leave out --processes")
     if recipe := read_recipe(world_dir):
         if packing is None:
             raise ClusterError(f"{world_dir} is a world in parts, so it needs --processes")
@@ -151,6 +154,7 @@ def write_plan(
         links=options.links,
         lease_ms=options.lease_ms,
         hold_back=options.hold_back,
+        deposit_s=options.deposit_s,
         packing=packing,
         machine_of=machine_of,
     )

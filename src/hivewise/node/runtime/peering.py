@@ -1,13 +1,14 @@
 """A device's part in the network: its credentials, its addresses, and joining and leaving."""
 
 import asyncio
+import datetime as dt
 import logging
 import socket
 import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from math import inf
+from math import ceil, inf
 from random import Random
 from typing import Final
 
@@ -33,6 +34,7 @@ from hivewise.node.runtime.kept import (
     claim_first_run,
 )
 from hivewise.node.runtime.reactor import clock
+from hivewise.node.runtime.shelving import DiskShelf
 from hivewise.node.store.archive import Archive
 from hivewise.node.threads import in_thread
 from hivewise.pki.certs import Credentials, stamp_files
@@ -101,6 +103,8 @@ class Peering:
             self._memory_file, self._tickets_file, self._lists_file, self._hubs_file,
             self._use_file,
         )  # fmt: skip
+        self._shelf = DiskShelf(config.data / "deposits", desk.driver)
+        self._absent_since = time.time()
 
     def _save_hubs(self) -> None:
         self._hubs_file.save(lambda: self._hubs.current.signed)
@@ -122,10 +126,29 @@ class Peering:
             _log.warning("running as a plain phone: %s", self._why_not_relay())
         first_run = await claim_first_run(self._config.credentials, self.credentials)
         self._newcomer = first_run and not self._memory
+        await self._open_shelf()  # a suspended phone must know whether it has deposits out
         # So that an older file in the credentials, later on, undoes nothing.
         self._hubs.on_unsaved()
         if self.may_relay or self._revocations or len(self.credentials.authorities) > 1:
             self._revocations.on_unsaved()
+
+    async def _open_shelf(self) -> None:
+        if self._config.deposit_s and not self._shelf.is_open:
+            await self._shelf.open()
+
+    def shared_until(self, routed: routing.Status) -> dt.datetime | None:
+        """While a change has no receipt: when keepers will have stopped serving what it replaces."""
+        if routed.shared_s is not None:
+            until = time.time() + routed.shared_s
+        elif self._desk.router is None and self._has_deposits:
+            until = self._absent_since + self._config.deposit_s
+        else:
+            return None
+        return dt.datetime.fromtimestamp(ceil(until), dt.UTC)
+
+    @property
+    def _has_deposits(self) -> bool:
+        return self._shelf.has_own and self._config.kind == "phone" and not self._config.live
 
     @property
     def address(self) -> Address | None:
@@ -151,7 +174,7 @@ class Peering:
             found.append(self._why_not_relay())
         if self._reload_failure:
             found.append(f"the credentials are not all loaded: {self._reload_failure}")
-        found += self._lists_file.warnings() + self._hubs_file.warnings()
+        found += self._lists_file.warnings() + self._hubs_file.warnings() + self._shelf.warnings()
         if self.wire is not None:
             with self._driver:
                 found += self.wire.events.warnings()
@@ -255,6 +278,7 @@ class Peering:
     async def join(self, relay: bool) -> None:
         """Waits only a moment for names: saved peers and this device's own roads need none."""
         await self._names.look_up()
+        await self._open_shelf()
         self._hubs.age()
         config = self._config
         settings = routing.Settings(
@@ -268,7 +292,9 @@ class Peering:
             self.credentials.identity.alias_key,
             newcomer=self._newcomer,
             founder=not config.seeds,
-            restored=bool(self._memory) and self._memory_file.restored,
+            restored=(bool(self._memory) and self._memory_file.restored) or self._shelf.restored,
+            deposit_s=config.deposit_s,
+            live=config.live,
         )
         self._newcomer = False
         agenda = Agenda(clock())
@@ -297,6 +323,7 @@ class Peering:
             self._memory_file.age_s,
             agenda.now - self._first_joined_at,
             outdated=lambda: self._desk.doubts() or self._editions.may_misfile(),
+            shelf=self._shelf if config.deposit_s else routing.Shelf(),
             wall=time.time,
         )
         router = self._desk.router = self._make_router(host)
@@ -364,6 +391,7 @@ class Peering:
     async def leave(self) -> None:
         router, self._desk.router = self._desk.router, None
         if router is not None:
+            self._absent_since = time.time()
             with self._driver:
                 self._remember(router.memory())
                 router.leave()
@@ -376,10 +404,12 @@ class Peering:
                 _NO_MAP  # a router's cycles last until a full collection, which is rare
             )
             self._revocations.on_change = self._hubs.on_change = lambda: None
+            await self._shelf.close()
         self._names.stop()
         await self._flush()
 
     async def close(self) -> None:
+        await self._shelf.close()
         for file in self._files:
             await file.close()
 

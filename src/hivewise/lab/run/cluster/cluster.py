@@ -23,7 +23,8 @@ from hivewise.lab.run.cuts import Cuts
 from hivewise.lab.run.options import Options, refuse_if_used
 from hivewise.lab.run.plan import write_plan
 from hivewise.lab.run.ports import LOOPBACK, reserve_ports
-from hivewise.lab.world import BLOCKS, CUTS, STARTS, Action, World, read_world
+from hivewise.lab.world import BLOCKS, CUTS, STARTS, Action, World, leases_s, read_world
+from hivewise.node.runtime.assembly import router_for
 from hivewise.node.store.database import stored_ids
 
 INIT_S: Final = 1.5
@@ -208,7 +209,7 @@ class Cluster:
             site.stations(),
             self.board,
             site.plan.links,
-            options.router,
+            options.router or router_for(site.plan.deposit_s),
             options.probe,
         )
         self.helpers = await enter(fork_server(load.preload))
@@ -331,8 +332,18 @@ class Cluster:
 
     def _write_nodes(self) -> None:
         pids = {name: child.pid for name, child in self.fleet.children.items()}
+        leases = leases_s(self.world.devices, self.site.plan.deposit_s)
         self._log.nodes(
-            NodeRow(n.name, n.kind, pids.get(n.name), n.peer, n.api, n.token, str(n.config))
+            NodeRow(
+                n.name,
+                n.kind,
+                pids.get(n.name),
+                n.peer,
+                n.api,
+                n.token,
+                str(n.config),
+                leases[n.number],
+            )
             for n in self.nodes.values()
         )
 

@@ -138,6 +138,8 @@ class Site:
             lease_ms=self.plan.lease_ms,
             made_up_trips=not self.plan.hold_back,
             today=self._world.today,
+            deposit_s=self.plan.deposit_s,
+            live=device.live and bool(self.plan.deposit_s),
         )
         node.folder.mkdir(parents=True, exist_ok=True)
         write_config(config, node.config)

@@ -1,0 +1,141 @@
+"""Rows of bytes in one file, which a deleted value really leaves. Every call blocks on the disk.
+
+Each write appends a frame: its index, and then its values. It counts once the file's note bears its
+label. So a frame after the noted one was never acknowledged, and a file in which the noted one
+cannot be reached is an older copy, or damaged. Replaced values are overwritten where they lie.
+"""
+
+import os
+import struct
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO, Final, NamedTuple, TypeAlias
+from zlib import crc32
+
+from msgspec import msgpack
+
+from hivewise.node.originals import has_note, note_original, noted_label
+from hivewise.pki.disk import replacing
+
+Changes: TypeAlias = dict[bytes, bytes | None]
+_Entry: TypeAlias = tuple[bytes, int | None, int]
+"""A key, its value's size or None if it is deleted, and the value's checksum."""
+
+_HEAD: Final = struct.Struct("<II")
+"""The size and checksum of a frame's index."""
+_INDEX: Final = msgpack.Decoder(tuple[str, list[_Entry]])
+_SLACK_BYTES: Final = 1 << 16
+
+
+class _Place(NamedTuple):
+    at: int
+    size: int
+    checksum: int
+
+
+class RowFile:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.restored = False
+        """Whether, when it was loaded, it may have lacked a write that was acknowledged."""
+        self._places: dict[bytes, _Place] = {}
+        self._replaced: list[_Place] = []
+        self._dropped: Changes = {}
+        self._label, self._end, self._compact_at = "", 0, _SLACK_BYTES
+
+    def load(self, outlasts_restore: Callable[[bytes], bool]) -> dict[bytes, bytes]:
+        """Call it before any write. Of a restored file, only rows with such keys are kept."""
+        data, noted = b"", noted_label(self.path)
+        with suppress(FileNotFoundError):
+            data = self.path.read_bytes()
+        self._places, self._replaced, self._label, self._end = {}, [], "", 0
+        while self._label != noted and (start := self._end + _HEAD.size) <= len(data):
+            size, checksum = _HEAD.unpack_from(data, self._end)
+            if not (index := data[start : start + size]) or crc32(index) != checksum:
+                break
+            self._enter(*_INDEX.decode(index), start + size)
+        self._replaced = [p for p in self._replaced if data[p.at : p.at + p.size].strip(b"\0")]
+        rows = {
+            key: value
+            for key, (at, size, checksum) in self._places.items()
+            if crc32(value := data[at : at + size]) == checksum
+        }
+        is_new = not data and not has_note(self.path)
+        self.restored = not is_new and (self._label != noted or len(rows) < len(self._places))
+        if self.restored:
+            rows = {key: value for key, value in rows.items() if outlasts_restore(key)}
+        # The write that makes this file the original must also be the one that deletes them.
+        self._dropped = dict.fromkeys(self._places.keys() - rows.keys())
+        self._compact_at = 2 * sum(map(len, (*rows, *rows.values()))) + _SLACK_BYTES
+        return rows
+
+    def write(self, changes: Changes) -> None:
+        """All or nothing, and durable on return. None deletes. Raises OSError."""
+        changes, label = self._dropped | changes, os.urandom(8).hex()
+        entries: list[_Entry] = [
+            (key, None, 0) if value is None else (key, len(value), crc32(value))
+            for key, value in changes.items()
+        ]
+        with self._editing() as file:
+            file.truncate(file.seek(self._end))
+            values_at = _append(file, label, entries, filter(None, changes.values()))
+        note_original(self.path, label)
+        self._enter(label, entries, values_at)
+        self._dropped = {}
+
+    def tidy(self) -> None:
+        """Overwrites what has been replaced, which takes no room. Raises OSError."""
+        # A crash may have left one, with values that have been deleted since.
+        self.path.with_name(f"{self.path.name}.new").unlink(missing_ok=True)
+        if not self._replaced:
+            return
+        is_noted = noted_label(self.path) == self._label
+        with self._editing() as file:
+            for place in self._replaced:
+                file.seek(place.at)
+                file.write(bytes(place.size))
+        self._replaced = []
+        if is_noted:
+            if self._end > self._compact_at:
+                self._compact()
+            note_original(self.path, self._label)
+
+    def _compact(self) -> None:
+        places = list(self._places.values())
+        entries: list[_Entry] = [(key, p.size, p.checksum) for key, p in self._places.items()]
+        with self.path.open("rb") as old:
+            values = (os.pread(old.fileno(), place.size, place.at) for place in places)
+            try:
+                with replacing(self.path, secret=True) as new:
+                    values_at = _append(new, self._label, entries, values)
+            finally:  # it can fail before the new file takes the name, or after
+                if not os.path.samestat(os.fstat(old.fileno()), self.path.stat()):
+                    self._places = {}
+                    self._enter(self._label, entries, values_at)
+                self._compact_at = 2 * self._end + _SLACK_BYTES
+
+    def _enter(self, label: str, entries: list[_Entry], at: int) -> None:
+        for key, size, checksum in entries:
+            if (old := self._places.pop(key, None)) is not None:
+                self._replaced.append(old)
+            if size is not None:
+                self._places[key] = _Place(at, size, checksum)
+                at += size
+        self._label, self._end = label, at
+
+    @contextmanager
+    def _editing(self) -> Iterator[BinaryIO]:
+        with open(os.open(self.path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def _append(file: BinaryIO, label: str, entries: list[_Entry], values: Iterable[bytes]) -> int:
+    """Returns where the values begin."""
+    index = msgpack.encode((label, entries))
+    file.write(_HEAD.pack(len(index), crc32(index)) + index)
+    values_at = file.tell()
+    file.writelines(values)
+    return values_at
