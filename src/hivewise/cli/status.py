@@ -53,6 +53,9 @@ def status(
         "today": f"{now.today} in {now.time_zone}",
         "certificate": f"until {now.certificate_expires}",
     }
+    if now.shared_until is not None:
+        until = f"{now.shared_until:%Y-%m-%d %H:%M} UTC"
+        rows["shared until"] = f"{until}: keepers have yet to confirm a change"
     for name, value in rows.items():
         typer.echo(f"{name:14}{value}")
     for warning in now.warnings:

@@ -171,7 +171,7 @@ class Device:
 
         async def leave() -> None:
             async with self._moving:
-                await self.peering.leave()
+                await self.peering.leave(withdrawing=True)
 
         self._suspensions += 1
         leaving = asyncio.create_task(leave())

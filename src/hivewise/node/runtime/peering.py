@@ -5,7 +5,7 @@ import datetime as dt
 import logging
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import partial
 from math import ceil, inf
@@ -20,6 +20,8 @@ from hivewise.links.secure import SecureWire
 from hivewise.links.tickets import Tickets, lock, unlock
 from hivewise.links.wire import Address
 from hivewise.model.citymap import CityMap
+from hivewise.model.context import Context
+from hivewise.model.estimate import Estimate
 from hivewise.node.config import Config, ConfigError
 from hivewise.node.editions import choice
 from hivewise.node.editions.following import Following
@@ -50,11 +52,20 @@ _CHECK_PATHS_AFTER_S: Final = 10.0
 _CHECK_PATHS_EVERY_S: Final = 600.0
 _WAKE_EVERY_S: Final = 20.0
 """Less than a woken phone keeps its links."""
+_WITHDRAW_S: Final = 5.0
 _SILENT_CALLER_S: Final = 600.0
 _STATUS_EVENTS: Final = ("other_version", "cloned_key", "large_packets_lost", "refused_by_peer")
 _NO_MAP: Final = CityMap([])
 
 _log = logging.getLogger(__name__)
+
+
+class _NoModel:
+    version = 0
+    estimates: Mapping[Context, Estimate] = {}
+
+    def version_of(self, context: Context) -> int:
+        raise KeyError(context)
 
 
 class Peering:
@@ -137,7 +148,7 @@ class Peering:
             await self._shelf.open()
 
     def shared_until(self, routed: routing.Status) -> dt.datetime | None:
-        """While a change has no receipt: when keepers will have stopped serving what it replaces."""
+        """While a change has no receipt: until when keepers may serve what it replaces."""
         if routed.shared_s is not None:
             until = time.time() + routed.shared_s
         elif self._desk.router is None and self._has_deposits:
@@ -388,10 +399,13 @@ class Peering:
             with self._driver:
                 router.notify("woke")
 
-    async def leave(self) -> None:
+    async def leave(self, *, withdrawing: bool = False) -> None:
+        """A phone that only stops leaves its deposits with the keepers."""
         router, self._desk.router = self._desk.router, None
         if router is not None:
             self._absent_since = time.time()
+            if withdrawing and self._has_deposits:
+                await self._withdraw(router)
             with self._driver:
                 self._remember(router.memory())
                 router.leave()
@@ -407,6 +421,15 @@ class Peering:
             await self._shelf.close()
         self._names.stop()
         await self._flush()
+
+    async def _withdraw(self, router: routing.Router) -> None:
+        """If no receipt comes in time, the status says until when the deposits may be served."""
+        offered, self._host.model = self._host.model.estimates, _NoModel()
+        with self._driver:
+            router.published(offered)
+        give_up_at = clock() + _WITHDRAW_S
+        while self._shelf.has_own and clock() < give_up_at:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
 
     async def close(self) -> None:
         await self._shelf.close()
