@@ -33,6 +33,7 @@ REPLY_FIELDS: Final = {
     "successors": "With the reason retired: the segments that replace this one.",
     "stops": "Where some trips stop and wait: their share, the wait, and the time of the others.",
     "age_ms": "Above 0 for a repeated answer: how long ago its device was last asked.",
+    "deposited": "Whether a hub gave the answer that a phone had left with it.",
     "nearby": "Beside a refusal: an answer for other days, another hour or other weather.",
 }
 

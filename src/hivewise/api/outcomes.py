@@ -53,6 +53,9 @@ def reply_to(query_id: int, outcome: Outcome) -> Reply:
             None if pooled is None else _pooled(pooled),
             best,
             None if stops is None else _stops(stops),
+            None,
+            None,
+            fields[10],
         )
     if steps is not None:
         reply.steps = [Step(s.node, s.chose, s.expected, s.why) for s in steps]

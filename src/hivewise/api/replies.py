@@ -96,6 +96,8 @@ class Reply(msgspec.Struct, omit_defaults=True, gc=False):
     """For the client's own use, as `stream.py` says. An app never sees it set."""
     successors: list[int] | None = None
     """Beside the refusal `retired`: the segments that replace the one asked about."""
+    deposited: bool | None = None
+    """Of an answer: whether a keeper gave it in the name of a phone that had left it there."""
 
     @property
     def worth_a_retry(self) -> bool:

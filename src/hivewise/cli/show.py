@@ -18,6 +18,8 @@ def describe_reply(reply: Reply) -> str:
             lines.append(f"  {reply.detail}")
     else:
         repeated = f", repeated after {reply.age_ms} ms" if reply.age_ms else ""
+        if reply.deposited:  # its age is only the lease
+            repeated = ", deposited with a hub"
         lines = [
             _times(reply.seconds, reply.low_s, reply.high_s),
             f"  from {_who(reply.node)}, confidence {reply.confidence:.2f}, "

@@ -428,7 +428,7 @@ class Peering:
         with self._driver:
             router.published(offered)
         give_up_at = clock() + _WITHDRAW_S
-        while self._shelf.has_own and clock() < give_up_at:  # noqa: ASYNC110
+        while self._shelf.has_own and clock() < give_up_at:
             await asyncio.sleep(0.05)
 
     async def close(self) -> None:

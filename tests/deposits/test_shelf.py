@@ -1,0 +1,128 @@
+"""A keeper's file: what it acknowledges stays, what it deletes goes, and a copy is noticed."""
+
+import asyncio
+import errno
+import os
+import shutil
+from contextlib import nullcontext
+from random import Random
+
+import pytest
+
+from hivewise.node.runtime import rowfile, shelving
+from hivewise.node.runtime.rowfile import RowFile
+from tests.client.conftest import town  # noqa: F401
+from tests.client.town import answered, eventually, trips
+
+
+@pytest.fixture
+def path(tmp_path):
+    (tmp_path / "data").mkdir()
+    return tmp_path / "data" / "deposits"
+
+
+def loaded(path):
+    file = RowFile(path)
+    return file, file.load(lambda key: key.startswith(b"o"))
+
+
+def no_room(*_):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def test_rows_outlast_restarts_and_replaced_values_leave_a_file_that_stays_small(path):
+    random, (file, rows), gone = Random(1), loaded(path), []
+    for _ in range(40):
+        changes = {
+            b"r%d" % random.randrange(8): random.choice(
+                [None, b"", random.randbytes(9000), random.randbytes(9000)]
+            )
+            for _ in range(4)
+        }
+        file.write(changes)
+        gone += [rows[key] for key in changes if rows.get(key)]
+        rows = {key: value for key, value in (rows | changes).items() if value is not None}
+        if random.random() < 0.5:
+            file, found = loaded(path)
+            assert (found, file.restored) == (rows, False)
+        file.tidy()
+        data = path.read_bytes()
+        assert not any(value[:8] in data or value[-8:] in data for value in gone)
+        assert len(data) < 250_000
+    assert sum(map(len, gone)) > 400_000
+
+
+def test_a_write_that_was_cut_short_anywhere_did_not_happen(path, monkeypatch):
+    file, _ = loaded(path)
+    file.write({b"r1": b"kept"})
+    sound = path.stat().st_size
+    monkeypatch.setattr(rowfile, "note_original", no_room)
+    with pytest.raises(OSError, match="No space"):
+        file.write({b"r1": None, b"r2": b"never acknowledged"})
+    for size in range(path.stat().st_size, sound - 1, -1):
+        os.truncate(path, size)
+        file, rows = loaded(path)
+        assert (rows, file.restored) == ({b"r1": b"kept"}, False)
+
+
+def test_any_damaged_byte_or_lost_end_is_noticed(path):
+    file, _ = loaded(path)
+    file.write({b"r1": b"first"})
+    file.write({b"r2": b"second"})
+    sound = path.read_bytes()
+    for at in range(len(sound)):
+        for damaged in sound[:at], sound[:at] + bytes([sound[at] ^ 4]) + sound[at + 1 :]:
+            path.write_bytes(damaged)
+            file, rows = loaded(path)
+            assert (rows, file.restored) == ({}, True)
+
+
+@pytest.mark.parametrize("how", ["the file", "over the folder", "a new folder"])
+def test_a_restore_revives_no_record_at_that_start_or_the_next(path, tmp_path, how):
+    file, _ = loaded(path)
+    file.write({b"r1": b"withdrawn since", b"o1": b"a zone of its own"})
+    saved = shutil.copytree(path.parent, tmp_path / "saved")
+    file.write({b"r1": None})
+    if how == "a new folder":
+        shutil.rmtree(path.parent)
+    if how == "the file":
+        shutil.copy(saved / path.name, path)
+    else:
+        shutil.copytree(saved, path.parent, dirs_exist_ok=True)
+    for is_restored in True, False:
+        file, rows = loaded(path)
+        assert (rows, file.restored) == ({b"o1": b"a zone of its own"}, is_restored)
+        file.write({})
+        file.tidy()
+        assert b"withdrawn" not in path.read_bytes()
+
+
+async def test_a_full_disk_acknowledges_nothing_until_it_has_room(path, monkeypatch):
+    monkeypatch.setattr(shelving, "RETRY_S", 0.01)
+    shelf, saved = shelving.DiskShelf(path, nullcontext()), asyncio.Queue()
+    await shelf.open()
+    with monkeypatch.context() as full:
+        full.setattr(os, "fsync", no_room)
+        shelf.write({b"r1": b"old", b"r2": b"other"}, lambda: saved.put_nowait(1))
+        await eventually(lambda: asyncio.sleep(0, shelf.warnings()))
+        shelf.write({b"r1": b"new"}, lambda: saved.put_nowait(2))
+        await asyncio.sleep(0.05)
+        assert saved.empty()
+    assert [await saved.get(), await saved.get()] == [1, 2]
+    await shelf.close()
+    assert (loaded(path)[1], shelf.warnings()) == ({b"r1": b"new", b"r2": b"other"}, [])
+
+
+@pytest.mark.long
+async def test_a_suspension_takes_a_deposit_back(town):  # noqa: F811
+    box, operator = await town.start("box", deposit_s=86_400)
+    await operator.wait_until_ready()
+    await operator.init()
+    _, ann = await town.start("ann", seeds=[box.peer], deposit_s=86_400)
+    await ann.observe(trips(1))
+    assert (await answered(operator)).deposited
+    await ann.control(suspended=True)
+    assert (await ann.status()).shared_until is None
+    assert (await operator.ask(1, "08:10", "rain", deadline_ms=5000)).reason == "unknown"
+    await ann.control(suspended=False)
+    assert (await answered(operator)).deposited
