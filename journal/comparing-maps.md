@@ -69,11 +69,18 @@ their witnesses, also gave no wrong road in 42,908.
 - **A run that turns back.** A street's two directions passed for one road that was split, and swapped.
 - **Seeking successors for roads that were only in doubt.** Long runs of them matched round corners, and three
   streets in 1,800 exports got their other direction.
+- **Believing any fit that has the map's outline.** An even grid that was cut one block further east, with row
+  numbers as ids, passed for one that had moved. Each road got its neighbour's time, with no label, as in
+  [an old bug](bugs/140-doubted-roads-vouched-past.md). Now two rival readings are tried: that the map stayed,
+  and that it did not turn. If either puts a third of the overlapping roads on others of the same length and
+  free-flow time, all are in doubt. The price is that a grid which truly moved by whole blocks needs `--same`,
+  where 0.6.0 followed it if its lengths varied at all. The tables above are from before this rule.
 - **Judging two rings of roads round each change.** With 6% changed, that is most of a grid. Two maps of
   500,000 took 133 s and 1.1 GB, and now take 43 s and 0.55 GB, both on a busy machine.
 
 ## Limits
 
 An even grid that loses an edge, and moves or is numbered afresh, is the same file as another that lost the
-opposite edge. A road that takes another's id, junctions, place and length cannot be seen. Nor can a turn of
+opposite edge. One that moves by whole blocks is the same file as one that was cut further along.
+A road that takes another's id, junctions, place and length cannot be seen. Nor can a turn of
 a road that meets no other, if all junctions have new ids too.

@@ -29,10 +29,8 @@ was, and cannot be seen.
 but a new numbering keeps it too. Two stories expected answers across such maps, and their roads now have
 varied times. The landmarks alone missed an overlap of two grids, since they lay in two columns.
 
-**Test.** In `tests/sim/test_other_maps.py`:
-`test_a_street_with_two_directions_keeps_its_expert_under_new_junction_ids`,
-`test_directions_that_swap_ids_under_new_junction_ids_are_not_mistaken`,
-`test_under_new_junction_ids_a_road_s_id_alone_is_not_believed` and
-`test_an_even_grid_with_the_same_ids_at_other_places_gives_no_other_road_s_answer`, with boxes and with
-volunteers. `tests/sim/test_hidden_offers.py` has the maps that are followed. On real processes the swapped
+**It came back** when peers stopped comparing maps, since its stories no longer reached the one comparison that was
+left. [That now doubts such a grid](../comparing-maps.md#what-failed), also if it is even in one direction only.
+
+**Test.** `tests/maps/test_app_maps.py`. On real processes the swapped
 directions and the grid, with a box and with volunteers, gave another road's answer before, and refusals after.

@@ -25,6 +25,6 @@ their own, with the same roads, and after the upgrade.
 **What failed.** No fix was tried for the moves by exactly one block. There the ids say that the roads moved and the
 places say that they were numbered afresh, and only the corners decide.
 
-**How it ended.** [The strict comparison](../comparing-maps.md) follows a move by a block that loses a corner. A grid that loses an edge is still the same file either way, so `map build` refuses it and names `--same`, with which the operator says which it is. Peers no longer compare maps. A node that is simply given such a file sets its trips aside, and loses none.
+**How it ended.** [The strict comparison](../comparing-maps.md) first followed a move by a block, which gave each road its neighbour's time on a grid that was cut further along. Such a grid, or one that loses an edge, is the same file either way, so `map build` refuses it and names `--same`, with which the operator says which it is. Peers no longer compare maps. A node that is simply given such a file sets its trips aside, and loses none.
 
 **Test.** `tests/maps/test_comparing.py`.

@@ -25,7 +25,8 @@ from tests.editions.publishing import (
     write_map,
 )
 
-ELSEWHERE = {id: (a, b, x + 3000, y, *rest) for id, (a, b, x, y, *rest) in ROADS.items()}
+ELSEWHERE = {id: (a, b, x + 3010, y, *rest) for id, (a, b, x, y, *rest) in ROADS.items()}
+"""Not by whole roads, or it might be the same even street, cut further along."""
 
 
 async def two_maps(town, phones, published=False):
@@ -121,11 +122,20 @@ async def test_a_phone_with_another_origin_answers_under_an_alias_that_it_lists(
 async def test_an_area_lies_where_the_app_s_own_map_has_it(town):
     _, phone = await two_maps(town, ELSEWHERE)
     await phone.observe(trips(10) + trips(40))
-    round_10 = Area(x=4000, y=0, radius_m=20)
+    round_10 = Area(x=4010, y=0, radius_m=20)
     await phone.set_private_areas([round_10])
     assert [row.segment for row in await phone.shared()] == [40]
     assert await phone.erase(area=round_10) == 6
     assert [row.segment for row in await phone.shared()] == [40]
+
+
+async def test_an_even_street_that_is_cut_one_road_further_on_gives_no_neighbour_s_time(town):
+    further = {id: (a, b, x + 100, *rest) for id, (a, b, x, *rest) in ROADS.items()}
+    _, phone = await two_maps(town, further)
+    await phone.observe(trips(7))
+    status = await phone.status()
+    assert (status.observations, status.contexts) == (6, 0)
+    assert any("100 of the 100 roads" in text and "--same" in text for text in status.warnings)
 
 
 async def test_a_map_with_nothing_in_common_offers_nothing_and_loses_nothing(town):

@@ -256,13 +256,11 @@ def share_followed(followed, before, after, same=None):
 TOLD = [
     ["turn an avenue"],
     ["new junction ids"],
-    ["move a block"],
-    ["move a block", "close some streets"],
     ["new origin"],
     ["new origin", "close some streets"],
     ["new origin", "new junction ids"],
     ["survey", "new junction ids"],
-    ["move a block", "lose a junction"],
+    ["new origin", "lose a junction"],
 ]
 
 
@@ -308,11 +306,35 @@ def test_such_a_grid_is_in_doubt_until_the_operator_says_what_it_has_kept(follow
     assert share_followed(followed, before, after, same="junctions") == 1
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_an_even_grid_that_moves_may_lack_half_of_its_roads(followed, seed):
-    before, random = dict(enumerate(streets(uneven_m=0))), Random(seed)
-    after = {n: replace(r, x=r.x + 150) for n, r in before.items() if random.random() < 0.55}
+@pytest.mark.parametrize("also", [[], ["close some streets"], ["lose a junction"]], ids=str)
+def test_a_grid_that_moves_by_a_block_may_have_been_cut_a_block_further_on(followed, also):
+    before = (grid := Grid(Random(1))).export()
+    for kind in ["move a block", *also]:
+        grid.change(kind)
+    grid.closed = {0} if grid.closed else set()
+    after = grid.export()
+    was, now = ({(r.x, r.y, r.length_m) for r in roads.values()} for roads in (before, after))
+    assert len(was & now) > 0.9 * len(now)
+    assert share_followed(followed, before, after) == 0
+    assert share_followed(followed, before, after, same="ids") == 1
+
+
+@pytest.mark.parametrize("move", [lambda x, y: (x + 150, y), lambda x, y: (y + 9000, x)])
+def test_free_flow_times_that_stay_with_the_ids_show_that_an_even_grid_moved(followed, move):
+    random = Random(1)
+    before = {r.segment: replace(r, free_flow_s=random.uniform(9, 20)) for r in streets(uneven_m=0)}
+    places = {n: move(r.x, r.y) for n, r in before.items()}
+    after = {n: replace(before[n], x=x, y=y) for n, (x, y) in places.items()}
     assert share_followed(followed, before, after) == 1
+
+
+@pytest.mark.parametrize("east_m", [120, 150], ids=["by less than a block", "by a block"])
+@pytest.mark.parametrize("seed", range(5))
+def test_an_even_grid_that_moves_may_lack_half_of_its_roads(followed, seed, east_m):
+    before, random = dict(enumerate(streets(uneven_m=0))), Random(seed)
+    after = {n: replace(r, x=r.x + east_m) for n, r in before.items() if random.random() < 0.55}
+    assert share_followed(followed, before, after) == (east_m != 150)
+    assert share_followed(followed, before, after, same="ids") == 1
 
 
 @pytest.mark.parametrize("corrected", [False, True])

@@ -1,7 +1,8 @@
 """How one map's coordinates stand to another's, as after a new origin or a change to degrees.
 
 Ids pair a sample of the roads, and one turn, scale and shift must then fit most of the pairs.
-On an even grid, ids that were given afresh fit as well, a block out. Only the outline tells then.
+On an even grid, ids that were given afresh fit as well, a block out. Only the outline tells then,
+and not even that if the grid may have been cut from further along, or numbered from another side.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -89,9 +90,10 @@ def find_carry(
         there = _pairs(sample, city, lambda city, road: in_its_place(city, road, RESURVEY_M))
         if 2 * len(there) > len(sample) and _places(there) >= LEAST_PLACES:
             fits.insert(0, (_nudge(there, city), there))
-    for carry, _ in fits:
+    for carry, pairs in fits:
         if _has_outline((carry(road) for road in roads), city, carry.slack_m):
-            return carry
+            rivals = [_unturned(carry, roads, city)] + [STAYS] * may_stay
+            return UNKNOWN if any(_fits_too(r, carry, pairs, city) for r in rivals) else carry
     # Roads of another length are no rivals to those that have kept theirs.
     least_m = min([_length_error_m(pairs) for _, pairs in fits], default=0)
     fits = [(carry, pairs) for carry, pairs in fits if _length_error_m(pairs) <= 2 * least_m]
@@ -143,10 +145,40 @@ def _fit(pairs: _Pairs, city: CityMap) -> Carry:
     return best if best.slack_m <= RESURVEY_M + _WARP * size else UNKNOWN
 
 
+def _unturned(carry: Carry, roads: Iterable[Segment], city: CityMap) -> Carry:
+    """Lays one map's south-west corner on the other's."""
+    was, now = (complex(west.x, south.y) for west, south, *_ in (outline_of(roads), city.outline))
+    return Carry(abs(carry.scale), now - was * abs(carry.scale))
+
+
+def _fits_too(rival: Carry, carry: Carry, pairs: _Pairs, city: CityMap) -> bool:
+    """Whether, where the maps overlap, it puts the roads on others that are just as like them."""
+    longer_m, away_m = _margins_m(carry, pairs, city)
+    slower_s = _MISFITS * median(abs(a.free_flow_s - b.free_flow_s) for a, b in pairs) + 0.01
+    west, south, east, north = city.outline
+    inside = fitting = 0
+    for was, now in pairs:
+        road = rival(was)
+        fits = any(
+            abs(other.length_m - road.length_m) <= longer_m
+            and abs(other.free_flow_s - road.free_flow_s) <= slower_s
+            and apart_m(city, now, other) > reach_of(road) + away_m
+            for other in in_its_place(city, road, 2 * away_m)
+        )
+        fitting += fits
+        inside += fits or (west.x <= road.x <= east.x and south.y <= road.y <= north.y)
+    return 3 * fitting > inside  # the map may lack half of the roads
+
+
+def _margins_m(carry: Carry, pairs: _Pairs, city: CityMap) -> tuple[float, float]:
+    """By how much these pairs may differ in length, and in place."""
+    away_m = _MISFITS * median(apart_m(city, carry(a), b) for a, b in pairs) + ROUNDING_M
+    return _MISFITS * _length_error_m(pairs) + 0.1, away_m
+
+
 def _fits_a_block_away(carry: Carry, pairs: _Pairs, city: CityMap) -> bool:
     roads = [carry(was) for was, _ in pairs]
-    longer_m = _MISFITS * _length_error_m(pairs) + 0.1
-    away_m = _MISFITS * median(apart_m(city, carry(a), b) for a, b in pairs) + ROUNDING_M
+    longer_m, away_m = _margins_m(carry, pairs, city)
 
     def like(road: Segment, reach_m: float) -> list[Segment]:
         found = in_its_place(city, road, reach_m)

@@ -114,7 +114,8 @@ class AppIds:
     def warnings(self) -> list[str]:
         text = (
             f"{len(self._lost):,} of the {len(self.map.segments):,} roads on this node's map are"
-            " not on the network's, or are in doubt; publish it, or give this node the network's"
+            " not on the network's, or are in doubt; give this node the network's, or publish this"
+            " one with `hivewise map build --after` (`--same` settles doubts) and `ca publish`"
         )
         if self.city.digest in self.map.lineage[:-1]:
             return ["this node's map is newer than the network's; publish it to put it in force"]
