@@ -9,8 +9,9 @@ from hashlib import file_digest
 from itertools import islice, starmap
 from math import inf, isfinite
 from pathlib import Path
-from typing import Final
+from typing import Annotated, Final, TypeAlias
 
+import msgspec
 from msgspec.structs import replace
 
 from hivewise.files.numbers import DecimalMark, integer, number
@@ -25,7 +26,11 @@ _IN_DEGREES: Final = (*_IDS, "lon", "lat", *_SIZES)
 TRAITS: Final = ("signal", "crossing", "ferry", "modes")
 _MARKS: Final = dict.fromkeys(("1", "1.0", "true", "t", "yes", "y"), True)
 _MARKS.update(dict.fromkeys(("", "0", "0.0", "false", "f", "no", "n"), False))
-_BARE_ROW: Final = re.compile(r"(?:[-.0-9]++,){6}[-.0-9]++\r?\n")
+_Id: TypeAlias = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
+_Size: TypeAlias = Annotated[float, msgspec.Meta(ge=0)]
+_DECODE_BARE: Final = msgspec.json.Decoder(
+    list[tuple[_Id, _Id, _Id, float, float, _Size, _Size]]
+).decode
 _BATCH: Final = 256
 
 
@@ -65,33 +70,44 @@ class SegmentTable:
         """For a trait that is not understood. That is no error: the column may be the map's own."""
 
     def __iter__(self) -> Iterator[tuple[Sequence[int], list[Segment]]]:
-        path, columns = self._path, _IN_DEGREES if self.geographic else COLUMNS
+        path, spread, count = self._path, _Spread(), 0
+        for lines, roads in self._batches():
+            if (count := count + len(roads)) > MAX_ROADS:
+                raise FileError(path, None, f"a map may have at most {MAX_ROADS:,} segments")
+            for road in roads if spread.is_small and not self.geographic else ():
+                spread.add(road)
+            yield lines, roads
+        if not count:
+            raise FileError(path, None, "the map has no segments")
+        if spread.is_plainly_degrees:
+            cause = "x and y look like degrees, not metres; name those columns lon and lat"
+            raise FileError(path, None, cause)
+
+    def _batches(self) -> Iterator[tuple[Sequence[int], list[Segment]]]:
+        """It is much quicker for as long as the file is just as a program would write it."""
+        columns, count = _IN_DEGREES if self.geographic else COLUMNS, 0
+        with open_lines(self._path) as text:
+            if self._decimal is None and next(text, "").rstrip() == ",".join(columns):
+                while roads := _bare(some := list(islice(text, _BATCH)), self.geographic):
+                    yield range(count + 2, count + 2 + len(roads)), roads
+                    count += len(roads)
+                if not some:
+                    return
         # No longitude or latitude reaches a thousand, so 10.204 leaves no doubt.
         measures = _SIZES if self.geographic else columns[3:]
         rows = read_table(
-            path,
+            self._path,
             columns,
             self.traits,
             measures=measures,
             decimal=self._decimal,
             ragged=self._ragged,
         )
-        if self._decimal is None:
-            rows = _bare_first(path, columns, rows)
-        spread, count = _Spread(), 0
-        while batch := list(islice(rows, _BATCH)):
+        rest = islice(rows, count, None)
+        while batch := list(islice(rest, _BATCH)):
             lines, cells = zip(*batch, strict=True)
             roads = _plain(cells, self.geographic) or list(map(self._written, lines, cells))
-            if (count := count + len(roads)) > MAX_ROADS:
-                raise FileError(path, None, f"a map may have at most {MAX_ROADS:,} segments")
-            for road in roads if spread.is_small and not self.geographic else ():
-                spread.add(road)
             yield lines, list(map(self._marked, roads, lines, cells)) if self.traits else roads
-        if not count:
-            raise FileError(path, None, "the map has no segments")
-        if spread.is_plainly_degrees:
-            cause = "x and y look like degrees, not metres; name those columns lon and lat"
-            raise FileError(path, None, cause)
 
     def repeated(self, line: int, segment: int) -> FileError:
         return FileError(self._path, line, f"segment {segment} is already on the map")
@@ -120,21 +136,15 @@ def _modes(cell: str) -> tuple[Mode, ...] | None:
     return tuple(mode for mode in MODES if mode in words) if words.issubset(MODES) else None
 
 
-def _bare_first(
-    path: Path, columns: Sequence[str], rows: Iterator[tuple[int, list[str]]]
-) -> Iterator[tuple[int, list[str]]]:
-    """The same as `rows`, but much quicker while the file is just as a program would write it."""
-    count = 0
-    with open_lines(path) as text:
-        if next(text, "").rstrip() == ",".join(columns):
-            for line in text:
-                if not _BARE_ROW.fullmatch(line):
-                    break
-                count += 1
-                yield count + 1, line.rstrip().split(",")
-            else:
-                return
-    yield from islice(rows, count, None)
+def _bare(lines: list[str], geographic: bool) -> list[Segment]:
+    """Lines of sound, bare numbers are JSON but for the brackets. Empty if any line is not."""
+    with suppress(ValueError, msgspec.DecodeError):
+        rows = _DECODE_BARE(f"[[{'],['.join(lines)}]]")
+        if geographic:
+            rows = [(*row[:3], *project(*row[3:5]), *row[5:]) for row in rows]
+        if len(rows) == len(lines):
+            return list(starmap(Segment, rows))
+    return []
 
 
 def _plain(rows: Sequence[list[str]], geographic: bool) -> list[Segment]:
