@@ -4,6 +4,7 @@ import asyncio
 import datetime as dt
 import shutil
 import threading
+from functools import partial
 from itertools import cycle
 
 import pytest
@@ -18,6 +19,7 @@ from tests.editions.publishing import (
     JOINED,
     ROADS,
     SPLIT,
+    all_follow,
     all_hold,
     ask,
     hand_to,
@@ -37,6 +39,14 @@ async def box_and_phone(town, **settings):
     _, phone = await town.start("phone", seeds=(node.peer,), made_up_trips=True, **settings)
     await phone.wait_until_ready()
     return box, phone
+
+
+def full_disk(*_):
+    raise OSError("No space left on device")
+
+
+async def warns(client, text):
+    return any(text in warning for warning in (await client.status()).warnings)
 
 
 @pytest.mark.long
@@ -88,12 +98,6 @@ async def test_under_load_a_new_edition_changes_only_the_roads_that_changed(town
 
 @pytest.mark.long
 async def test_a_phone_that_cannot_take_an_edition_keeps_asking_and_answering(town, monkeypatch):
-    def full_disk(*_):
-        raise OSError("No space left on device")
-
-    async def warns():
-        return any("No space" in warning for warning in (await phone.status()).warnings)
-
     box, phone = await box_and_phone(town)
     await box.observe(trips(1, 40))
     await phone.observe(trips(2, 50) + trips(7))
@@ -101,7 +105,8 @@ async def test_a_phone_that_cannot_take_an_edition_keeps_asking_and_answering(to
         patch.setattr(shelf.Shelf, "add_part", full_disk)
         await publish(town, SPLIT)
         number = await hand_to(town, "box", box)
-        await eventually(warns)
+        await eventually(partial(warns, phone, "No space"))
+        assert not await warns(phone, "neither ask nor answer")
         await phone.observe(trips(3, 30))
         assert (await vouched(phone, 1)).seconds == pytest.approx(40, rel=0.02)
         assert (await vouched(box, 2)).seconds == pytest.approx(50, rel=0.02)
@@ -195,7 +200,47 @@ async def test_no_other_file_replaces_an_edition(town, box, fault):
         with pytest.raises(BadRequest, match="keeping the old edition"):
             await client.reload()
     status = await client.status()
-    assert status.edition == number and bool(status.warnings) == (fault != "older")
+    assert status.edition == number
+    assert ["passed over" in warning for warning in status.warnings] == [fault == "older"]
+
+
+async def test_an_edition_that_another_box_s_has_overtaken_is_no_cause_for_a_warning(town, box):
+    node, client = box
+    _, other = await town.start("other", seeds=(node.peer,), kind="fog")
+    for name, each, roads in ("box", client, ROADS), ("other", other, SPLIT):
+        await publish(town, roads)
+        await all_hold(await hand_to(town, name, each), client, other)
+    assert not (await client.reload()).warnings
+
+
+@pytest.mark.parametrize(
+    "roads", [SPLIT, ROADS | {1: (1, 2, 100, 0, 100, 99)}], ids=["new roads", "only a new time"]
+)
+async def test_a_box_that_is_given_a_new_csv_is_told_to_publish_it(town, box, roads):
+    _, client = box
+    await publish(town, ROADS)
+    await hand_to(town, "box", client)
+    write_map(town, "segments.csv", roads)
+    (warning,) = (await client.reload()).warnings
+    assert "not in force" in warning and "ca publish" in warning
+    await publish(town, roads)
+    await hand_to(town, "box", client)
+    assert not (await client.status()).warnings
+
+
+@pytest.mark.long
+async def test_a_phone_that_cannot_fetch_its_boxes_csv_says_why_it_is_cut_off(town, monkeypatch):
+    box, phone = await box_and_phone(town)
+    with monkeypatch.context() as patch:
+        patch.setattr(shelf.Shelf, "add_part", full_disk)
+        write_map(town, "segments.csv", SPLIT)
+        await box.reload()
+        await eventually(partial(warns, phone, "No space"))
+        assert await warns(phone, "neither ask nor answer")
+    await all_follow(box, phone)
+    await box.observe(trips(1))
+    await answered(phone, 1)
+    assert not await warns(phone, "neither ask nor answer")
 
 
 @pytest.mark.parametrize("roads", [SPLIT, JOINED], ids=["split", "joined"])

@@ -80,6 +80,9 @@ class Following:
         self._changed, self._adopting = asyncio.Event(), asyncio.Lock()
         self._failures: dict[str, str] = {}
         self._task: asyncio.Task[None] | None = None
+        self._last_given: int | None = None
+        self._kept_over_older = 0
+        """The edition that was in force when an older one was given."""
 
         last_own, held = _saved(self._file)
         held = held and self._checked(held)
@@ -145,6 +148,10 @@ class Following:
             given = signed_edition_in(path, self.authorities()) if path.exists() else Signed()
             if given is None:
                 raise FileError(path, None, "it is not a file that `hivewise ca publish` wrote")
+            # An old file that just lies there is usual, since any box may be given the next.
+            if self._last_given not in (None, number := given.edition.number):
+                self._kept_over_older = held.number if 0 < number < held.number else 0
+            self._last_given = number
             if given.number <= held.number:
                 return Signed()
             if given.lapsed:
@@ -362,4 +369,24 @@ class Following:
                 "the authority that signed the edition is no longer trusted, so new"
                 " nodes cannot take it; copy the new authority's edition to a box"
             )
-        return found + self.ids.warnings() + list(self._failures.values())
+        if self._kept_over_older == held.number > 0:
+            found.append(
+                f"edition {self._last_given} is passed over, since it is older than the one in"
+                " force; to go back, build the earlier CSV after the last edition, and publish that"
+            )
+        return found + self._map_warnings() + list(self._failures.values())
+
+    def _map_warnings(self) -> list[str]:
+        ids, held, wanted = self.ids, self.held, self._notices.chosen.map
+        if wanted.register != held.map.register and wanted.digest != held.map.digest:
+            return [
+                "this node can neither ask nor answer until it has fetched the network's map,"
+                " which was not built after the one that it has"
+            ]
+        is_published = any(ids.map.digest in (r.digest, r.source) for r in ids.city.revisions)
+        if self._config.kind == "fog" and held.signed.edition.map and not is_published:
+            return [
+                "this box's map is not in force, since no edition was built from it; publish it"
+                " with `hivewise map build --after` and `ca publish`, or give the box the network's"
+            ]
+        return ids.warnings()
