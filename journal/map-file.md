@@ -33,6 +33,8 @@ An edition's number is not in the map, or a new holiday would send every phone a
   lock, too briefly for a waiting thread to take it, and that thread's 5 ms wait then starts again. Reading in
   batches, with a short sleep between them, brought it to 37 ms.
 - **Merging the sorted runs of ids with a heap,** row by row. Sorting them by ranges, and finding zones a batch at a
-  time, took a build from 9 to 6 µs of processor time for each road. Reading the CSV is now half of it.
+  time, took a build from 9 to 6 µs of processor time for each road.
+- **Splitting bare rows one by one.** Reading was half of a build. Decoding 256 lines at once as JSON took 500,000
+  rows from 4.5 to 5.2 s of processor time to 3.0 to 4.0 s, in three runs of each, side by side on a busy machine.
 - **A C-level cache as the mapping's own `get`** ran no Python for a hit, but refused a list as the default.
   It is now behind a one-line method.

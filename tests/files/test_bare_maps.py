@@ -20,7 +20,11 @@ def test_a_line_of_another_kind_costs_no_row(tmp_path, at, odd):
     assert (mixed.digest, len(mixed.segments)) == (read(tmp_path / "bare.csv", ROWS).digest, 600)
 
 
-@pytest.mark.parametrize("bad", ["900,1,2,1.2.3,0,100,9\n", "900,1,2,x,0,100,9\n"])
+BAD = [f"900,1,2,{x},0,100,9\n" for x in ("1.2.3", "x", "1e999", "null", "true")]
+BAD += [f"{2**63},1,2,0,0,100,9\n", "900,1,2,0,0,-1,9\n", "900,1,2,0,0,1,9],[901,1,2,0,0,1,9\n"]
+
+
+@pytest.mark.parametrize("bad", BAD)
 def test_a_bad_row_is_named_by_its_line(tmp_path, bad):
     with pytest.raises(FileError, match="line 302"):
         read(tmp_path / "map.csv", [*ROWS[:300], bad, *ROWS[300:]])
