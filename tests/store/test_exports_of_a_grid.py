@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from hivewise.maps.building import build_after, match_roads
 from hivewise.model.citymap import CityMap, Segment
 from hivewise.model.comparing import compare
 from hivewise.model.context import split
@@ -134,8 +135,6 @@ def test_ids_that_shift_by_a_street_give_no_road_the_next_one_s_time(
 TOLD = [
     ["turn an avenue"],
     ["new junction ids"],
-    ["move a block"],
-    ["move a block", "close some streets"],
     ["new origin"],
     ["new origin", "close some streets"],
     ["new origin", "new junction ids"],
@@ -181,7 +180,20 @@ def test_a_grid_that_gets_a_new_origin_and_loses_an_edge_waits_for_the_operator(
     assert found == pytest.approx(left, rel=0.012)
 
 
-def test_a_grid_that_moves_by_a_block_and_loses_a_corner_keeps_its_trips(start):
+def test_a_grid_that_is_cut_a_block_further_on_is_the_same_file_as_one_that_moved():
+    moved, cut = without_an_edge(SIDE - 1, 200j), without_an_edge(0, 0)
+    assert list(moved.export().values()) == list(cut.export().values())
+    assert all(was != now for was, now in zip(moved.export(), cut.export(), strict=True))
+
+
+@pytest.mark.parametrize(("closed", "also"), [([], []), ([0], []), ([], ["close some streets"])])
+def test_its_trips_are_set_aside_until_the_operator_says_that_it_moved(start, closed, also):
     witnesses = Witnesses(start, grid := Grid(Random(1)))
-    grid.closed = {0}
-    assert witnesses.follow("move a block") == (1, 1)
+    store, old, grid.closed = witnesses.store, CityMap(witnesses.roads.values()), set(closed)
+    before = {split(context)[0]: e.seconds for context, e in shown(store).items()}
+    assert witnesses.follow("move a block", *also) == (0, 0)
+    assert "set aside" in store.warnings[0]
+    new = CityMap(witnesses.roads.values())
+    store.set_map(build_after(old, new, match_roads(old, new, "ids", {})))
+    after = {split(context)[0]: e.seconds for context, e in shown(store).items()}
+    assert after == pytest.approx({id: s for id, s in before.items() if id in new.segments})
